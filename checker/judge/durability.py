@@ -125,7 +125,8 @@ def check_start(history, findings, run, debt):
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}{unread}")
     elif set(debt.damage) == {"flip"}:
         findings.count("repairs of flipped bits, with their losses counted")
-        needed = flips_needed(history.catalog, lost, debt.signed)
+        may_be_unconverted = any(each.is_old for each in history.runs_of[run.device])
+        needed = (flips_needed_in_format_13 if may_be_unconverted else flips_needed)(history.catalog, lost, debt.signed)
         findings.require(needed <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost what takes {needed}: {sorted(lost)[:3]}")
     if not run.on_damage:
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
@@ -134,6 +135,15 @@ def check_start(history, findings, run, debt):
 
 
 def flips_needed(catalog, lost, signed_here=frozenset()):
+    """Two for each fact that still has what it names, since one is corrected. A roster also goes with a member's enrollment, unless it
+    was signed here, but that takes a third: one in each copy of the member's key."""
+    hit = {id for id in lost if id in catalog.views and not catalog.names(id) & lost}
+    members = {catalog.body(id)["key"] for id in lost if id in catalog.views and catalog.kind(id) == "enrollment" and catalog.body(id)["role"] != "subkey"}
+    resting = {id for id in hit - signed_here if catalog.kind(id) == "roster" and members.intersection(catalog.body(id)["members"])}
+    return 2 * len(hit - resting) + bool(resting)
+
+
+def flips_needed_in_format_13(catalog, lost, signed_here=frozenset()):
     """One for each fact that still has what it names. But a flip in a subkey's record also takes its sponsor's revocation of it,
     and a second one in the record of an admin or a device takes all that rests on that. Neither takes what was signed here."""
     enrollments = [id for id in lost if id in catalog.views and catalog.kind(id) == "enrollment"]

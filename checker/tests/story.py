@@ -242,6 +242,8 @@ class Story(Script):
 
     def damage(self):
         self.note("fault", device="b", kind="flip")
+        if self.said("a second bit flips", True):
+            self.note("fault", device="b", kind="flip")
         self.start("b", *MENDED, label="on a damaged disk", mended="a fact", caught_up=False)
         if self.said("it takes a fact after the repair", False):
             self.call("b", "facts", results("r3b", "stored"), facts=["#r3b"])

@@ -171,6 +171,9 @@ class Doctored(unittest.TestCase):
             with self.subTest(said=said, free=free):
                 self.assertIn(RUNNING, violations({"a start fails": {"error": said, "free": free}}))
 
+    def test_one_flipped_bit_excuses_no_loss(self):
+        self.assertIn(REPAIR, violations({"a second bit flips": False}))
+
     def test_a_repair_does_not_excuse_what_was_acknowledged_after_it(self):
         self.assertIn(DURABLE, violations({"it takes a fact after the repair": True}))
 

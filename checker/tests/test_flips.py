@@ -2,7 +2,7 @@
 import unittest
 from types import SimpleNamespace
 
-from ..judge.durability import flips_needed
+from ..judge.durability import flips_needed, flips_needed_in_format_13
 
 
 def view(author, via, kind, **body):
@@ -34,6 +34,21 @@ CATALOG = SimpleNamespace(
 
 
 class Flips(unittest.TestCase):
+    def test_one_flip_costs_nothing_and_no_revocation_rests_on_anything(self):
+        for flips, *lost in [
+            (0,),
+            (2, "roster 1"),
+            (2, "device", "subkey"),
+            (3, "device", "roster 1", "roster 2"),
+            (4, "subkey", "subkey revoked"),
+            (5, "device", "roster 1", "other roster"),
+        ]:
+            with self.subTest(lost):
+                self.assertEqual(flips_needed(CATALOG, set(lost)), flips)
+        self.assertEqual(flips_needed(CATALOG, {"device", "roster 1"}, {"roster 1"}), 4)
+
+
+class FlipsInAnEarlierRelease(unittest.TestCase):
     def test_only_what_rests_on_a_record_goes_with_it(self):
         for flips, *lost in [
             (1, "subkey", "subkey revoked"),
@@ -47,8 +62,8 @@ class Flips(unittest.TestCase):
             (3, "device", "roster 1", "roster 2", "other roster"),
         ]:
             with self.subTest(lost):
-                self.assertEqual(flips_needed(CATALOG, set(lost)), flips)
+                self.assertEqual(flips_needed_in_format_13(CATALOG, set(lost)), flips)
 
     def test_what_the_device_signed_itself_rests_on_nothing(self):
-        self.assertEqual(flips_needed(CATALOG, {"subkey", "subkey revoked"}, {"subkey revoked"}), 2)
-        self.assertEqual(flips_needed(CATALOG, {"device", "roster 1", "roster 2"}, {"roster 1", "roster 2"}), 3)
+        self.assertEqual(flips_needed_in_format_13(CATALOG, {"subkey", "subkey revoked"}, {"subkey revoked"}), 2)
+        self.assertEqual(flips_needed_in_format_13(CATALOG, {"device", "roster 1", "roster 2"}, {"roster 1", "roster 2"}), 3)

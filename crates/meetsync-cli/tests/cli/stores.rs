@@ -15,7 +15,7 @@ fn founder_with_history() -> Device {
     root
 }
 
-/// Flips a bit in a fact, wherever in the folder it is kept.
+/// Flips two bits in a fact, wherever in the folder it is kept. A repair would correct one.
 fn damage(folder: &Path, fact: &[u8]) {
     let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let find = |path: PathBuf| {
@@ -23,7 +23,7 @@ fn damage(folder: &Path, fact: &[u8]) {
         Some((bytes.windows(fact.len()).position(|window| window == fact)?, path, bytes))
     };
     let (at, path, mut bytes) = files.filter_map(find).next().unwrap();
-    bytes[at + 50] ^= 1;
+    bytes[at + 50] ^= 3;
     // A new file, since the old one may be shared.
     fs::remove_file(&path).unwrap();
     fs::write(path, bytes).unwrap();

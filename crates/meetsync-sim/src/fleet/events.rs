@@ -173,7 +173,7 @@ impl Fleet {
         if needs_backup {
             node.back_up()
         } else {
-            node.corrupt(corruption)
+            node.corrupt(corruption.widened(node.observer.calls))
         }
         Ok(())
     }

@@ -41,6 +41,7 @@ impl Fleet {
             ensure!(Progress, has_excuse, "{} refused a sound snapshot: {result:?}", target.name());
             // Half of a snapshot promises no fact, but must not pass for the whole.
             promised.may_be_lost.extend(promised.model.valid.keys());
+            promised.is_half_provisioned = true;
         }
         target.observer.replace_store(Some(&promised));
         target.is_corrupted = is_corrupted || result.is_err();

@@ -35,7 +35,7 @@ struct Block {
     file: String,
     bytes: Vec<u8>,
     checksum: Vec<u8>,
-    /// Its checksum also covers the fact as it unpacks.
+    /// It also has a checksum of the fact as it unpacks.
     is_packed: bool,
 }
 
@@ -211,6 +211,7 @@ mod tests {
     use rayon::prelude::*;
 
     use super::*;
+    use crate::machine::log::HEADER_BYTES;
 
     const FORGES: u8 = 1;
 
@@ -257,9 +258,9 @@ mod tests {
             let snapshot = meetsync::store::Snapshot::open(Arc::new(FaultyDisk::holding(image))).unwrap();
             let facts: Vec<_> = snapshot.records().unwrap().map(|record| record.unwrap().fact).collect();
             assert!(facts.iter().any(|fact| FIXTURE.registry.find(fact.bytes()).is_none()));
-            forms.insert(block.bytes[1]);
+            forms.insert(block.bytes[HEADER_BYTES]);
         }
-        assert_eq!(forms, (0..5).collect());
+        assert_eq!(forms, (0..4).collect());
     }
 
     /// No signature covers a card, and later records rest on it.
@@ -271,8 +272,12 @@ mod tests {
         const CARD_BEFORE_SCOPE: usize = 2 + 32 + 32 + 1;
         let is_read_after = |form: u8, change: &dyn Fn(&mut Vec<u8>, usize)| {
             let mut blocks = SNAPSHOT.clone();
-            let bytes = &mut blocks.iter_mut().rfind(|it| it.is_packed && it.bytes[1] == form).unwrap().bytes;
-            let (fact, behind) = postcard::take_from_bytes::<Vec<u8>>(&bytes[2..]).unwrap();
+            let bytes = &mut blocks
+                .iter_mut()
+                .rfind(|it| it.is_packed && it.bytes[HEADER_BYTES] == form)
+                .unwrap()
+                .bytes;
+            let (fact, behind) = postcard::take_from_bytes::<Vec<u8>>(&bytes[HEADER_BYTES + 1..]).unwrap();
             let card = bytes.len() - behind.len();
             change(bytes, card);
             let disk = Arc::new(FaultyDisk::holding(edit(&blocks, &[FORGES]).0));
@@ -284,7 +289,7 @@ mod tests {
             assert!(!is_read_after(WITH_CARD, &|bytes, card| bytes[card + byte] ^= 1), "byte {byte}");
         }
         let add_card = |bytes: &mut Vec<u8>, card| {
-            bytes[1] = WITH_CARD;
+            bytes[HEADER_BYTES] = WITH_CARD;
             bytes.splice(card..card, [0; CARD_BEFORE_SCOPE]);
         };
         assert!(!is_read_after(WHOLE, &add_card), "only admins and devices have cards");

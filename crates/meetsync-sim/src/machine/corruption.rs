@@ -6,9 +6,14 @@ use meetsync_testkit::disk::Image;
 
 use super::{pick, up_to_bits};
 
+const SECTOR_BYTES: usize = 512;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Corruption {
     FlippedBit,
+    /// Too much for a repair to correct.
+    SpoiltByte,
+    LostSector,
     Truncation,
     MissingFile,
     OldFile,
@@ -18,7 +23,16 @@ pub enum Corruption {
 impl Corruption {
     /// Whether it is done by someone who has the device switched off.
     pub fn needs_stop(self) -> bool {
-        !matches!(self, Self::FlippedBit | Self::Truncation)
+        matches!(self, Self::MissingFile | Self::OldFile | Self::OldDisk)
+    }
+
+    /// A flipped bit destroys no record, so two turns in three strike wider in the same place.
+    pub fn widened(self, turn: u64) -> Self {
+        match (self, turn % 3) {
+            (Self::FlippedBit, 1) => Self::SpoiltByte,
+            (Self::FlippedBit, 2) => Self::LostSector,
+            _ => self,
+        }
     }
 
     /// Says where it struck, if there was anything to strike. `old` is an earlier image of the disk.
@@ -37,6 +51,15 @@ impl Corruption {
             Self::FlippedBit => {
                 disk.corrupt(&name, |file| file.get_mut(at).into_iter().for_each(|b| *b ^= bit))
             }
+            Self::SpoiltByte => {
+                disk.corrupt(&name, |file| file.get_mut(at).into_iter().for_each(|b| *b ^= !bit))
+            }
+            Self::LostSector => disk.corrupt(&name, |file| {
+                file.chunks_mut(SECTOR_BYTES)
+                    .nth(at / SECTOR_BYTES)
+                    .into_iter()
+                    .for_each(|sector| sector.fill(0))
+            }),
             Self::Truncation => disk.corrupt(&name, |file| file.truncate(at)),
             Self::MissingFile => {
                 image.remove(&name);

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use meetsync::fact::{
-    Body, Enrollment, Fact, FactId, Guardians, Key, Label, PathConsent, Proof, Revocation, Role, Roster,
-    Scope, Signature, Statement,
+    Body, Enrollment, Fact, FactId, Guardians, Key, Label, Role, Roster, Scope, Signature, Statement,
 };
 use meetsync_testkit::disk::Image;
 use serde::Deserialize;
@@ -16,7 +15,11 @@ use crate::world::genesis::GENESIS;
 pub type Position = u64;
 type Halves = [[u8; 32]; 2];
 
-const MARKER: u8 = 0xa;
+const MARKER: u8 = 0xb;
+/// Behind the flags and the nonce.
+const FACT_CHECKSUM: Range<usize> = 5..9;
+/// Where the packed fact begins, with the number of its form.
+pub const HEADER_BYTES: usize = FACT_CHECKSUM.end;
 const ENDS_COMMIT: u8 = 2;
 const HISTORY_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
@@ -31,7 +34,6 @@ enum Packed<'a> {
     Subkey(Signed, [u8; 32], Halves, Option<PackedTerms>),
     /// With its team, its version, the steps back from card to card, and the members that have none.
     Roster(Signed, Option<Scope>, u64, Vec<u64>, Vec<[u8; 32]>),
-    Revocation(Signed),
 }
 
 #[derive(Deserialize)]
@@ -120,14 +122,15 @@ impl<'a> Log<'a> {
             let id_offset = (shape.anchor - at) as usize + CARD_ID_OFFSET;
             bytes[id_offset..][..size_of::<FactId>()].copy_from_slice(&fact.id().0);
         }
-        Some(Candidate::parse(at, bytes)?.checksum(&fact))
+        bytes[FACT_CHECKSUM].copy_from_slice(&crc32fast::hash(fact.bytes()).to_le_bytes());
+        Some(Candidate::parse(at, bytes)?.checksum())
     }
 
     fn record(&self, segment: Position, offset: usize) -> Option<Stored> {
         let file = self.segments[&segment].get(offset..)?;
         let shape = Candidate::parse(segment + offset as u64, file)?;
         let fact = self.registry?.ending_in(shape.signed_bytes())?;
-        file[shape.bytes.len()..].starts_with(&shape.checksum(&fact)).then(|| Stored {
+        file[shape.bytes.len()..].starts_with(&shape.checksum()).then(|| Stored {
             segment,
             bytes: offset..offset + shape.bytes.len(),
             is_readable: self.unpack(&shape, segment).is_some_and(|it| it.bytes() == fact.bytes()),
@@ -158,16 +161,6 @@ impl<'a> Log<'a> {
                 let roster = Roster::new(team.clone().unwrap_or(scope), *version, members?);
                 (signed, author, Some(via), Body::Roster(roster))
             }
-            Packed::Revocation(signed) => {
-                let subkey = self.subkey(rests_on[0], last)?;
-                let proof = Proof::Sponsor { path: vec![PathConsent::in_fact(&subkey)?] };
-                (
-                    signed,
-                    subkey.author(),
-                    None,
-                    Body::Revocation(Revocation { key: subkey.subject()?, proof }),
-                )
-            }
         };
         let (network_tag, date) = (GENESIS.charter.id().network_tag(), u32::from_le_bytes(signed.date));
         Fact::assemble(Statement { network_tag, author, via, date, body }, &joined(&signed.signature)).ok()
@@ -187,15 +180,6 @@ impl<'a> Log<'a> {
         self.places(card, last).find_map(from_fact).or_else(|| self.places(card, last).find_map(from_card))
     }
 
-    fn subkey(&self, at: Position, last: Position) -> Option<Fact> {
-        self.places(at, last).find_map(|(segment, offset)| {
-            let shape = Candidate::parse(at, &self.segments[&segment][offset..])?;
-            let is_intact = || self.registry.is_none() || self.record(segment, offset).is_some();
-            (matches!(shape.packed, Packed::Subkey(..)) && is_intact())
-                .then(|| self.unpack(&shape, segment))?
-        })
-    }
-
     /// The segments that reach to `at`, and the offset in each. There are several if one is from an old copy.
     fn places(&self, at: Position, last: Position) -> impl Iterator<Item = (Position, usize)> {
         let places =
@@ -206,8 +190,8 @@ impl<'a> Log<'a> {
 
 impl<'a> Candidate<'a> {
     fn parse(at: Position, bytes: &'a [u8]) -> Option<Self> {
-        let (first, body) = bytes.split_first().filter(|(first, _)| *first >> 4 == MARKER)?;
-        let (packed, mut rest) = postcard::take_from_bytes(body).ok()?;
+        let first = bytes.first().filter(|first| *first >> 4 == MARKER)?;
+        let (packed, mut rest) = postcard::take_from_bytes(bytes.get(HEADER_BYTES..)?).ok()?;
         let mut anchor = at;
         if let Packed::Signer(_) = packed {
             anchor += (bytes.len() - rest.len()) as u64;
@@ -221,16 +205,14 @@ impl<'a> Candidate<'a> {
     fn signed_bytes(&self) -> &[u8] {
         match &self.packed {
             Packed::Whole(fact) | Packed::Signer(fact) => fact,
-            Packed::Subkey(signed, ..) | Packed::Roster(signed, ..) | Packed::Revocation(signed) => {
-                signed.signature.as_flattened()
-            }
+            Packed::Subkey(signed, ..) | Packed::Roster(signed, ..) => signed.signature.as_flattened(),
         }
     }
 
     fn rests_on(&self) -> Vec<Position> {
         let (signed, steps) = match &self.packed {
             Packed::Whole(_) | Packed::Signer(_) => return Vec::new(),
-            Packed::Subkey(signed, ..) | Packed::Revocation(signed) => (signed, &[][..]),
+            Packed::Subkey(signed, ..) => (signed, &[][..]),
             Packed::Roster(signed, _, _, steps, _) => (signed, &steps[..]),
         };
         let cards = steps.iter().scan(self.at, |card, step| {
@@ -240,8 +222,8 @@ impl<'a> Candidate<'a> {
         [self.at.saturating_sub(signed.rests_on)].into_iter().chain(cards).collect()
     }
 
-    fn checksum(&self, fact: &Fact) -> [u8; CHECKSUM_BYTES] {
-        crc32fast::hash(&[&self.at.to_le_bytes(), self.bytes, fact.bytes()].concat()).to_le_bytes()
+    fn checksum(&self) -> [u8; CHECKSUM_BYTES] {
+        crc32fast::hash(&[&self.at.to_le_bytes(), self.bytes].concat()).to_le_bytes()
     }
 }
 

@@ -22,6 +22,8 @@ impl Node {
         if let Some(place) = corruption.apply(&self.disk, backup, &mut self.rng) {
             self.event("corruption", &format!("{corruption:?}, {place}"));
             self.observer.corrupted(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
+            self.observer.may_lack_spare_cards |=
+                !place.starts_with("facts-") || corruption == Corruption::OldDisk;
             let since = &self.observer.promised() - promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
@@ -40,7 +42,8 @@ impl Node {
     pub(super) fn excuse_orphans(&mut self) {
         if !self.observer.lost_anchors.is_empty() {
             let orphans = self.env.registry.orphans(&self.disk.image(), &self.observer.lost_anchors);
-            self.observer.may_be_lost.extend(orphans.facts);
+            self.observer.may_be_lost.extend(&orphans.facts);
+            self.observer.orphans.extend(orphans.facts);
             self.observer.lost_anchors.extend(orphans.anchors);
         }
     }

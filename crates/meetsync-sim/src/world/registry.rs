@@ -18,6 +18,8 @@ pub struct Registry(Arc<Mutex<HashMap<[u8; 8], Fact>>>);
 pub struct Destroyed {
     pub facts: BTreeSet<FactId>,
     /// The positions by which other records refer to theirs.
+    /// Those of the facts whose own bytes are intact.
+    pub orphans: BTreeSet<FactId>,
     pub anchors: BTreeSet<Position>,
 }
 
@@ -56,17 +58,21 @@ impl Registry {
     }
 
     /// The records of `before` that cannot be read in `after` any more: their own bytes are damaged, or both copies
-    /// of an enrollment that they rest on, or the record of the subkey that they revoke.
+    /// of an enrollment that they rest on.
     pub fn destroyed(&self, before: &Image, after: &Image) -> Destroyed {
         let records = |image| Log::of(image, Some(self)).records().into_iter();
         let place = |record: &Stored| (record.segment, record.bytes.start, record.fact.id());
         let left: HashMap<_, _> = records(after).map(|record| (place(&record), record.is_readable)).collect();
-        // The library may still read a revocation from what is left of its subkey's record, until its own bytes go too.
-        let gone = records(before).filter(|record| {
-            left.get(&place(record)).is_none_or(|is_readable| record.is_readable && !is_readable)
-        });
-        let (facts, anchors) = gone.map(|record| (record.fact.id(), record.anchor)).unzip();
-        Destroyed { facts, anchors }
+        let mut destroyed = Destroyed::default();
+        for record in records(before) {
+            let is_readable = left.get(&place(&record));
+            if is_readable.is_none_or(|is_readable| record.is_readable && !is_readable) {
+                destroyed.facts.insert(record.fact.id());
+                destroyed.anchors.insert(record.anchor);
+                destroyed.orphans.extend(is_readable.map(|_| record.fact.id()));
+            }
+        }
+        destroyed
     }
 
     /// The records that cannot be read for want of those at `anchors`. A device may write one before it finds the damage.

@@ -53,10 +53,11 @@ impl Default for Settings {
 }
 
 impl Settings {
-    pub(super) fn store(&self, charter: &Fact, new_id: store::StoreId) -> store::StoreOptions {
+    pub(super) fn store(&self, charter: &Fact, seed: &[u8; 32]) -> store::StoreOptions {
         store::StoreOptions {
             roots: charter.as_charter().expect("the charter has been checked").roots[..].into(),
-            new_id,
+            new_id: store::StoreId::from_le_bytes(seed.as_chunks().0[0]),
+            nonce_key: blake3::derive_key("meetsync: the nonces of the log", seed),
             flush_after_facts: self.flush_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,
             caps: self.caps,

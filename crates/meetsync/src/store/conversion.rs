@@ -9,14 +9,17 @@ use super::Store;
 use super::compaction::Keep;
 use super::error::{Result, StoreError};
 use super::health::Health;
+use super::log::Form;
 use super::manifest::Manifest;
 use super::view::View;
 
-/// The free space that packing asks for, as a percentage of the old log. With the benchmarks' facts the
-/// packed log takes 39% and its index 22%, or twice that during a full merge. A store of small facts, or of
-/// only admins and devices, can take more. Packing then stops when space runs out, and removes what it has
+/// The free space that rewriting asks for, as a percentage of the old log. With the benchmarks' facts the new log
+/// takes 45% of one of format 12 and its index 22%, or twice that during a full merge. A store of small facts, or of
+/// only admins and devices, can take more. Rewriting then stops when space runs out, and removes what it has
 /// written.
-const USUAL_ROOM_PERCENT: u64 = 85;
+const ROOM_PERCENT_FOR_FORMAT_12: u64 = 90;
+/// The same room, beside a log that is packed already.
+const ROOM_PERCENT_FOR_FORMAT_13: u64 = 225;
 const RECORDS_PER_REPORT: usize = 1024;
 
 impl Store {
@@ -55,13 +58,14 @@ impl Store {
     /// The second step, if it is due. It reports the second half of `progress`.
     pub(super) fn pack_log(&self, progress: &mut dyn FnMut(u64, u64)) {
         let is_due = self.manifest.lock().indexing.has_unconverted_records;
-        let Some(old_bytes) = self.view().ok().filter(|_| is_due).map(|view| view.log.bytes_before(view.end))
-        else {
-            return;
-        };
-        let needs_bytes = old_bytes / 100 * USUAL_ROOM_PERCENT;
+        let Some(view) = self.view().ok().filter(|_| is_due) else { return };
+        let is_packed = matches!(view.records().next(), Some(Ok(first)) if first.form != Form::Unconverted);
+        let percent = if is_packed { ROOM_PERCENT_FOR_FORMAT_13 } else { ROOM_PERCENT_FOR_FORMAT_12 };
+        let needs_bytes = view.log.bytes_before(view.end) / 100 * percent;
+        // It would keep the old files, and their room, for as long as it is held.
+        drop(view);
         let packed = if self.has_room_for(needs_bytes) {
-            tracing::info!(needs_bytes, "packing the store's facts");
+            tracing::info!(needs_bytes, "rewriting the store's facts");
             self.rewrite_log(Keep::All, &mut |done, all| progress(all + done, 2 * all))
         } else {
             Err(StoreError::Full)
@@ -71,7 +75,7 @@ impl Store {
             Err(error) => tracing::warn!(
                 %error,
                 needs_bytes,
-                "the store works, but its facts are not packed yet; the next start tries again"
+                "the store works, but its facts are not converted yet; the next start tries again"
             ),
         }
     }

@@ -1,10 +1,11 @@
 //! Repairs a damaged store: keeps every intact record where it is, and rebuilds the index.
 //!
-//! No byte of a segment changes, since a snapshot may share the file. If any acknowledged fact is gone, the
-//! store no longer counts as caught up, so the device answers nothing until a complete meeting has brought
-//! the fact back. A failed read aborts the repair, which is tried again later: only bytes that were read and
-//! found wrong are given up.
+//! It first [restores](restoring) what it can. No other byte of a segment changes, since a snapshot may share the
+//! file. If any acknowledged fact is gone, the store no longer counts as caught up, so the device answers nothing
+//! until a complete meeting has brought the fact back. A failed read aborts the repair, which is tried again
+//! later: only bytes that were read and found wrong are given up.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -14,12 +15,12 @@ use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::{Index, TABLE_FILES};
-use super::log::{Extent, Form, Log, LogChecksum, PackedRecord, Position, Record, SEGMENTS, Staged};
+use super::log::{Extent, Log, LogChecksum, PackedRecord, Position, Record, SEGMENTS, Staged};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::salvage::Salvage;
 use super::view::View;
-use super::{ManifestCache, Store, files, opening};
+use super::{ManifestCache, Store, files, opening, restoring};
 use crate::fact::NetworkId;
 
 /// Rebuilding the index flushes this many times less often, since speed then matters more than memory.
@@ -33,6 +34,9 @@ impl Store {
         let mut appender = self.appender.lock();
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
+        // Restoring takes long, and a restart must not forget the damage meanwhile.
+        manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
+        restoring::restore(disk, &manifest)?;
         let head = unless_damaged(Head::read(disk))?;
         // A head that is older than the manifest cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
@@ -41,7 +45,6 @@ impl Store {
             && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
                 == Some(manifest.log_checksum);
         manifest.update(disk, |manifest| {
-            manifest.damage = Some(what.clone());
             if !is_same_log {
                 manifest.forget_past();
             }
@@ -136,7 +139,11 @@ impl Store {
             for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
                 let record = record?;
                 let (fact, mut bytes) = (record.fact.clone(), Vec::new());
-                let mut staged = Staged::new(Record { at: end, ..record }, &PackedRecord::whole(&fact));
+                let mut staged = Staged::new(
+                    Record { at: end, ..record },
+                    &PackedRecord::whole(&fact),
+                    &self.options.nonce_key,
+                );
                 staged.end_commit();
                 staged.write(&mut log_checksum, &mut bytes);
                 file.write_at(&bytes, end - start)?;
@@ -189,6 +196,7 @@ impl Store {
             health,
         );
         let all = view.log.bytes_before(Position::MAX);
+        let mut stranded = BTreeSet::new();
         for segment in segments {
             // Even with no intact record, it may have a card that others need.
             repaired.closed.push(Extent { end: segment.start, ..*segment });
@@ -200,7 +208,8 @@ impl Store {
                     }
                     _ => repaired.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
                 }
-                repaired.indexing.has_unconverted_records |= record.form == Form::Unconverted;
+                repaired.indexing.has_unconverted_records |= record.is_of_earlier_format;
+                spare_stranded_cards(&mut view, &record, &repaired.closed, &mut stranded)?;
                 self.index_privately(&mut view, &record)?;
                 if view.unflushed == 1 {
                     progress(view.log.bytes_before(record.at), all);
@@ -216,6 +225,9 @@ impl Store {
         if view.get(&record.fact.id())?.is_none() {
             view.end = record.at;
             view.index_record(record)?;
+        } else {
+            // A repair may find a fact twice, and records may refer to either card.
+            view.index_card_of(record);
         }
         if view.unflushed >= self.options.flush_after_facts.saturating_mul(FLUSH_FACTOR) {
             self.flush_privately(view)?;
@@ -241,6 +253,26 @@ impl Store {
         (view.index, view.unflushed) = (index, 0);
         Ok(())
     }
+}
+
+/// Gives a spare to each card that `record` refers to and that has outlived its own record, so that it has two copies
+/// again. `stranded` has those that were seen before.
+fn spare_stranded_cards(
+    view: &mut View,
+    record: &Record,
+    intact: &[Extent],
+    stranded: &mut BTreeSet<Position>,
+) -> Result<()> {
+    for at in view.log.cards_under(record)? {
+        let extent = intact.get(intact.partition_point(|extent| extent.end <= at));
+        if extent.is_none_or(|extent| at < extent.start)
+            && stranded.insert(at)
+            && let Some(card) = view.log.card_at(at)?
+        {
+            view.index_spare_card(at, &card);
+        }
+    }
+    Ok(())
 }
 
 /// Whether the acknowledged part of `old` is intact.

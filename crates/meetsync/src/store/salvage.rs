@@ -1,8 +1,8 @@
 //! Reading the records of a damaged segment.
 //!
-//! Past damage, nothing says where the next record begins, and the checksum has no secret. So what looks like one
-//! may lie inside a fact of a thief's, and may reach on into the next. Nor need damage show where it begins: a thief
-//! can plant the checksum that its record has with one bit flipped. So all of a damaged segment is verified again.
+//! Past damage that could not be [undone](super::restoring), nothing says where the next record begins. What looks
+//! like one may lie inside a fact of a thief's. In the records of earlier formats, which have no nonce, the damage
+//! need not even show where it begins. So all of a damaged segment is verified again.
 
 use std::collections::VecDeque;
 
@@ -27,7 +27,7 @@ pub(super) struct Salvage<'a> {
 impl<'a> Salvage<'a> {
     pub fn new(log: &Log, segment: &Extent, options: &'a StoreOptions) -> Result<Self> {
         let records = || log.records(segment.start, segment.end);
-        let is_damaged = !records().are_intact()?;
+        let is_damaged = records().first_damage()?.is_some();
         Ok(Self { records: records(), options, is_damaged, well_signed: VecDeque::new() })
     }
 

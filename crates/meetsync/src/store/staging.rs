@@ -7,15 +7,15 @@ use super::view::View;
 use crate::fact::{Fact, Key};
 
 impl View {
-    /// Packs the next record and makes it readable. It is not yet indexed or written.
-    pub(super) fn stage(&mut self, record: Record, may_pack: bool) -> Result<Record> {
+    /// Packs the next record and makes it readable. It is not yet indexed or written. It refers only to cards
+    /// that lie before `spared`, since each must have its spare on disk.
+    pub(super) fn stage(&mut self, record: Record, spared: Option<Position>) -> Result<Record> {
         let (fact, at) = (record.fact.clone(), self.end);
-        let packed = if may_pack && !record.pending {
-            PackedRecord::of(&fact, at, self)?
-        } else {
-            PackedRecord::whole(&fact)
+        let packed = match spared {
+            Some(end) if !record.pending => PackedRecord::of(&fact, at, &CardsBefore { view: self, end })?,
+            _ => PackedRecord::whole(&fact),
         };
-        let staged = Staged::new(Record { at, ..record }, &packed);
+        let staged = Staged::new(Record { at, ..record }, &packed, &self.nonce_key);
         let record = staged.record.clone();
         self.staged.push(staged);
         Ok(record)
@@ -28,21 +28,6 @@ impl View {
         let mut bytes = Vec::new();
         self.staged.iter().for_each(|staged| staged.write(log_checksum, &mut bytes));
         (std::mem::take(&mut self.staged).into_iter().map(|staged| staged.record).collect(), bytes)
-    }
-
-    /// Whether a position is already in the log. Nothing else may be cached, since a transaction can still
-    /// fail.
-    pub(super) fn is_written(&self, at: Position) -> bool {
-        self.staged.first().is_none_or(|first| at < first.record.at)
-    }
-}
-
-impl EarlierRecords for View {
-    type Error = StoreError;
-
-    fn via(&self, fact: &Fact) -> Result<Option<Record>> {
-        let via = fact.via().filter(|via| *via != self.network);
-        Ok(via.map(|via| self.link(&via)).transpose()?.flatten().map(|link| link.record()))
     }
 
     fn card_of(&self, key: &Key) -> Result<Option<Position>> {
@@ -58,10 +43,28 @@ impl EarlierRecords for View {
         Ok(Some(card))
     }
 
-    fn unrevoked(&self, key: &Key) -> Result<Option<Record>> {
-        if self.is_revoked(key)? {
-            return Ok(None);
-        }
-        Ok(self.enrollments(key)?.next().transpose()?.map(|link| link.record()))
+    /// Whether a position is already in the log. Nothing else may be cached, since a transaction can still
+    /// fail.
+    pub(super) fn is_written(&self, at: Position) -> bool {
+        self.staged.first().is_none_or(|first| at < first.record.at)
+    }
+}
+
+struct CardsBefore<'a> {
+    view: &'a View,
+    end: Position,
+}
+
+impl EarlierRecords for CardsBefore<'_> {
+    type Error = StoreError;
+
+    fn via(&self, fact: &Fact) -> Result<Option<Record>> {
+        let via = fact.via().filter(|via| *via != self.view.network);
+        let link = via.map(|via| self.view.link(&via)).transpose()?.flatten();
+        Ok(link.filter(|link| link.at < self.end).map(|link| link.record()))
+    }
+
+    fn card_of(&self, key: &Key) -> Result<Option<Position>> {
+        Ok(self.view.card_of(key)?.filter(|card| *card < self.end))
     }
 }

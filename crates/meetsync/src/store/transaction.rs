@@ -115,7 +115,7 @@ impl WriteTransaction<'_> {
     }
 
     fn stage(&mut self, record: Record) -> Result<()> {
-        let record = self.view.stage(record, self.may_pack)?;
+        let record = self.view.stage(record, self.may_pack.then_some(self.view.indexed))?;
         self.view.index_record(&record)
     }
 }

@@ -13,10 +13,11 @@ use meetsync_testkit::{Member, Network};
 
 use crate::bulk::{dock, says_yes, work_of};
 
-/// A whole record's flags, form and length, and then the fields of its fact before the body.
-const HEADER_BYTES: u64 = 4 + 77;
+/// A whole record's flags, nonce, checksum of the fact, form and length, and then the fields of its fact before the body.
+const HEADER_BYTES: u64 = FORM_OFFSET + 3 + 77;
+const FORM_OFFSET: u64 = 1 + 4 + 4;
 
-/// `packed` with the checksum that makes it a record of `fact` at `at`.
+/// `packed` with the checksum that makes it a record of `fact` at `at`, in format 13, which is still read.
 fn checksummed(at: u64, packed: &[u8], fact: &[u8]) -> Vec<u8> {
     let checksum = crc32fast::hash(&[&at.to_le_bytes(), packed, fact].concat());
     [packed, &checksum.to_le_bytes()].concat()
@@ -63,11 +64,12 @@ impl<'a> Victim<'a> {
         self.log_start + self.log.size().unwrap()
     }
 
-    /// Takes a fact of the thief's, whose `body` is made for the place where it will lie, and flips one bit of it.
+    /// Takes a fact of the thief's, whose `body` is made for the place where it will lie, and flips two bits of it, since
+    /// a repair would correct one.
     fn take_and_damage(&self, thief: &Member, body: impl FnOnce(u64) -> Vec<u8>) {
         let at = self.end();
         give(&self.device, &[wrapper(thief, body(at + HEADER_BYTES))]);
-        self.flip(at, 0x80);
+        self.flip(at, 0xc0);
     }
 
     fn flip(&self, at: u64, bit: u8) {
@@ -86,7 +88,7 @@ impl<'a> Victim<'a> {
     }
 }
 
-/// A device that took a fact with `smuggled` inside, had one bit of it flipped, and has mended its store.
+/// A device that took a fact with `smuggled` inside, had two bits of it flipped, and has mended its store.
 /// If the segment before `overlaps` its own, the repair moves the records first.
 fn after_damage(net: &Network, thief: &Member, smuggled: &[Fact], overlaps: bool) -> Device {
     let victim = Victim::new(net);
@@ -166,7 +168,7 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
         let (head, mut old_head) = (victim.disk.open("head").unwrap(), vec![0; 8192]);
         let len = head.read_at(&mut old_head, 0).unwrap();
         give(&victim.device, &[wrapper(thief, bytes.split_off(HEADER_BYTES as usize))]);
-        victim.flip(at + 1, 2);
+        victim.flip(at + FORM_OFFSET, 2);
         // A start takes bad bytes beyond the head for a torn write, and makes no repair.
         if !is_acknowledged {
             head.write_at(&old_head[..len], 0).unwrap();

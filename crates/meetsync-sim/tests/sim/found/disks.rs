@@ -184,7 +184,7 @@ fn a_compaction_keeps_the_record_with_which_a_fact_took_effect() -> Checked {
     node.stop(DiskFault::Kill);
     log.write_at(&[0; 600], admin.chain[0].bytes().len() as u64 + 100).unwrap();
     node.observer
-        .corrupted(Corruption::FlippedBit, script.env.registry.destroyed(&image, &node.disk.image()));
+        .corrupted(Corruption::LostSector, script.env.registry.destroyed(&image, &node.disk.image()));
     mend_after_losing_the_manifest(&mut node)?;
     node.add(&admin.chain)?;
     assert!(node.observer.model.holds(&excess[2]));

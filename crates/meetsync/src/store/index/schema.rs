@@ -67,6 +67,9 @@ keyspaces! {
     ToMark, to_mark(Ascending, Payload);
     /// The backlog's queue of spans to retire.
     ToRetire, to_retire(Ascending, Payload);
+    /// A copy of each card in the log, by its position, which the entry has in place of a record's. Only a repair
+    /// reads them.
+    SpareCards, spare_cards(Ascending, Payload);
 }
 
 impl Keyspace {

@@ -3,6 +3,7 @@
 //! The log is a series of segment files. A record's **position** is its offset in the whole log. A new
 //! segment begins only at a snapshot, a repair or a compaction.
 
+mod correction;
 mod format_12;
 mod packing;
 mod record;
@@ -22,10 +23,10 @@ use super::files::{self, CHECKSUM_BYTES, Series};
 use super::health::Health;
 use crate::fact::{Key, NetworkId};
 use crate::platform::{Disk, File};
-pub(super) use packing::{EarlierRecords, PackedRecord};
-pub use record::Record;
-use record::{BadRecord, MAX_RECORD_BYTES, UncheckedRecord};
-pub(super) use record::{Form, LogChecksum, Staged};
+pub(super) use packing::{Card, EarlierRecords, PackedRecord};
+use record::{BadRecord, UncheckedRecord};
+pub(super) use record::{Form, LogChecksum, MAX_RECORD_BYTES, Staged};
+pub use record::{NonceKey, Record};
 pub use records::Records;
 use unpacking::{RecordUnpacker, SignerSource, UnpackError};
 
@@ -205,6 +206,25 @@ impl Log {
             Err(BadRecord::TooShort) => Err(BadRecord::TooShort),
             _ => Err(unchecked.err().unwrap_or(BadRecord::Wrong)),
         })
+    }
+
+    /// The positions of the cards that an intact record refers to.
+    pub fn cards_under(&self, record: &Record) -> Result<Vec<Position>> {
+        if record.form != Form::Other {
+            return Ok(Vec::new());
+        }
+        let mut buffer = vec![0; record.len as usize];
+        let unchecked = UncheckedRecord::parse(record.at, self.bytes_at(record.at, &mut buffer)?);
+        Ok(unchecked.map_or_else(|_| Vec::new(), |unchecked| unchecked.packed.cards(record.at)))
+    }
+
+    /// The card that belongs at `at`, from whichever copy is left in the log.
+    pub fn card_at(&self, at: Position) -> Result<Option<Vec<u8>>> {
+        match (RecordUnpacker { log: self, source: SignerSource::FactsOrCards, members: Vec::new() }).card(at)
+        {
+            Err(UnpackError::Unreadable(error)) => Err(error),
+            card => Ok(card.ok()),
+        }
     }
 
     /// The raw bytes at a position, up to the end of its segment. They may lie in a damaged record, between

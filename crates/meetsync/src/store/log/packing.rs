@@ -2,9 +2,8 @@
 //! the rest.
 //!
 //! Thousands of records can refer to one enrollment of an admin or a device. So its record also has a
-//! **card**, a second copy of all that they need from it, and they are lost only if both the fact and the
-//! card are damaged. The only other reference is from a subkey's first revocation to its enrollment.
-//! `journal/packing.md` has the reasons.
+//! **card**, a second copy of all that they need from it, and the index has a third, the **spare card**. A
+//! revocation refers to nothing, so it is lost only with its own bytes. `journal/packing.md` has the reasons.
 
 use std::borrow::Cow;
 
@@ -49,6 +48,7 @@ pub enum PackedRecord<'a> {
         others: Vec<[u8; 32]>,
     },
     /// A subkey's revocation by its sponsor. It refers to the subkey's enrollment, which has the consent.
+    /// Only format 13 wrote these.
     Revocation(SignedPart),
 }
 
@@ -94,6 +94,10 @@ impl<'a> Card<'a> {
         Some(Self { fact_len, key: body.key.0, id: fact.id().0, scope: body.scope.as_str() })
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("any card can be packed")
+    }
+
     pub fn len(&self) -> usize {
         Self::FIXED_BYTES + if self.scope.len() < 0x80 { 1 } else { 2 } + self.scope.len()
     }
@@ -107,13 +111,25 @@ pub trait EarlierRecords {
     fn via(&self, fact: &Fact) -> Result<Option<Record>, Self::Error>;
     /// The position of a card of `key`.
     fn card_of(&self, key: &Key) -> Result<Option<Position>, Self::Error>;
-    /// The first enrollment of a key that is not revoked yet.
-    fn unrevoked(&self, key: &Key) -> Result<Option<Record>, Self::Error>;
 }
 
 impl<'a> PackedRecord<'a> {
     pub fn whole(fact: &'a Fact) -> Self {
         Card::of(fact).map_or(Self::Whole(fact.bytes()), |card| Self::Signer { fact: fact.bytes(), card })
+    }
+
+    /// The positions of the cards that it refers to, if it lies at `at`.
+    pub fn cards(&self, at: Position) -> Vec<Position> {
+        let (signed, steps) = match self {
+            Self::Subkey { signed, .. } => (signed, &[][..]),
+            Self::Roster { signed, cards, .. } => (signed, &cards[..]),
+            _ => return Vec::new(),
+        };
+        let members = steps.iter().scan(at, |card, step| {
+            *card = card.saturating_sub(*step);
+            Some(*card)
+        });
+        members.chain([at.saturating_sub(signed.rests_on)]).collect()
     }
 
     /// Packs a valid fact whose record will be at position `at`.
@@ -148,15 +164,6 @@ impl<'a> PackedRecord<'a> {
                 let team = (body.team != *scope).then_some(Cow::Borrowed(&body.team));
                 Self::Roster { signed: signed(card), team, version: body.version, cards, others }
             }
-            (Body::Revocation(body), _) => match earlier.unrevoked(&body.key)? {
-                Some(subkey)
-                    if subkey.form == Form::Subkey
-                        && sponsors_proof(&subkey.fact).as_ref() == Some(&body.proof) =>
-                {
-                    Self::Revocation(signed(subkey.at))
-                }
-                _ => Self::whole(fact),
-            },
             _ => Self::whole(fact),
         })
     }

@@ -1,16 +1,25 @@
-//! A record of the log: flags, a packed fact and a checksum.
+//! A record of the log: flags, a nonce, the fact's checksum, the packed fact and the record's own checksum.
 //!
-//! The checksum covers the record's position, its bytes, and the unpacked fact. So what a record takes from
-//! other records needs no check of its own. The last record of a commit also includes the [`LogChecksum`] of
-//! all before it.
+//! The fact's checksum is of the fact as it unpacks, so what a record takes from other records needs no check of
+//! its own. The record's checksum covers only its position and its bytes, and so can point to a flipped bit.
+//!
+//! No peer can predict the nonce. So a thief cannot make a fact whose record still passes when it is damaged, and
+//! what it plants in a fact cannot reach over the next record.
+//!
+//! The last record of a commit also includes the [`LogChecksum`] of all before it.
+//!
+//! A record of format 13 has no nonce, and one checksum for its position, its bytes and the fact.
 
 use super::Position;
 use super::packing::PackedRecord;
 use crate::fact::Fact;
 use crate::fact::limits::MAX_FACT_BYTES;
-use crate::store::files::CHECKSUM_BYTES;
+use crate::store::files::{self, CHECKSUM_BYTES};
 
-pub const MAX_RECORD_BYTES: usize = MAX_FACT_BYTES + 16;
+pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_FACT_BYTES + 16;
+const NONCE_BYTES: usize = 4;
+/// All that comes before the packed fact.
+const HEADER_BYTES: usize = 1 + NONCE_BYTES + CHECKSUM_BYTES;
 
 const PENDING: u8 = 1;
 const ENDS_COMMIT: u8 = 2;
@@ -18,11 +27,15 @@ const EXCESS: u8 = 4;
 const OF_MEMBER: u8 = 8;
 const FLAGS: u8 = PENDING | ENDS_COMMIT | EXCESS | OF_MEMBER;
 /// The other bits of the first byte. They rule out most bytes at once when a repair searches for records.
-const MARKER: u8 = 0xa0;
+const MARKER: u8 = 0xb0;
+const MARKER_OF_FORMAT_13: u8 = 0xa0;
 
 /// A running checksum of a segment up to some point, and zero at its start. After a commit, it is the last
 /// record's checksum.
 pub type LogChecksum = [u8; CHECKSUM_BYTES];
+
+/// The secret from which nonces are made. It is drawn at each start, and never stored.
+pub type NonceKey = [u8; 32];
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -35,6 +48,7 @@ pub struct Record {
     /// It revokes an admin or a device, although the enrollment that showed this may be gone.
     pub(in crate::store) is_of_member: bool,
     pub(in crate::store) ends_commit: bool,
+    pub(in crate::store) is_of_earlier_format: bool,
     pub(in crate::store) form: Form,
     pub(in crate::store) len: u32,
 }
@@ -44,8 +58,6 @@ pub struct Record {
 pub enum Form {
     /// With a card at that position, for the facts that its key signs and the rosters that list it.
     Signer(Position),
-    /// Its key's revocation can refer to it.
-    Subkey,
     /// It refers to no other record.
     Whole,
     /// As format 12 wrote every fact.
@@ -56,13 +68,14 @@ pub enum Form {
 impl Record {
     /// A valid fact that lies at `at`, or is supposed to.
     pub(crate) fn valid(fact: Fact, at: Position) -> Self {
-        Self::with_flags(fact, at, 0, Form::Other, 0)
+        Self::with_flags(fact, at, MARKER, Form::Other, 0)
     }
 
     pub(super) fn with_flags(fact: Fact, at: Position, flags: u8, form: Form, len: usize) -> Self {
         let [pending, ends_commit, is_excess, is_of_member] =
             [PENDING, ENDS_COMMIT, EXCESS, OF_MEMBER].map(|flag| flags & flag != 0);
-        Self { fact, at, pending, is_excess, is_of_member, ends_commit, form, len: len as u32 }
+        let (is_of_earlier_format, len) = (flags & !FLAGS != MARKER, len as u32);
+        Self { fact, at, pending, is_excess, is_of_member, ends_commit, is_of_earlier_format, form, len }
     }
 
     pub(in crate::store) fn end(&self) -> Position {
@@ -84,15 +97,20 @@ impl Record {
 #[derive(Clone)]
 pub struct Staged {
     pub record: Record,
+    /// Its bytes from the nonce to the end of the packed fact.
     packed: Vec<u8>,
 }
 
 impl Staged {
-    pub fn new(record: Record, packed: &PackedRecord) -> Self {
-        let bytes = postcard::to_extend(packed, Vec::with_capacity(192)).expect("any fact can be packed");
+    pub fn new(record: Record, packed: &PackedRecord, key: &NonceKey) -> Self {
+        let mut bytes = Vec::with_capacity(192);
+        bytes.extend(&blake3::keyed_hash(key, &record.at.to_le_bytes()).as_bytes()[..NONCE_BYTES]);
+        bytes.extend(fact_checksum(&record.fact));
+        let bytes = postcard::to_extend(packed, bytes).expect("any fact can be packed");
         let (form, len) =
             (form_of(packed, record.at, bytes.len()), (1 + bytes.len() + CHECKSUM_BYTES) as u32);
-        Self { record: Record { form, len, ends_commit: false, ..record }, packed: bytes }
+        let record = Record { form, len, ends_commit: false, is_of_earlier_format: false, ..record };
+        Self { record, packed: bytes }
     }
 
     /// Makes it the last of its commit, and returns where it then ends.
@@ -108,7 +126,7 @@ impl Staged {
         out.push(self.record.first_byte());
         out.extend(&self.packed);
         out.extend(log_checksum.iter().filter(|_| self.record.ends_commit));
-        let checksum = checksum(self.record.at, &out[start..], &self.record.fact);
+        let checksum = files::checksum(self.record.at, &out[start..]);
         out.extend(checksum);
         *log_checksum = if self.record.ends_commit {
             checksum
@@ -136,9 +154,13 @@ pub enum BadRecord {
 
 impl<'a> UncheckedRecord<'a> {
     pub fn parse(at: Position, bytes: &'a [u8]) -> Result<Self, BadRecord> {
-        let (first, body) =
-            bytes.split_first().filter(|(first, _)| *first & !FLAGS == MARKER).ok_or(BadRecord::Wrong)?;
-        let (packed, rest) = postcard::take_from_bytes(body).map_err(|error| match error {
+        let (first, body) = bytes.split_first().ok_or(BadRecord::Wrong)?;
+        let after_header = match first & !FLAGS {
+            MARKER => bytes.get(HEADER_BYTES..).ok_or(BadRecord::TooShort)?,
+            MARKER_OF_FORMAT_13 => body,
+            _ => return Err(BadRecord::Wrong),
+        };
+        let (packed, rest) = postcard::take_from_bytes(after_header).map_err(|error| match error {
             postcard::Error::DeserializeUnexpectedEnd => BadRecord::TooShort,
             _ => BadRecord::Wrong,
         })?;
@@ -150,25 +172,43 @@ impl<'a> UncheckedRecord<'a> {
         Ok(Self { at, packed, form, bytes, checksum: rest.first_chunk().ok_or(BadRecord::TooShort)? })
     }
 
+    pub fn len(&self) -> usize {
+        self.bytes.len() + CHECKSUM_BYTES
+    }
+
+    pub fn is_of_format_13(&self) -> bool {
+        self.bytes[0] & !FLAGS == MARKER_OF_FORMAT_13
+    }
+
+    /// Whether its own bytes are those that were written. One of format 13 cannot tell.
+    pub fn is_sound(&self) -> bool {
+        !self.is_of_format_13() && files::checksum(self.at, self.bytes) == *self.checksum
+    }
+
     /// The record, if `fact` is the one that was written.
     pub fn confirm(&self, fact: Fact) -> Option<Record> {
-        let is_intact = checksum(self.at, self.bytes, &fact) == *self.checksum;
-        is_intact.then(|| {
-            Record::with_flags(fact, self.at, self.bytes[0], self.form, self.bytes.len() + CHECKSUM_BYTES)
-        })
+        let is_intact = if self.is_of_format_13() {
+            checksum_of_format_13(self.at, self.bytes, &fact) == *self.checksum
+        } else {
+            self.is_sound() && self.bytes[1 + NONCE_BYTES..HEADER_BYTES] == fact_checksum(&fact)
+        };
+        is_intact.then(|| Record::with_flags(fact, self.at, self.bytes[0], self.form, self.len()))
     }
 }
 
 fn form_of(packed: &PackedRecord, at: Position, packed_len: usize) -> Form {
     match packed {
         PackedRecord::Signer { card, .. } => Form::Signer(at + (1 + packed_len - card.len()) as u64),
-        PackedRecord::Subkey { .. } => Form::Subkey,
         PackedRecord::Whole(_) => Form::Whole,
         _ => Form::Other,
     }
 }
 
-fn checksum(at: Position, bytes: &[u8], fact: &Fact) -> [u8; CHECKSUM_BYTES] {
+fn fact_checksum(fact: &Fact) -> [u8; CHECKSUM_BYTES] {
+    crc32fast::hash(fact.bytes()).to_le_bytes()
+}
+
+fn checksum_of_format_13(at: Position, bytes: &[u8], fact: &Fact) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     for part in [&at.to_le_bytes(), bytes, fact.bytes()] {
         hasher.update(part);

@@ -34,14 +34,14 @@ impl Records {
         Ok(None)
     }
 
-    /// Whether the bytes are records from end to end. If not, it reports no damage.
-    pub(in crate::store) fn are_intact(mut self) -> Result<bool> {
+    /// Where the bytes first fail to be a record, if anywhere. It reports no damage.
+    pub(in crate::store) fn first_damage(mut self) -> Result<Option<Position>> {
         while self.skip_gap() {
             if self.parse_here()?.is_none() {
-                return Ok(false);
+                return Ok(Some(self.position));
             }
         }
-        Ok(true)
+        Ok(None)
     }
 
     /// Moves over a gap between extents, and says whether anything is left.

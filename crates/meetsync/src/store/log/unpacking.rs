@@ -1,4 +1,4 @@
-//! Rebuilds a packed fact from its record. Only the record's checksum says whether the result is right.
+//! Rebuilds a packed fact from its record. Only the fact's checksum says whether the result is right.
 
 use super::packing::{Card, MAX_PACKED_MEMBERS, PackedRecord, SignedPart, SubkeyTerms, sponsors_proof};
 use super::record::UncheckedRecord;
@@ -36,6 +36,7 @@ impl From<StoreError> for UnpackError {
 type Result<T> = std::result::Result<T, UnpackError>;
 
 struct SignerInfo {
+    fact_len: u16,
     key: Key,
     id: FactId,
     scope: Scope,
@@ -91,6 +92,12 @@ impl RecordUnpacker<'_> {
         }
     }
 
+    /// The bytes of the card that belongs at `at`.
+    pub fn card(&self, at: Position) -> Result<Vec<u8>> {
+        let SignerInfo { fact_len, key, id, scope } = self.signer(at)?;
+        Ok(Card { fact_len, key: key.0, id: id.0, scope: scope.as_str() }.to_bytes())
+    }
+
     fn assemble(&self, author: Key, via: Option<FactId>, signed: &SignedPart, body: Body) -> Result<Fact> {
         let statement =
             Statement { network_tag: self.log.network.network_tag(), author, via, date: signed.date, body };
@@ -115,10 +122,12 @@ impl RecordUnpacker<'_> {
             && let Some(fact) = self.fact_before(at, card.as_ref())?
             && let Some(Enrollment { key, scope, .. }) = fact.as_enrollment()
         {
-            return Ok(SignerInfo { key: *key, id: fact.id(), scope: scope.clone() });
+            let fact_len = fact.bytes().len() as u16;
+            return Ok(SignerInfo { fact_len, key: *key, id: fact.id(), scope: scope.clone() });
         }
-        let Card { key, id, scope, .. } = card.ok_or(UnpackError::Garbled)?;
+        let Card { fact_len, key, id, scope } = card.ok_or(UnpackError::Garbled)?;
         Ok(SignerInfo {
+            fact_len,
             key: Key(key),
             id: FactId(id),
             scope: scope.parse().map_err(|_| UnpackError::Garbled)?,

@@ -147,7 +147,7 @@ fn a_device_that_lost_a_revocation_answers_nothing_until_a_peer_has_brought_it_b
     let phone = phone.holding(&[tablet.enrollment(), revocation.clone()]);
     meet(&phone, &peer);
     let (segment, offset) = tamper::locate(&*phone.disk, &revocation);
-    tamper::flip_bit(&*phone.disk, &segment, offset + 50);
+    tamper::spoil_byte(&*phone.disk, &segment, offset + 50);
     // The meeting has left the intact record in the cache.
     phone.release_memory().unwrap();
 

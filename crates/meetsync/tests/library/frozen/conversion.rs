@@ -228,7 +228,12 @@ fn an_old_snapshot_of_either_provenance_catches_a_device_up() {
         provision(&platform, snapshot.clone(), provenance, &settings(), &mut |_, _| {}).unwrap();
         let phone = open(platform.disk);
         assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts, "{provenance:?}");
-        assert!(phone.status().unwrap().caught_up && is_packed(&*phone.disk), "{provenance:?}");
+        assert!(
+            phone.status().unwrap().caught_up && is_rewritten(&*phone.disk, FIRST_FORMAT),
+            "{provenance:?}"
+        );
+        // From outside, the subkey comes in one commit with its sponsor, and is stored whole.
+        assert_eq!(is_packed(&*phone.disk), provenance == Provenance::ThisMachine);
         assert!(tamper::contents(&*snapshot) == image);
     }
 }

@@ -159,7 +159,7 @@ fn the_second_copy_restores_the_revocation_of_a_notice_whose_via_is_lost_or_whos
     let (fixture, copy) = (Fixture::new(), empty());
     let phone = Phone::with_copy(empty(), copy.clone(), &fixture.root, settings()).holding(&fixture.facts());
     let (segment, offset) = tamper::locate(&*phone.disk, &fixture.coordinator.enrollment());
-    tamper::flip_bit(&*phone.disk, &segment, offset);
+    tamper::spoil_byte(&*phone.disk, &segment, offset);
     for store in [&*phone.disk, &*empty()] {
         let unguarded = Phone::on(tamper::copy_of(store), &fixture.root, settings());
         unguarded.tidy();

@@ -1,4 +1,4 @@
-//! Packed records give every fact back byte for byte, and damage to one costs no more than what rests on it alone.
+//! Packed records give every fact back byte for byte, and damage to one costs no other.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -74,15 +74,16 @@ impl Fixture {
         let special = enroll(&other, "special", Role::Subkey, &extras);
         let unknown = admin.enroll("unknown", Role::Device, "n");
         let mut facts = [&admin, &one, &other, &gone, &usual, &special].map(Member::enrollment).to_vec();
-        let phone = Phone::caught_up(&root).holding(&facts[..2]).holding(&facts[2..5]);
+        let phone = Phone::caught_up(&root).holding(&facts[..2]).holding(&facts[2..4]);
+        // Records refer only to cards that the index has on disk.
+        phone.tidy();
+        let phone = phone.holding(&facts[4..5]);
         phone.snapshot(&MemoryDisk::default()).unwrap();
-        let packed = [
-            admin.roster("n", 1, &[&one, &other]),
-            admin.roster("n/below", 2, &[&one, &other, &unknown]),
+        let packed =
+            [admin.roster("n", 1, &[&one, &other]), admin.roster("n/below", 2, &[&one, &other, &unknown])];
+        let whole = [
             one.revoke(&usual),
             other.revoke(&special),
-        ];
-        let whole = [
             admin.revoke(&gone),
             admin.revoke(&usual),
             admin.notice(&admin.revoke(&unknown)),
@@ -99,6 +100,15 @@ impl Fixture {
     fn lost_to(&self, spoil: impl FnOnce(&dyn Disk)) -> Vec<Fact> {
         let disk = copy_of(&*self.phone.disk);
         spoil(&*disk);
+        let phone = self.mended(disk);
+        let lost = lacking(&phone, &self.facts);
+        assert_eq!(phone.status().unwrap().caught_up, lost.is_empty());
+        assert_holds(&phone.holding(&lost).restart(), &self.facts);
+        lost
+    }
+
+    /// It must find the damage, and give no wrong fact before.
+    fn mended(&self, disk: Arc<dyn Disk>) -> Phone {
         let phone = Phone::on(disk, &self.root, settings());
         for fact in &self.facts {
             match phone.fact(&fact.id()) {
@@ -108,10 +118,7 @@ impl Fixture {
         }
         assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Disk(DiskError::Damaged(_)))));
         phone.tidy();
-        let lost = lacking(&phone, &self.facts);
-        assert!(!phone.status().unwrap().caught_up);
-        assert_holds(&phone.holding(&lost).restart(), &self.facts);
-        lost
+        phone
     }
 }
 
@@ -124,34 +131,39 @@ fn lacking(phone: &Phone, facts: &[Fact]) -> Vec<Fact> {
     facts.iter().filter(|fact| !held.contains(&fact.id())).cloned().collect()
 }
 
+fn places_in_log(disk: &dyn Disk) -> impl Iterator<Item = (String, usize)> {
+    let segments = tamper::contents(disk).into_iter().filter(|(name, _)| name.starts_with("facts-"));
+    segments.flat_map(|(name, bytes)| (0..bytes.len()).map(move |offset| (name.clone(), offset)))
+}
+
 #[test]
-fn a_flipped_bit_costs_one_fact_or_a_subkey_and_its_revocation() {
+fn a_flipped_bit_costs_nothing() {
     let fixture = Fixture::new();
-    let segments =
-        tamper::contents(&*fixture.phone.disk).into_iter().filter(|(name, _)| name.starts_with("facts-"));
-    let places =
-        segments.flat_map(|(name, bytes)| (0..bytes.len()).map(move |offset| (name.clone(), offset)));
-    let mut losses = HashSet::new();
-    for (name, offset) in places {
-        let lost = fixture.lost_to(|disk| tamper::flip_bit(disk, &name, offset));
-        match &lost[..] {
-            [_] => {}
-            [subkey, revocation] => {
-                assert_eq!(subkey.as_enrollment().unwrap().role, Role::Subkey);
-                assert_eq!(
-                    (revocation.revoked_key(), revocation.author()),
-                    (subkey.subject(), subkey.author())
-                );
-            }
-            _ => panic!("a bit at {offset} of {name} cost {lost:?}"),
-        }
-        losses.insert((lost[0].id(), lost.len()));
+    let sound = tamper::contents(&*fixture.phone.disk);
+    for (name, offset) in places_in_log(&*fixture.phone.disk) {
+        let disk = copy_of(&*fixture.phone.disk);
+        tamper::flip_bit(&*disk, &name, offset);
+        let phone = fixture.mended(disk);
+        assert!(tamper::contents(&*phone.disk)[&name] == sound[&name], "a bit at {offset} of {name}");
+        assert!(phone.status().unwrap().caught_up, "a bit at {offset} of {name}");
+        assert_holds(&phone, &fixture.facts);
     }
-    assert_eq!(
-        losses.len(),
-        fixture.facts.len() + 2,
-        "each fact alone, and both subkeys with their revocations"
-    );
+}
+
+#[test]
+fn a_spoilt_byte_costs_one_fact_unless_it_is_in_a_card() {
+    let fixture = Fixture::new();
+    let is_in_card = |name: &String, offset: usize| {
+        let mut cards = fixture.facts[..4].iter().map(|fact| card_of(&*fixture.phone.disk, fact));
+        cards.any(|(segment, card)| segment == *name && (card..=card + CARD_FIXED_BYTES).contains(&offset))
+    };
+    let mut losses = HashSet::new();
+    for (name, offset) in places_in_log(&*fixture.phone.disk) {
+        let lost = fixture.lost_to(|disk| tamper::spoil_byte(disk, &name, offset));
+        assert_eq!(lost.len(), usize::from(!is_in_card(&name, offset)), "{offset} of {name} cost {lost:?}");
+        losses.extend(lost.iter().map(Fact::id));
+    }
+    assert_eq!(losses.len(), fixture.facts.len());
 }
 
 #[test]
@@ -164,7 +176,8 @@ fn a_roster_takes_each_member_from_whichever_copy_is_left() {
                 disk.open(&segment).unwrap().write_at(&[0; CARD_FIXED_BYTES], card as u64).unwrap();
                 let (segment, fact) = tamper::locate(disk, without_fact);
                 // In its key, where it still decodes.
-                tamper::flip_bit(disk, &segment, fact + 90);
+                tamper::spoil_byte(disk, &segment, fact + 90);
+                tamper::remove_index(disk);
             });
             assert_eq!(lost, [first.clone(), second.clone()]);
         }
@@ -172,31 +185,39 @@ fn a_roster_takes_each_member_from_whichever_copy_is_left() {
 }
 
 #[test]
-fn both_copies_take_along_what_rests_on_them_and_nothing_else() {
+fn only_all_three_copies_take_along_what_rests_on_them_and_nothing_else() {
     let fixture = Fixture::new();
-    let lost = fixture.lost_to(|disk| {
+    let spoil_both = |disk: &dyn Disk| {
         let (segment, card) = card_of(disk, &fixture.members[1].enrollment());
         tamper::flip_bit(disk, &segment, card - 1);
         tamper::flip_bit(disk, &segment, card + CARD_KEY);
+    };
+    assert_eq!(fixture.lost_to(spoil_both), fixture.facts[1..2]);
+    let lost = fixture.lost_to(|disk| {
+        spoil_both(disk);
+        tamper::remove_index(disk);
     });
-    // The device, its subkey, the two rosters that list it, and its revocation of the subkey.
-    assert_eq!(lost, [1, 4, 6, 7, 8].map(|place| fixture.facts[place].clone()));
+    // The device, its subkey, and the two rosters that list it.
+    assert_eq!(lost, [1, 4, 6, 7].map(|place| fixture.facts[place].clone()));
 }
 
 #[test]
 fn nothing_new_rests_on_a_record_that_a_repair_gave_up() {
     let Fixture { members: [admin, one, other], facts, phone, .. } = Fixture::new();
     let (segment, card) = card_of(&*phone.disk, &one.enrollment());
-    tamper::flip_bit(&*phone.disk, &segment, card - 1);
+    tamper::spoil_byte(&*phone.disk, &segment, card - 1);
     phone.audit(&mut |_, _| {}).unwrap_err();
     phone.tidy();
     let phone = phone.holding(&facts);
     assert_holds(&phone, &facts);
+    phone.release_memory().unwrap();
     let later = [admin.roster("n", 3, &[&one, &other])];
     let phone = phone.holding(&later);
 
     tamper::flip_bit(&*phone.disk, &segment, card + CARD_KEY);
     phone.audit(&mut |_, _| {}).unwrap_err();
+    // Or the spare card would make up for it.
+    tamper::remove_index(&*phone.disk);
     phone.tidy();
     assert_eq!(phone.fact(&later[0].id()).unwrap().as_ref(), Some(&later[0]));
 }
@@ -227,7 +248,9 @@ fn what_a_device_signs_itself_stays_whole_through_a_compaction() {
     let Fixture { root, members: [admin, one, _], facts, .. } = Fixture::new();
     let junk = root.enroll("junk", Role::Device, "n");
     let cut_off = [junk.enrollment(), junk.subkeys(1).remove(0), root.revoke(&junk)];
-    let phone = Phone::caught_up(&admin).holding(&facts).holding(&cut_off);
+    let phone = Phone::caught_up(&admin).holding(&facts[..4]);
+    phone.release_memory().unwrap();
+    let phone = phone.holding(&facts).holding(&cut_off);
     let own = phone.sign_roster(scope("n"), None, vec![one.key()], WhenStale::SignAnyway).unwrap();
     assert!(is_stored_whole(&*phone.disk, &own));
     assert_eq!(phone.compact(&mut |_, _| {}).unwrap().dropped_facts, 1);
@@ -348,6 +371,8 @@ impl Story {
 
     fn add(&mut self, fact: Fact) {
         self.phone.add(std::slice::from_ref(&fact));
+        // A flush, so that the next fact can be packed against this one.
+        self.phone.release_memory().unwrap();
         if !self.facts.contains(&fact) {
             self.facts.push(fact);
         }
@@ -359,7 +384,7 @@ impl Story {
             return;
         }
         let (segment, card) = card_of(&*self.phone.disk, &enrollment);
-        tamper::flip_bit(&*self.phone.disk, &segment, if of_card { card + CARD_KEY } else { card - 1 });
+        tamper::spoil_byte(&*self.phone.disk, &segment, if of_card { card + CARD_KEY } else { card - 1 });
         self.phone.audit(&mut |_, _| {}).unwrap_err();
         self.phone.tidy();
         // It has a second record if its `via` was once lost.

@@ -79,7 +79,10 @@ fn spoilt(image: &Image) -> impl Iterator<Item = Arc<dyn Disk>> {
         let offsets = (0..bytes.len()).rev().step_by(bytes.len().div_ceil(16));
         let cut = move |at| with(&|disk| disk.open(name).unwrap().truncate(at as u64).unwrap());
         let flipped = move |at| with(&|disk| tamper::flip_bit(disk, name, at));
-        offsets.flat_map(move |at| [cut(at), flipped(at)]).chain([with(&|disk| disk.remove(name).unwrap())])
+        let spoilt = move |at| with(&|disk| tamper::spoil_byte(disk, name, at));
+        offsets
+            .flat_map(move |at| [cut(at), flipped(at), spoilt(at)])
+            .chain([with(&|disk| disk.remove(name).unwrap())])
     })
 }
 
@@ -88,7 +91,7 @@ fn a_thief_cannot_undo_its_revocation_after_damage_a_wipe_or_an_old_copy_of_the_
     let fixture = Fixture::new();
     let hit = tamper::disk_with(fixture.store.clone());
     let (segment, offset) = tamper::locate(&*hit, &fixture.revocation);
-    tamper::flip_bit(&*hit, &segment, offset + 150);
+    tamper::spoil_byte(&*hit, &segment, offset + 150);
     for store in [hit, empty(), tamper::disk_with(fixture.store_before.clone())] {
         let unguarded = Phone::on(tamper::copy_of(&*store), &fixture.owner, settings());
         assert!(fixture.thief_gets_back_in(&unguarded), "the fault is too mild to test anything");
@@ -183,7 +186,7 @@ fn a_sound_disk_is_at_no_moment_of_a_repair_said_to_have_failed() {
     let fixture = Fixture::new();
     let hit = tamper::disk_with(fixture.store.clone());
     let (segment, offset) = tamper::locate(&*hit, &fixture.revocation);
-    tamper::flip_bit(&*hit, &segment, offset + 150);
+    tamper::spoil_byte(&*hit, &segment, offset + 150);
     let phone = fixture.open(hit, tamper::disk_with(fixture.copy.clone()));
     _ = phone.audit(&mut |_, _| {});
     let (device, errors) = (Device::clone(&phone), Arc::new(Mutex::new(Vec::new())));
@@ -500,7 +503,7 @@ fn two_repairs_of_one_old_store_are_not_taken_for_the_same() {
     let (copy, store) = (tamper::disk_with(fixture.copy.clone()), tamper::disk_with(fixture.store.clone()));
     let backup = tamper::copy_of(&*store);
     let (segment, offset) = tamper::locate(&*store, &fixture.stolen.enrollment());
-    tamper::flip_bit(&*store, &segment, offset);
+    tamper::spoil_byte(&*store, &segment, offset);
     assert!(!fixture.thief_gets_back_in(&fixture.open(store, copy.clone())));
 
     backup.remove(&segment).unwrap();

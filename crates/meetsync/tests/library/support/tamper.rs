@@ -31,6 +31,13 @@ pub fn flip_bit(disk: &dyn Disk, name: &str, offset: usize) {
     file.write_at(&[byte[0] ^ (1 << (offset % 8))], offset as u64).unwrap();
 }
 
+/// Two bits of one byte, which a repair cannot correct.
+pub fn spoil_byte(disk: &dyn Disk, name: &str, offset: usize) {
+    let (file, mut byte) = (disk.open(name).unwrap(), [0]);
+    file.read_at(&mut byte, offset as u64).unwrap();
+    file.write_at(&[byte[0] ^ 3u8.rotate_left(offset as u32)], offset as u64).unwrap();
+}
+
 pub fn remove_index(disk: &dyn Disk) {
     for name in disk.list().unwrap().iter().filter(|name| name.starts_with("index-")) {
         disk.remove(name).unwrap();
@@ -49,19 +56,21 @@ pub fn locate(disk: &dyn Disk, fact: &Fact) -> (String, usize) {
 /// Puts other bytes in the place of a fact that is stored whole and has no card, under a good checksum, as an
 /// attacker who knows the format would.
 pub fn substitute(disk: &dyn Disk, fact: &Fact, other: &[u8]) {
-    const HEADER_BYTES: usize = 4;
+    // The flags, the nonce, the fact's checksum, the form and the length.
+    const HEADER_BYTES: usize = 1 + 4 + 4 + 1 + 2;
     const ENDS_COMMIT: u8 = 2;
     assert_eq!(other.len(), fact.bytes().len());
     let (name, offset) = locate(disk, fact);
     let (segment, start, end) = (&contents(disk)[&name], offset - HEADER_BYTES, offset + other.len());
-    assert_eq!(segment[start + 1], 0, "it is not stored whole");
+    assert_eq!(segment[start + 9], 0, "it is not stored whole");
     let history = &segment[end..end + if segment[start] & ENDS_COMMIT == 0 { 0 } else { 4 }];
     let position = u64::from_str_radix(&name["facts-".len()..], 16).unwrap() + start as u64;
-    let checksum =
-        crc32fast::hash(&[&position.to_le_bytes(), &segment[start..offset], other, history, other].concat());
+    let of_fact = crc32fast::hash(other).to_le_bytes();
+    let record = [&segment[start..start + 5], &of_fact, &segment[start + 9..offset], other, history].concat();
+    let checksum = crc32fast::hash(&[&position.to_le_bytes(), &record[..]].concat());
     disk.open(&name)
         .unwrap()
-        .write_at(&[other, history, &checksum.to_le_bytes()].concat(), offset as u64)
+        .write_at(&[&record[..], &checksum.to_le_bytes()].concat(), start as u64)
         .unwrap();
 }
 

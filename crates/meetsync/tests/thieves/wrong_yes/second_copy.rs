@@ -73,7 +73,7 @@ fn a_subkeys_revocation_outlasts_an_old_copy_of_the_store() {
     assert!(!is_trusted_again(Role::Subkey, Fault::OldStore));
 }
 
-/// A revocation that this device did not sign is stored packed, against the subkey's enrollment.
+/// Format 13 stored a revocation that this device did not sign packed, against the subkey's enrollment.
 #[test]
 fn a_subkeys_revocation_outlasts_a_flipped_bit_in_its_enrollment() {
     let (net, disks) = (Network::new(), Disks::default());

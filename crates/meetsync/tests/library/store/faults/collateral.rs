@@ -5,7 +5,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
-use super::support::{LOG, Tablet, dock, find, says_yes};
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find, says_yes};
 
 const SECTOR: usize = 4096;
 
@@ -50,6 +50,14 @@ fn nor_does_the_loss_of_the_sector_with_the_sponsors_enrollment() {
     let damage = |tablet: &Tablet, sponsor: &Member, _: &[Member]| {
         let start = find(&tablet.log(), sponsor.enrollment().bytes()) / SECTOR * SECTOR;
         tablet.store.corrupt(LOG, |bytes| bytes[start..start + SECTOR].fill(0));
+    };
+    assert_eq!(after(damage), (100, 0));
+}
+
+#[test]
+fn nor_does_damage_to_a_subkeys_enrollment_that_cannot_be_corrected() {
+    let damage = |tablet: &Tablet, _: &Member, subkeys: &[Member]| {
+        tablet.flip(find(&tablet.log(), &subkeys[0].key().0), BEYOND_CORRECTION)
     };
     assert_eq!(after(damage), (100, 0));
 }

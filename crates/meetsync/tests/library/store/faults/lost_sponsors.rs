@@ -5,7 +5,7 @@ use meetsync::fact::Fact;
 use meetsync_testkit::network::count_held;
 use meetsync_testkit::{Member, Network};
 
-use super::support::{Tablet, find};
+use super::support::{BEYOND_CORRECTION, Tablet, find};
 
 /// The most bytes of the log that are indexed in memory alone, while `lost` and all below it come back into force.
 /// A fact there takes about 1.6 KB of memory during its commit. The first region has signed 8,000 facts, or 1.1 MB.
@@ -13,7 +13,7 @@ fn most_in_memory(lost: impl Fn(&Network) -> &Member) -> u64 {
     let net = Network::new();
     let history: Vec<Fact> = (0..8).flat_map(|team| net.filler_in(3 * team..3 * team + 1, 1000)).collect();
     let tablet = Tablet::new(&net, &net.teams[20][4], &history, Settings::default());
-    tablet.flip(find(&tablet.log(), lost(&net).enrollment().bytes()) + 100, 1);
+    tablet.flip(find(&tablet.log(), lost(&net).enrollment().bytes()) + 100, BEYOND_CORRECTION);
     let device = tablet.mended().device;
 
     let in_memory = || device.ledger().store().view().map(|view| view.end() - view.unflushed_from()).unwrap();

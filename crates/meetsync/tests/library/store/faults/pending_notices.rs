@@ -5,7 +5,7 @@ use meetsync::{Intake, Settings};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};
 
-use super::support::{Tablet, dock, find, says_yes};
+use super::support::{BEYOND_CORRECTION, Tablet, dock, find, says_yes};
 
 /// A device signs a notice, and then its admin is revoked. So no peer passes on its enrollment any more.
 struct Story {
@@ -61,7 +61,7 @@ fn a_flipped_bit_in_the_enrollment_of_a_notices_author_undoes_no_revocation() {
     dock(&tablet.device, &admin());
     assert!(!tablet.device.is_trusted(&subkey.key()).unwrap());
 
-    tablet.flip(find(&tablet.log(), story.author.enrollment().bytes()) + 100, 1);
+    tablet.flip(find(&tablet.log(), story.author.enrollment().bytes()) + 100, BEYOND_CORRECTION);
     let tablet = tablet.mended();
     dock(&tablet.device, &admin());
     assert!(!says_yes(&tablet.device, &subkey));

@@ -8,7 +8,7 @@ use meetsync::fact::{Body, Fact, Role};
 use meetsync_testkit::network::{count_held, maintain};
 use meetsync_testkit::{Member, Network};
 
-use super::support::{Tablet, dock, find, says_yes};
+use super::support::{BEYOND_CORRECTION, Tablet, dock, find, says_yes};
 
 /// The fields of a fact of an unknown kind before its body, and those after it.
 const HEADER_BYTES: usize = 77;
@@ -49,6 +49,10 @@ fn log_of_twin(net: &Network, history: &[Fact], facts: &[Fact]) -> Vec<u8> {
 /// The thief passes on 50 honest revocations between two facts of its own, and one bit of the first flips.
 /// Returns how many of them the device still holds, and for how many of their keys it says yes after a meeting.
 fn after_one_flipped_bit(plants_a_record: bool) -> (usize, usize) {
+    after_flipped_bits(plants_a_record, 1)
+}
+
+fn after_flipped_bits(plants_a_record: bool, bits: u8) -> (usize, usize) {
     let net = Network::new();
     let (thief, team) = (&net.teams[0][4], &net.teams[1]);
     let subkeys: Vec<Member> = (0..50).map(|_| net.enroll(&team[1], Role::Subkey)).collect();
@@ -67,7 +71,7 @@ fn after_one_flipped_bit(plants_a_record: bool) -> (usize, usize) {
 
     let victim = tablet(&net, &history);
     victim.take_from_peer(&between(first, last));
-    victim.flip(start - 20, 1);
+    victim.flip(start - 20, bits);
     let victim = victim.mended();
     // Its own admin is honest, but has not heard of those revocations yet.
     dock(&victim.device, &net.device(&net.teams[20][0], &history));
@@ -83,6 +87,12 @@ fn a_flipped_bit_in_ordinary_junk_costs_no_other_fact() {
 #[test]
 fn nor_does_one_in_a_fact_with_a_planted_record() {
     assert_eq!(after_one_flipped_bit(true), (50, 0));
+}
+
+/// The repair then searches the fact byte by byte, and only the nonces keep the planted record from passing.
+#[test]
+fn nor_does_damage_to_it_that_cannot_be_corrected() {
+    assert_eq!(after_flipped_bits(true, BEYOND_CORRECTION), (50, 0));
 }
 
 /// An input for which `affine`, a function over the field of two elements, gives zero.
@@ -177,7 +187,6 @@ fn a_flipped_bit_that_the_thief_did_not_plan_for_forges_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "!trusts_a_forged_admin(2)")] // Known issue: bug 8.
 fn nor_does_the_one_that_it_planned_for() {
     assert!(!trusts_a_forged_admin(2));
 }

@@ -12,6 +12,8 @@ use meetsync_testkit::{FaultyDisk, Member, Network};
 
 /// The first file of the log. Until a snapshot, a repair or a compaction, a position is an offset in it.
 pub const LOG: &str = "facts-000000000000";
+/// Bits to flip so that a record is lost. A repair would correct one alone.
+pub const BEYOND_CORRECTION: u8 = 3;
 
 pub struct Tablet<'a> {
     pub net: &'a Network,

@@ -1,0 +1,159 @@
+//! Damage must not cost facts that no peer can bring back, unless it destroys their own bytes.
+
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
+use meetsync::{Device, Settings, WhenStale};
+use meetsync_admin::DeviceExt;
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::network::{count_held, give, maintain, settings};
+use meetsync_testkit::{FaultyDisk, Network};
+
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, find};
+
+const SECTOR: usize = 4096;
+/// In a card, the key follows the length of its fact.
+const CARD_KEY: usize = 2;
+
+/// A depot, and the rosters and subkeys of another team's admin, which it alone holds. They lie far from the
+/// enrollments that they refer to. With `in_new_file`, they lie in a later file too.
+fn depot(net: &Network, in_new_file: bool) -> (Tablet<'_>, Vec<Fact>) {
+    let team = &net.teams[1];
+    let tablet = Tablet::new(net, &net.teams[20][4], &net.filler_in(10..20, 100), settings());
+    maintain(&tablet.device);
+    if in_new_file {
+        tablet.device.snapshot(&FaultyDisk::default()).unwrap();
+    }
+    let rosters = (1..=50).map(|version| net.roster(&team[0], version, team));
+    let facts: Vec<Fact> =
+        rosters.chain((0..50).map(|_| net.enroll(&team[0], Role::Subkey).enrollment())).collect();
+    give(&tablet.device, &facts);
+    let is_whole = |file: &Vec<u8>| file.windows(facts[0].bytes().len()).any(|it| it == facts[0].bytes());
+    assert!(!tablet.store.image().values().any(is_whole), "they refer to nothing");
+    (tablet, facts)
+}
+
+/// How many of `facts` it holds once it is mended, and has been given the enrollments again.
+fn held_after_repair<'a>(tablet: Tablet<'a>, facts: &[Fact]) -> (Tablet<'a>, usize) {
+    let tablet = tablet.mended();
+    give(&tablet.device, &tablet.net.enrollments());
+    maintain(&tablet.device);
+    assert!(tablet.device.audit(&mut |_, _| {}).unwrap().is_sound());
+    let held = count_held(&tablet.device, facts);
+    (tablet, held)
+}
+
+fn lose_sector_with(tablet: &Tablet, fact: &Fact) {
+    let at = find(&tablet.log(), fact.bytes());
+    tablet.store.corrupt(LOG, |bytes| bytes[at - SECTOR / 2..at + SECTOR / 2].fill(0));
+}
+
+#[test]
+fn a_lost_sector_costs_no_fact_that_refers_to_it() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, false);
+    lose_sector_with(&tablet, &net.teams[1][0].enrollment());
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
+}
+
+#[test]
+fn nor_does_a_file_that_is_lost_or_cut_short() {
+    let net = Network::new();
+    for left in [None, Some(0), Some(1000)] {
+        let (tablet, facts) = depot(&net, true);
+        match left {
+            Some(len) => tablet.store.corrupt(LOG, |bytes| bytes.truncate(len)),
+            None => tablet.store.remove(LOG).unwrap(),
+        }
+        let tablet = tablet.mended();
+        assert!(!tablet.device.status().unwrap().caught_up);
+        assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "{left:?}");
+    }
+}
+
+/// Until the index is flushed, their cards have no spares on disk.
+#[test]
+fn nor_does_a_lost_sector_among_the_newest_records() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let facts: Vec<Fact> = (1..=50).map(|version| net.roster(&team[0], version, team)).collect();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &facts, Settings::default());
+    lose_sector_with(&tablet, &team[0].enrollment());
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
+}
+
+#[test]
+fn a_repair_leaves_two_copies_of_what_others_refer_to() {
+    let net = Network::new();
+    let member = net.teams[1][3].enrollment();
+    for (bits, loses_index_between) in itertools::iproduct!([1, BEYOND_CORRECTION], [false, true]) {
+        let (mut tablet, facts) = depot(&net, false);
+        let card = find(&tablet.log(), member.bytes()) + member.bytes().len();
+        for at in [card - 100, card + CARD_KEY, card + CARD_KEY + 1] {
+            tablet.flip(at, bits);
+            let (mended, held) = held_after_repair(tablet, &facts);
+            assert_eq!(held, facts.len(), "bits {bits}, {at} of {card}, {loses_index_between}");
+            tablet = mended;
+            if loses_index_between {
+                tablet.files("index-").iter().for_each(|name| tablet.store.remove(name).unwrap());
+                tablet = tablet.mended();
+            }
+        }
+    }
+}
+
+#[test]
+fn one_flipped_bit_does_not_cost_a_roster_that_was_just_signed() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let tablet = Tablet::new(&net, admin, &[], settings());
+    let roster =
+        tablet.device.sign_roster(admin.scope.clone(), None, vec![admin.key()], WhenStale::SignAnyway);
+    let (roster, log) = (roster.unwrap(), tablet.log());
+    tablet.flip(find(&log, &roster.signature().0), 0x10);
+    let tablet = tablet.mended();
+    assert_eq!(count_held(&tablet.device, &[roster]), 1);
+    assert!(tablet.log() == log && tablet.device.status().unwrap().caught_up);
+}
+
+#[test]
+fn nor_does_one_next_to_the_gap_of_an_earlier_repair() {
+    let net = Network::new();
+    for place in [0, 2] {
+        let (tablet, facts) = depot(&net, false);
+        let signature_of = |tablet: &Tablet, place: usize| find(&tablet.log(), &facts[place].signature().0);
+        tablet.flip(signature_of(&tablet, 1), BEYOND_CORRECTION);
+        let tablet = tablet.mended();
+        tablet.flip(signature_of(&tablet, place), 1);
+        assert_eq!(held_after_repair(tablet, &facts).1, facts.len() - 1);
+    }
+}
+
+#[test]
+fn a_kill_a_power_loss_or_an_error_at_any_step_of_the_repair_costs_nothing_more() {
+    let net = Network::new();
+    let (mut tablet, facts) = depot(&net, false);
+    lose_sector_with(&tablet, &net.teams[1][0].enrollment());
+    tablet.flip(find(&tablet.log(), &facts[7].signature().0), 1);
+    let damaged = tablet.store.image();
+    for fault in [DiskFault::Kill, DiskFault::PowerLoss, DiskFault::Error] {
+        for step in 0.. {
+            tablet.store.restore(damaged.clone());
+            tablet = tablet.restart();
+            drop(tablet.device.audit(&mut |_, _| {}));
+            tablet.store.fail_after(step, fault);
+            let is_done = Device::maintain(&tablet.device).is_ok();
+            tablet.store.stop_failing();
+            // After an error it tries again, and then the power goes.
+            if fault == DiskFault::Error {
+                maintain(&tablet.device);
+            }
+            tablet.store.recover_from(if fault == DiskFault::Kill { fault } else { DiskFault::PowerLoss });
+            let (mended, held) = held_after_repair(tablet, &facts);
+            assert_eq!(held, facts.len(), "{fault:?} at step {step}");
+            tablet = mended;
+            if is_done {
+                break;
+            }
+        }
+    }
+}
