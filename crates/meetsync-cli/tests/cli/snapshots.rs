@@ -47,7 +47,6 @@ fn nor_does_one_by_a_key_that_it_has_enrolled_since() {
 
 /// A service may have 1,024 files open by default, and an app on iOS 256. A smaller limit makes the test quick.
 #[test]
-#[should_panic(expected = "Too many open files")] // Known issue: bug 58.
 fn a_device_can_take_any_number_of_snapshots() {
     const OPEN_FILES: usize = 128;
     let root = Device::founder();

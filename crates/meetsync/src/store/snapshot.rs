@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
 use super::health::Health;
@@ -15,6 +17,9 @@ use crate::platform::{self, Disk};
 
 const CHARTER: &str = "charter";
 const ATTESTATION: &str = "voucher";
+/// The store holds every segment open. Beyond this many, a snapshot closes the current one only if it is half as
+/// large as all the others, and otherwise copies it. So their number grows only with the logarithm of the log.
+const FEW_SEGMENTS: usize = 16;
 
 impl Store {
     /// Writes a snapshot of the whole store to an empty disk. If the store is confirmed, it returns a view of
@@ -38,9 +43,16 @@ impl Store {
             if view.unflushed > 0 && manifest.indexed < view.end {
                 continue;
             }
-            let copied = self.close_segment(&mut manifest)?;
+            let is_worth_closing = is_worth_closing(&manifest, view.end);
+            let copied = if is_worth_closing { self.close_segment(&mut manifest)? } else { self.view()? };
             let mut copy = manifest.clone();
             share_files(&copy, &*self.disk, to)?;
+            if !is_worth_closing && copied.end > copy.segment {
+                let current = Extent { end: copied.end, ..Extent::open_ended(copy.segment) };
+                self.health().watch(copy_extent(current, &*self.disk, to))?;
+                copy.closed.push(current);
+                copy.segment = current.end;
+            }
             files::write_whole(to, CHARTER, charter.bytes().to_vec())?;
             copy.forget_past();
             copy.write(to)?;
@@ -63,10 +75,39 @@ impl Store {
         Appender::create_segment(disk, end)?;
         let new = Appender::open(disk, changed.id, end, end)?;
         view.log = changed.open_log(disk, self.health())?;
-        changed.write(disk)?;
+        if let Err(error) = changed.write(disk) {
+            // Either manifest may be on disk now. Unless the old one can be put back, the old segment must take
+            // no more commits.
+            if manifest.write(disk).is_err() {
+                self.health().watch::<()>(Err(damaged("a snapshot could not be undone")))?;
+            }
+            return Err(error);
+        }
         (*manifest, *appender, *self.current.write()) = (changed, Some(new), view.clone());
         Ok(view)
     }
+}
+
+fn is_worth_closing(manifest: &Manifest, end: Position) -> bool {
+    let closed_bytes: u64 = manifest.closed.iter().map(|extent| extent.end - extent.start).sum();
+    manifest.closed.iter().map(|extent| extent.segment).dedup().count() < FEW_SEGMENTS
+        || end.saturating_sub(manifest.segment) >= closed_bytes / 2
+}
+
+/// Copies the committed start of a segment, which commits may lengthen meanwhile.
+fn copy_extent(extent: Extent, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
+    const CHUNK_BYTES: usize = 1 << 20;
+    let (name, len) = (SEGMENTS.name(extent.segment), extent.end - extent.segment);
+    let (source, copy) = (files::open(from, &name)?, to.create(&name)?);
+    for offset in (0..len).step_by(CHUNK_BYTES) {
+        let wanted = (len - offset).min(CHUNK_BYTES as u64) as usize;
+        let bytes = files::read(&*source, offset, wanted)?;
+        if bytes.len() < wanted {
+            return Err(damaged(format!("{name} is cut short")));
+        }
+        copy.write_at(&bytes, offset)?;
+    }
+    Ok(copy.sync()?)
 }
 
 fn share_files(manifest: &Manifest, from: &dyn Disk, to: &dyn Disk) -> Result<()> {

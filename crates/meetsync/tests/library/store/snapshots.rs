@@ -38,6 +38,24 @@ fn a_provisioned_device_holds_the_same_and_has_caught_up_but_is_stale() {
 }
 
 #[test]
+fn many_snapshots_leave_few_files_and_each_holds_all() {
+    let ((root, _), mut facts) = (history(0), Vec::new());
+    let source = Phone::caught_up(&root);
+    for version in 1..=100 {
+        facts.push(root.roster("n", version, &[]));
+        source.add(&facts);
+        let snapshot = snapshot_of(&source);
+        for provenance in [Provenance::ThisMachine, Provenance::Outside] {
+            let copy = provisioned(&snapshot, provenance, &root).unwrap();
+            assert_holds(&copy, &facts);
+            assert!(copy.status().unwrap().caught_up);
+        }
+    }
+    assert!(source.disk.list().unwrap().iter().filter(|name| name.starts_with("facts-")).count() < 25);
+    assert_holds(&source.restart(), &facts);
+}
+
+#[test]
 fn a_snapshot_of_a_device_that_has_not_caught_up_does_not_pass_for_one() {
     let (root, facts) = history(2);
     let snapshot = snapshot_of(&fill(Phone::of(&root), &facts));

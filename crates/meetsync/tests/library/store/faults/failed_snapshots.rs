@@ -8,7 +8,6 @@ use super::support::Tablet;
 
 /// No byte is ever changed or lost here: one call of the disk fails, and the rest succeed.
 #[test]
-#[should_panic(expected = "acknowledged facts are missing")] // Known issue: bug 65.
 fn an_error_at_any_step_of_a_snapshot_is_not_taken_for_damage_later() {
     let net = Network::new();
     let (history, later) = (net.filler(20), net.filler(5));
