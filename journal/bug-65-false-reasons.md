@@ -26,3 +26,8 @@
 
 ## What it cost
 Nothing.
+
+## A failed snapshot that later counted as damage
+
+A snapshot begins a new segment. If writing the manifest for that failed at its last step, the new manifest was on disk while commits went on in the old segment, and the next start reported lost facts.
+The old manifest is now put back, as after a failed compaction. If that fails too, the store takes no commit until it is repaired. `library/store/faults/failed_snapshots.rs` fails each step in turn.

@@ -17,6 +17,10 @@ use super::log::{Extent, Log, MAX_RECORD_BYTES, Position, SEGMENTS};
 use super::manifest::Manifest;
 use crate::platform::Disk;
 
+/// What follows lasting damage may lie inside a thief's fact, which could ask for hundreds of long searches for a
+/// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record.
+const FREE_SEARCHES: usize = 8;
+
 struct Restoring<'a> {
     disk: &'a dyn Disk,
     manifest: &'a Manifest,
@@ -54,43 +58,52 @@ impl Restoring<'_> {
     /// Returns where its last intact record ends.
     fn restore_segment(&self, segment: &Extent) -> Result<Position> {
         let log = Log::open(self.disk, &self.segments()?, self.manifest.network, Health::silent())?;
-        let (mut from, mut in_doubt_until) = (segment.start, 0);
+        let (mut from, mut search_from, mut failures) = (segment.start, 0, 0);
         while let Some(damage) = log.records(from, segment.end).first_damage()? {
-            if damage >= in_doubt_until && self.extents.iter().any(|it| (it.start..it.end).contains(&damage))
-            {
+            if damage >= search_from && self.extents.iter().any(|it| (it.start..it.end).contains(&damage)) {
                 if let Some(correction) = log.correction(damage)?.filter(|it| it.at < segment.end) {
                     self.write(segment.segment, &[(correction.at, vec![correction.byte])])?;
                     tracing::warn!(position = correction.at, "a flipped bit in the log is corrected");
-                    (from, in_doubt_until) = (damage, damage + 1);
+                    (from, search_from) = (damage, damage + 1);
                     continue;
                 }
-                // What follows may lie inside a thief's fact, which could ask for hundreds of long searches.
-                in_doubt_until = damage + MAX_RECORD_BYTES as u64;
+                failures += 1;
+                if failures > FREE_SEARCHES {
+                    search_from = damage + MAX_RECORD_BYTES as u64;
+                }
             }
-            let intact = log.records(damage, segment.end).salvage()?.map(|record| record.at);
-            // The first record after the gap of an earlier repair may be damaged too.
-            let known =
-                self.extents.iter().map(|it| it.start).find(|at| (damage + 1..segment.end).contains(at));
-            let Some(next) = intact.into_iter().chain(known).min() else { return Ok(damage) };
-            self.restore_cards(damage..next)?;
+            let mut next = self.next_record(&log, damage..segment.end)?;
+            // What looked lost may only have been waiting for these cards.
+            if self.restore_cards(damage..next.unwrap_or(segment.end))? {
+                next = self.next_record(&log, damage..segment.end)?;
+            }
+            let Some(next) = next else { return Ok(damage) };
             from = next;
         }
         Ok(segment.end)
     }
 
-    fn restore_cards(&self, damaged: Range<Position>) -> Result<()> {
+    /// The first record in `range` that is intact, or else is the first after the gap of an earlier repair.
+    fn next_record(&self, log: &Log, range: Range<Position>) -> Result<Option<Position>> {
+        let intact = log.records(range.start, range.end).salvage()?.map(|record| record.at);
+        let known = self.extents.iter().map(|it| it.start).find(|at| range.start < *at && *at < range.end);
+        Ok(intact.into_iter().chain(known).min())
+    }
+
+    /// Says whether there were any.
+    fn restore_cards(&self, damaged: Range<Position>) -> Result<bool> {
         // Where no record ever was, as between two segments, the index is left unread: it may be what has failed.
         if damaged.end <= damaged.start + 1 || !self.extents.iter().any(|it| it.segment < damaged.end) {
-            return Ok(());
+            return Ok(false);
         }
         let segment_of =
             |at: Position| self.extents.iter().map(|it| it.segment).rfind(|segment| *segment <= at);
         let cards = self.spare_cards(damaged)?.into_iter().into_group_map_by(|(at, _)| segment_of(*at));
-        for (segment, cards) in cards.into_iter().sorted() {
+        for (segment, cards) in cards.iter().sorted() {
             // Even if the bytes look right: after a sync that failed, they may be only in the page cache.
-            segment.map_or(Ok(()), |segment| self.write(segment, &cards))?;
+            segment.map_or(Ok(()), |segment| self.write(segment, cards))?;
         }
-        Ok(())
+        Ok(!cards.is_empty())
     }
 
     /// Those that lie wholly in `range`, from as much of the index as is intact.

@@ -54,10 +54,12 @@ fn nor_does_the_loss_of_the_sector_with_the_sponsors_enrollment() {
     assert_eq!(after(damage), (100, 0));
 }
 
+/// With no second copy to make up for it.
 #[test]
 fn nor_does_damage_to_a_subkeys_enrollment_that_cannot_be_corrected() {
     let damage = |tablet: &Tablet, _: &Member, subkeys: &[Member]| {
-        tablet.flip(find(&tablet.log(), &subkeys[0].key().0), BEYOND_CORRECTION)
+        tablet.flip(find(&tablet.log(), &subkeys[0].key().0), BEYOND_CORRECTION);
+        tablet.copy.restore(Default::default());
     };
     assert_eq!(after(damage), (100, 0));
 }

@@ -55,6 +55,16 @@ fn a_lost_sector_costs_no_fact_that_refers_to_it() {
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
 }
 
+/// So no record after the damage can be read until the cards are back. The simulator found this.
+#[test]
+fn nor_does_damage_to_all_that_lies_before_them() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, false);
+    let end = find(&tablet.log(), &facts[0].signature().0);
+    tablet.store.corrupt(LOG, |bytes| bytes[..end + 10].fill(0));
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len() - 1);
+}
+
 #[test]
 fn nor_does_a_file_that_is_lost_or_cut_short() {
     let net = Network::new();
@@ -113,6 +123,16 @@ fn one_flipped_bit_does_not_cost_a_roster_that_was_just_signed() {
     let tablet = tablet.mended();
     assert_eq!(count_held(&tablet.device, &[roster]), 1);
     assert!(tablet.log() == log && tablet.device.status().unwrap().caught_up);
+}
+
+#[test]
+fn nor_does_one_in_each_of_many_records_beside_worse_damage() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, false);
+    let log = tablet.log();
+    tablet.flip(find(&log, &facts[0].signature().0), BEYOND_CORRECTION);
+    facts[2..].iter().for_each(|fact| tablet.flip(find(&log, &fact.signature().0), 1));
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len() - 1);
 }
 
 #[test]

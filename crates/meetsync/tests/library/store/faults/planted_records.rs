@@ -72,6 +72,8 @@ fn after_flipped_bits(plants_a_record: bool, bits: u8) -> (usize, usize) {
     let victim = tablet(&net, &history);
     victim.take_from_peer(&between(first, last));
     victim.flip(start - 20, bits);
+    // Or the second copy would bring the revocations back, whatever became of the log.
+    victim.copy.restore(Default::default());
     let victim = victim.mended();
     // Its own admin is honest, but has not heard of those revocations yet.
     dock(&victim.device, &net.device(&net.teams[20][0], &history));

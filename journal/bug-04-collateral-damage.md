@@ -1,0 +1,34 @@
+# Bug 4: damage to one enrollment destroyed facts whose own bytes were sound
+
+## How it showed
+
+One lost sector cost 100 of 100 revocations of subkeys that lay elsewhere in the log, and the device then trusted all those keys. The same sector took every subkey and roster that referred to an enrollment in it. A lost file took most of the store.
+
+## Cause
+
+A packed record is rebuilt from other records. An enrollment and its card lie side by side, so one sector holds both, and a subkey's revocation referred to the subkey's only record.
+
+## Fix
+
+- Every revocation is stored whole. The conversion to format 14 rewrites those that were packed.
+- The index keeps a **spare** of every card. Before a repair discards the index, it writes the spares back into the damaged stretches of the log, also into a file that is cut short or gone (`store/restoring.rs`). What refers to them can then be read as before, with no help from a peer.
+- A record refers only to cards whose spares are on disk. Until the next flush, what a new member signs is stored whole.
+
+We weighed keeping unreadable records until a peer brings the enrollment back. A roster does not say which keys it has lost, so each choice among the returned ones would have to be tried.
+
+## Test
+
+`library/store/faults/collateral.rs`, and in `only_copies.rs` beside it: a lost sector, a file that is lost or cut short, a sector among the newest records, and a kill, a power loss or an error at each step of the repair.
+The simulator no longer excuses the loss of a sound record after one fault, unless that device's index was ever harmed. It then found that our first version restored no card if no readable record followed the damage. The history checker no longer lets a subkey's record take its revocation along.
+
+## Tests that were replaced
+
+[Bug 6](bug-06-one-flipped-bit.md#tests-that-were-replaced) lists those of bugs 4, 5, 6 and 8, which were one change.
+
+## What it cost
+
+Format 14 takes **258 bytes a fact, against 233**, with 3 million facts as generated: 173 in the log and 85 in the index. That misses the target of 240.
+The nonce and the second checksum are 8 of the 25, and most of the rest is whole revocations.
+
+**Left:** if the index and a sector of the log are lost before one repair, what refers to that sector is lost as before, revocations aside. So it is if a file of the log is replaced by one from another history.
+A store that has no room to be rewritten keeps its packed revocations until it has.

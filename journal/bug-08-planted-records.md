@@ -1,0 +1,24 @@
+# Bug 8: a thief's fact passed for records of the log
+
+## How it showed
+
+A thief planted records in its own facts. One flipped bit in one of those then hid 50 of 50 revocations, or put a forged admin in force with no damage reported.
+
+## Cause
+
+A thief could predict every byte of the log around its facts, and so every checksum. The documents' "2^32 signatures" was wrong, since a CRC is linear.
+
+## Fix
+
+Each record of format 14 begins with a nonce of four bytes, made from a secret that is drawn at each start and never stored. A record that begins where a true one does covers that nonce, so damage always shows. A planted record cannot cover the next nonce, so it cannot hide another record.
+One flipped bit is [corrected](bug-06-one-flipped-bit.md), so the inside of the fact is not even searched. After wider damage it is, and what is found there is verified as before.
+
+## Test
+
+`library/store/faults/planted_records.rs`. Its new case flips two bits, so that only the nonce can help. The cases that hide revocations now also wipe the second copy, which would bring them back.
+
+## What it cost
+
+Four bytes a record, and the conversion from format 13 writes the whole log again.
+
+**Left:** a store that has no room for that keeps its old records, and what a thief planted in them before the upgrade, until a start finds the room.
