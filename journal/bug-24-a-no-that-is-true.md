@@ -18,3 +18,6 @@ Help for one of the six commands whose 0 means yes goes to stderr, with exit cod
 
 ## What it cost
 Python that passed 1 or 0 for a flag, or tested a `Status` with `if`, now gets a `TypeError`. `check --help | less` needs `2>&1`.
+
+## The independent check
+28 lines with `-h`, `--help` and `-V` in various places were tried. None of the six commands exits with 0 for a word that comes after its name. `datagram hear -h`, `accept -h`, `meet -h` and `audit -h` still do; they let nobody in.

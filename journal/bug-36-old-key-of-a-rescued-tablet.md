@@ -14,3 +14,6 @@ Trusted keys are listed first, and any other has its badge. The question says th
 
 ## What it cost
 Nothing. No fact links a device's two keys, so the new one is not offered if the rescue changed its name. The warning is given either way.
+
+## The independent check
+The change was read, and all 40 tests of `scripts/test-console` passed. No new attack was run.

@@ -14,3 +14,6 @@ An answer was checked only inside the finished revocation. The plan that comes w
 
 ## What it cost
 One signature check for each answer.
+
+## The independent check
+The change was read, and all 40 tests of `scripts/test-console` passed. No new attack was run.

@@ -14,3 +14,6 @@ One layer refuses both, by the API's own description of each endpoint, so a new 
 
 ## What it cost
 A client that sent such arguments now gets `bad_request`.
+
+## The independent check
+A false query and a false body were sent to every endpoint but the events and the metrics. All 118 were refused, and `checker/spot_check.py` held.

@@ -19,3 +19,12 @@ As first written, that would have had a hall of more than 256 devices push each 
 ## What it cost
 One packet of about 230 bytes from each device every 15 s, and up to one a second if a stranger keeps asking. About 400 lines of our own, for one dependency and one thread fewer. A router that repeats announcements is heard only if it keeps port and address in one packet.
 While a flood of false peers lasts it can still delay a first meeting, as [cli.md](../docs/cli.md#finding-peers) says.
+
+## The independent check
+Nothing broke, with real daemons in network namespaces of their own:
+
+- An interface that came late, was made anew, was down for 20 s, had another address, or had flapped 40 times: a revocation crossed within 5 s each time.
+- Six daemons on one host all found each other. One that said goodbye was dropped at once, and one that was killed after 124 s.
+- Two daemons of `d65c0dc` and two new ones kept each other for 150 s, which is longer than an announcement lives.
+- 2,000 questions in about 10 s drew 20 answers from two devices.
+- Beside 1.5 million packets of false peers, changed bytes and long compressed names, a peer that had been met got a revocation at once.

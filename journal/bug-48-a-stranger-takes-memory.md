@@ -14,3 +14,6 @@ There is no such cache now: see [bug 47](bug-47-a-stranger-ends-discovery.md). W
 
 ## What it cost
 Nothing beyond bug 47.
+
+## The independent check
+After the flood that [bug 47](bug-47-a-stranger-ends-discovery.md#the-independent-check) describes, the daemon held under 3 MiB of its own, 256 addresses and 35 files.

@@ -12,7 +12,10 @@ The daemon's own work waits for a thread instead (`daemon/threads.rs`). To exit 
 If one of the lasting tasks panics all the same, the daemon exits with 2, and its service starts it again.
 
 ## Test
-`test_daemon_stays_up.ShortOfThreads`. No test makes a lasting task panic, since no way to do so is known.
+`test_daemon_stays_up.ShortOfThreads`.
 
 ## What it cost
 A thread is started for each piece of that work, and none is kept. A request to the API at such a moment still gets no answer, which its client sees.
+
+## The independent check
+A library that is loaded ahead makes a daemon's tasks panic as they start a thread (`test_daemon_stays_up.Panics`). The daemon exits with 2, and starts again. `d65c0dc` went on running, and fails that test.

@@ -14,3 +14,6 @@ A picture is decoded in a process of its own (`picture.rs`), with 20 s and 1 GiB
 
 ## What it cost
 One process for each picture. Each hostile one still takes up to 20 s, and a slow device may need a large photo cropped.
+
+## The independent check
+The change was read, and the first cases passed again. No new attack was run.

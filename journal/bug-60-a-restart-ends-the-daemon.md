@@ -14,3 +14,6 @@ A daemon that restarts waits for the folder, unless another daemon answers there
 
 ## What it cost
 A `serve` that was started in a terminal now outlives that terminal.
+
+## The independent check
+The change was read, and the first cases passed again. No new attack was run.

@@ -14,3 +14,6 @@ The meeting has a deadline, but the code around it had none.
 
 ## What it cost
 Nothing.
+
+## The independent check
+The change was read, and `test_natural_use.TheGuide` passed again. Neither the Bluetooth app nor Android was run.

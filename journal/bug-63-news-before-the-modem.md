@@ -14,3 +14,6 @@ Old news is what the store holds when the broadcast is made, at the daemon's sta
 
 ## What it cost
 Nothing. What was revoked before the daemon started is still old news, since nothing records what has been sent.
+
+## The independent check
+The change was read, and the first cases passed again. No new attack was run.

@@ -14,3 +14,6 @@ Every 4 s the daemon asks the bus who owns BlueZ's name, and starts its Bluetoot
 
 ## What it cost
 One more connection to the bus, and that call.
+
+## The independent check
+The change was read, and the first cases passed again. No new attack was run.

@@ -16,3 +16,6 @@ The console closes by the time since boot, which nobody can set and which runs d
 
 ## What it cost
 A console is not kept open across a rescue's restart if that also upgrades the program from an earlier release.
+
+## The independent check
+An escape in a name that was copied into the sheet is shown escaped too. The handshake stays open. In rustls 0.23 a server that gets the last message calls out only to issue tickets: the session store sees the key but cannot fail the handshake, and the source of randomness can fail it but sees no key. That was read, and no fix was built.

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use meetsync::platform::Process;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 const MAX_HEAD_BYTES: u64 = 8 * 1024;
@@ -31,22 +32,28 @@ pub struct Response {
     pub body: Vec<u8>,
 }
 
-pub struct HttpConnection(BufReader<UnixStream>);
+pub struct HttpConnection {
+    stream: BufReader<UnixStream>,
+    opener: Process,
+}
 
 impl HttpConnection {
     pub fn new(stream: UnixStream, timeout: Option<Duration>) -> io::Result<Self> {
         stream.set_read_timeout(timeout)?;
         stream.set_write_timeout(timeout)?;
-        Ok(Self(BufReader::new(stream)))
+        Ok(Self { stream: BufReader::new(stream), opener: Process::current() })
     }
 
-    /// Between requests, the only thing that there can be to read is the end of the stream.
-    pub fn is_open(&self) -> bool {
-        poll(&mut [PollFd::new(self.0.get_ref(), PollFlags::IN)], Some(&Timespec::default())) == Ok(0)
+    /// Between requests, the only thing that there can be to read is the end of the stream. A forked process needs
+    /// a connection of its own, or it and its parent would read the answers to each other's questions.
+    pub fn is_usable(&self) -> bool {
+        self.opener.is_current()
+            && poll(&mut [PollFd::new(self.stream.get_ref(), PollFlags::IN)], Some(&Timespec::default()))
+                == Ok(0)
     }
 
     pub fn exchange(&mut self, request: &HttpRequest) -> io::Result<Response> {
-        let stream = self.0.get_mut();
+        let stream = self.stream.get_mut();
         match stream.write_all(request.head.as_bytes()).and_then(|()| stream.write_all(request.body)) {
             // A daemon that refuses a body says why, and hangs up without reading it.
             Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error),
@@ -56,7 +63,7 @@ impl HttpConnection {
 
     fn read_response(&mut self) -> io::Result<Response> {
         let mut head = Vec::new();
-        let mut limited = self.0.by_ref().take(MAX_HEAD_BYTES);
+        let mut limited = self.stream.by_ref().take(MAX_HEAD_BYTES);
         while !head.ends_with(b"\r\n\r\n") {
             if limited.read_until(b'\n', &mut head)? == 0 {
                 return Err(ErrorKind::UnexpectedEof.into());
@@ -64,7 +71,7 @@ impl HttpConnection {
         }
         let (status, length) = parse_head(&head).ok_or(ErrorKind::InvalidData)?;
         let mut body = Vec::new();
-        if self.0.by_ref().take(length).read_to_end(&mut body)? as u64 != length {
+        if self.stream.by_ref().take(length).read_to_end(&mut body)? as u64 != length {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         Ok(Response { status, body })

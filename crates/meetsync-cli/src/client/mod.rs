@@ -48,7 +48,7 @@ impl ClientError {
 
 type Result<T> = std::result::Result<T, ClientError>;
 
-/// One request at a time. A clone has a connection of its own.
+/// One request at a time. A clone has a connection of its own, and so has a forked process.
 pub struct Client {
     dial: Arc<dyn Fn() -> io::Result<UnixStream> + Send + Sync>,
     timeout: Option<Duration>,
@@ -254,7 +254,7 @@ impl Client {
     }
 
     fn send<T: DeserializeOwned>(&mut self, request: &HttpRequest) -> Result<T> {
-        let mut connection = match self.connection.take().filter(HttpConnection::is_open) {
+        let mut connection = match self.connection.take().filter(HttpConnection::is_usable) {
             Some(connection) => connection,
             None => (self.dial)()
                 .and_then(|stream| HttpConnection::new(stream, self.timeout))

@@ -2,13 +2,17 @@
 //! forks, and is alone in its program because a fork copies the files of every other test.
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
+use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use meetsync::fact::{Charter, MembersSecret, SecretKey, Signer};
 use meetsync::platform::MemoryDisk;
 use meetsync::{CallerError, Device, Error, Identity, Platform, Settings, Side, WhenStale};
+use meetsync_cli::Client;
 
 /// The parent keeps its `value`, and the child drops its copy.
 #[allow(unsafe_code)]
@@ -89,8 +93,30 @@ fn the_folder_stays_the_parents() {
     sign(&device).unwrap();
 }
 
+/// On one connection, either process could read the answer to the other's question.
+fn a_client_dials_again() {
+    let dials = Arc::new(AtomicUsize::new(0));
+    let counted = dials.clone();
+    let daemons_ends = Mutex::new(Vec::new());
+    let mut client = Client::over(move || {
+        let (near, mut far) = UnixStream::pair()?;
+        far.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}")?;
+        daemons_ends.lock().unwrap().push(far);
+        counted.fetch_add(1, SeqCst);
+        Ok(near)
+    })
+    .with_timeout(Duration::from_secs(1));
+    client.openapi().unwrap();
+    in_a_child(client, |mut client| {
+        let answer = client.openapi();
+        assert_eq!(dials.load(SeqCst), 2);
+        answer.unwrap();
+    });
+}
+
 #[test]
 fn a_forked_process_can_neither_use_a_device_nor_unlock_its_folder() {
     every_call_is_refused();
     the_folder_stays_the_parents();
+    a_client_dials_again();
 }

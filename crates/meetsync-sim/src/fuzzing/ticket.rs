@@ -86,9 +86,21 @@ fn check_petition(given: Petition) {
     let device = owner();
     device.preview(&plan.key).ok();
     let doubt = device.untrusted_asker(&plan).expect("a disk in memory never fails");
-    assert_eq!(device.cosign(&plan).is_ok(), doubt.is_none());
-    let shown = doubt.unwrap_or(meetsync::Standing::Trusted);
-    device.cosign_even_if(&plan, shown).expect("a key in memory always signs");
+    let trust = device.trust().expect("a disk in memory never fails");
+    let [asker, target] = [plan.author, plan.key].map(|key| trust.standing(&key).expect("nor here"));
+    // An unknown key may ask only as a guardian of the target, or about a target that is unknown too.
+    let is_guardian = || {
+        trust
+            .grants(&plan.key)
+            .expect("nor here")
+            .iter()
+            .any(|grant| grant.guardians.keys.contains(&plan.author))
+    };
+    let may_ask = asker == Standing::Trusted
+        || (asker == Standing::Unknown && (target == Standing::Unknown || is_guardian()));
+    assert_eq!(doubt, (!may_ask).then_some(asker));
+    assert_eq!(device.cosign(&plan).is_ok(), may_ask);
+    device.cosign_even_if(&plan, asker).expect("a key in memory always signs");
 }
 
 /// The plan is unsigned, so it must not decide what a revocation needs.

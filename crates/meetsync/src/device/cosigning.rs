@@ -4,7 +4,7 @@ use super::signing::cosignatures_needed;
 use super::{CallerError, Device, Error, RevocationPlan};
 use crate::fact::Cosignature;
 use crate::ticket::Cosigned;
-use crate::trust::Standing;
+use crate::trust::{Grant, Standing};
 
 impl Device {
     /// Agrees, as a guardian, to another device's plan. It works when stale. It gives
@@ -23,11 +23,27 @@ impl Device {
     }
 
     /// The standing of the plan's author, if a guardian must be told of it: the author is revoked or cut off, or is
-    /// a stranger both here and to the key that is to be revoked.
+    /// a stranger both here and to the key that is to be revoked. A revocation that the disk has declined counts too.
     pub fn untrusted_asker(&self, plan: &RevocationPlan) -> Result<Option<Standing>, Error> {
         let trust = self.trust()?;
+        let (declined, author) = (self.0.ledger.declined(), [plan.author]);
         match trust.standing(&plan.author)? {
-            Standing::Trusted => Ok(None),
+            Standing::Trusted | Standing::Unknown if declined.is_surely_on(&author) => {
+                Ok(Some(Standing::Revoked))
+            }
+            Standing::Trusted => {
+                let mut doubt = Standing::CutOff;
+                for chain in trust.live_grants(&plan.author)?.iter().map(Grant::subtree) {
+                    if declined.first_on(trust.view(), &chain)?.is_none() {
+                        return Ok(None);
+                    }
+                    // So many were declined there that it no longer knows which.
+                    if !declined.is_surely_on(&chain) {
+                        doubt = Standing::Unknown;
+                    }
+                }
+                Ok(Some(doubt))
+            }
             // A revoked guardian's thief could otherwise ask with a fresh key, and cosign for that itself.
             Standing::Unknown => {
                 let mut doubt = None;

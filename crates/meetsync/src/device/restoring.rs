@@ -10,7 +10,7 @@ impl Device {
     /// Whether revocations, or the device's own chain, are waiting for the disk to take them. Nothing announces that
     /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
     pub fn is_waiting_for_disk(&self) -> bool {
-        self.0.ledger.is_spare_in_use() || self.0.ledger.lacks_own_chain()
+        self.check_process().is_ok() && (self.0.ledger.is_spare_in_use() || self.0.ledger.lacks_own_chain())
     }
 
     /// Restores what a new or repaired store may lack: the revocations in the second copy and the spare, pending

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Error, Outcome, Provenance, Side, Staleness};
+use meetsync::{CallerError, Device, Error, Outcome, Provenance, Side, Staleness, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{give, is_revoked, maintain};
@@ -60,6 +60,29 @@ fn a_disk_that_has_turned_read_only_does_not_make_a_device_forget_a_revocation()
         dock(&bystander, &victim);
         assert_refuses(&victim, stolen);
         assert!(says_yes(&victim, honest));
+    }
+}
+
+#[test]
+fn a_guardian_is_told_of_an_askers_revocation_that_its_disk_has_declined() {
+    let net = Network::new();
+    let [admin, asker, guardian, ..] = &net.teams[1][..] else { unreachable!() };
+    let plan = device(&net, asker, &[]).plan_revocation(admin.key()).unwrap();
+    let stranger = &net.teams[2][1];
+    for (revoked, standing) in [(asker, Standing::Revoked), (admin, Standing::CutOff)] {
+        let disk = Arc::<FaultyDisk>::default();
+        let guardian = net.device_on(disk.clone(), guardian, &[]);
+        disk.fill_up();
+        decline(&guardian, &[net.revoke(&net.root, stranger)]);
+        guardian.cosign(&plan).unwrap();
+
+        decline(&guardian, &[net.revoke(&net.root, revoked)]);
+        let refusal = guardian.cosign(&plan);
+        assert!(
+            matches!(refusal, Err(Error::Caller(CallerError::UntrustedAsker(told))) if told == standing),
+            "{refusal:?}"
+        );
+        guardian.cosign_even_if(&plan, standing).unwrap();
     }
 }
 

@@ -153,8 +153,7 @@ pub fn cosign(
     let standing = context.client()?.explain(*author, None)?.standing;
     // The library refuses too, but only after the person would have been asked in vain.
     if matches!(standing, Standing::Revoked | Standing::CutOff) && even_if != Some(standing) {
-        let refusal = ApiError::from(meetsync::Error::from(CallerError::UntrustedAsker(standing)));
-        return Err(say_how_to_agree(refusal.into(), standing));
+        return Err(say_how_to_agree(refusal_of(standing).into()));
     }
     if !yes {
         let which = match standing {
@@ -165,8 +164,7 @@ pub fn cosign(
             .output
             .confirm(&format!("Agree that {asker}{which} revokes {target}? It cannot be taken back."))?;
     }
-    let cosignature =
-        context.client()?.cosign(&plan, even_if).map_err(|error| say_how_to_agree(error, standing))?;
+    let cosignature = context.client()?.cosign(&plan, even_if).map_err(say_how_to_agree)?;
     let cosignature = Cosigned { cosignature, plan: plan.clone() }.to_text();
     context.output.advise(&format!(
         "Agreed to revoke {target}.\nOn the device that asked, {asker}, give this to `meetsync revoke --cosignature`:"
@@ -176,17 +174,20 @@ pub fn cosign(
     Ok(Exit::Yes)
 }
 
-fn say_how_to_agree(mut error: ClientError, standing: Standing) -> Failure {
-    let word = match standing {
-        Standing::Trusted => return error.into(),
-        Standing::Revoked => "revoked",
-        Standing::CutOff => "cut-off",
-        Standing::Unknown => "unknown",
-    };
-    if let ClientError::Api(error) = &mut error
-        && error.code == ErrorCode::UntrustedAsker
-    {
-        error.message += &format!(". To agree even so, add --even-if {word}");
+/// The word goes by the refusal, which may know more than `explain`: of a revocation that the disk has declined.
+fn say_how_to_agree(mut error: ClientError) -> Failure {
+    let words =
+        [(Standing::Revoked, "revoked"), (Standing::CutOff, "cut-off"), (Standing::Unknown, "unknown")];
+    for (standing, word) in words {
+        if let ClientError::Api(error) = &mut error
+            && error.message == refusal_of(standing).message
+        {
+            error.message += &format!(". To agree even so, add --even-if {word}");
+        }
     }
     error.into()
+}
+
+fn refusal_of(asker: Standing) -> ApiError {
+    meetsync::Error::from(CallerError::UntrustedAsker(asker)).into()
 }

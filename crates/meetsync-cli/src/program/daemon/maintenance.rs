@@ -31,22 +31,22 @@ pub async fn run(node: Arc<Node>) {
             workers.spawn(threads::run(move || work(&node)));
         }
         tokio::select! {
-                    _ = changes.changed() => {}
-                    () = sleep(if node.device.is_waiting_for_disk() { RETRY_AFTER } else { LOOK_EVERY }) => {}
-                    () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
-                    Some(ended) = workers.join_next() => {
-                        node.maintainers.fetch_sub(1, SeqCst);
-                        node.worked.notify_one();
-                        let result: Result<(), Box<dyn Error>> = match ended {
-        Ok(Some(work)) => work.map_err(Box::from),
-        Ok(None) | Err(_) => Err("it panicked".into()),
-        };
-                        if let Err(error) = result {
-                            tracing::warn!(%error, "maintenance failed, and will be tried again");
-                            retry_at = Some(Instant::now() + RETRY_AFTER);
-                        }
-                    }
+            _ = changes.changed() => {}
+            () = sleep(if node.device.is_waiting_for_disk() { RETRY_AFTER } else { LOOK_EVERY }) => {}
+            () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
+            Some(ended) = workers.join_next() => {
+                node.maintainers.fetch_sub(1, SeqCst);
+                node.worked.notify_one();
+                let result: Result<(), Box<dyn Error>> = match ended {
+                    Ok(Some(work)) => work.map_err(Box::from),
+                    Ok(None) | Err(_) => Err("it panicked".into()),
+                };
+                if let Err(error) = result {
+                    tracing::warn!(%error, "maintenance failed, and will be tried again");
+                    retry_at = Some(Instant::now() + RETRY_AFTER);
                 }
+            }
+        }
     }
 }
 
