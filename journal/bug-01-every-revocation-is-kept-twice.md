@@ -20,6 +20,7 @@ The second copy took only the keys that were known as roots, admins or devices. 
 ## Test
 
 `thieves/wrong_yes/second_copy.rs`, `one_flipped_bit_…` in `library/store/bad_disks.rs`, and `thousands_of_subkeys_…` and `an_old_store_beside_a_copy_…` in `thieves/spare.rs`.
+The strict scenes `subkey-wipe`, `subkey-old-store`, `unknown-key-wipe` and `flip-revocation` hold.
 The simulator's `RevocationKept` and `checker/judge/second_copy.py` now ask for every revoked key, and the judge asks for new ones on a full disk too.
 
 ### Tests that were replaced
@@ -34,5 +35,6 @@ The simulator's `RevocationKept` and `checker/judge/second_copy.py` now ask for 
 
 The copy takes about 215 bytes for each revocation, so 65 MB for 300,000, and a thief's revocations are on the disk twice. A commit with a subkey's revocation waits for one more `fsync`.
 A start after a wipe verifies and stores all of the copy before it answers.
+With 300,000 revocations and nothing else, on two threads of a busy machine in the dev profile, that took 19 s and 23 MB. Rewriting the copy then took 11 s and 65 MB, filling a lost one 3 s, and an ordinary start 6 ms.
 
 What is left: until maintenance has filled the copy after an upgrade, the store alone has the older subkeys' revocations. On a disk with no room for the copy, it alone has all but 256 of the new ones.

@@ -20,7 +20,7 @@ Writing declined revocations to the copy itself was rejected: a start restores a
 
 ## Test
 
-`thieves/wrong_yes/declined.rs`, `thieves/comeback/declined.rs` and `thieves/spare.rs`. The simulator and `checker/judge/revocations.py` now carry declined keys over a restart, and the simulator asks that maintenance stores them.
+`thieves/wrong_yes/declined.rs`, `thieves/comeback/declined.rs` and `thieves/spare.rs`. The strict scene `declined-full-disk` holds. The simulator and `checker/judge/revocations.py` now carry declined keys over a restart, and the simulator asks that maintenance stores them.
 
 ### Tests that were replaced
 

@@ -32,8 +32,13 @@ impl Ledger {
     }
 
     pub(crate) fn retry_own_chain(&self) -> bool {
-        let chain = self.missing_chain.lock().as_ref().map(|missing| missing.facts.clone());
-        chain.is_some_and(|chain| self.store().view().is_ok() && self.store_own_chain(&chain))
+        let chain = self.missing_chain();
+        self.lacks_own_chain() && self.store().view().is_ok() && self.store_own_chain(&chain)
+    }
+
+    /// Empty unless the store has not taken it.
+    pub(crate) fn missing_chain(&self) -> Vec<Fact> {
+        self.missing_chain.lock().as_ref().map_or_else(Vec::new, |missing| missing.facts.clone())
     }
 
     pub(crate) fn lacks_own_chain(&self) -> bool {

@@ -303,3 +303,15 @@ fn a_snapshots_revocations_are_copied_before_provisioning_ends() {
         .unwrap();
     assert!(is_revoked(&scene.start(), scene.stolen()));
 }
+
+#[test]
+fn a_device_with_no_room_for_its_own_chain_keeps_the_revocation_that_shuts_it_out() {
+    let scene = Tablet::new();
+    let (net, admin) = (&scene.net, &scene.net.teams[21][0]);
+    let platform = scene.platform(Arc::new(scene.store.clone()), Arc::new(scene.copy.clone()));
+    Device::open(platform, net.root.identity(), settings()).unwrap();
+    scene.store.fill_up();
+    meet(&scene.start(), &device(net, &net.teams[20][4], &[net.depose(21)]));
+    scene.store.make_room();
+    assert!(is_revoked(&scene.start(), admin));
+}
