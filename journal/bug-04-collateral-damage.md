@@ -19,6 +19,7 @@ We weighed keeping unreadable records until a peer brings the enrollment back. A
 ## Test
 
 `library/store/faults/collateral.rs`, and in `only_copies.rs` beside it: a lost sector, a file that is lost or cut short, a sector among the newest records, and a kill, a power loss or an error at each step of the repair.
+They fail if the repair restores nothing, and the one about the newest records if those may refer to cards without a spare.
 The simulator no longer excuses the loss of a sound record after one fault, unless that device's index was ever harmed. It then found that our first version restored no card if no readable record followed the damage. The history checker no longer lets a subkey's record take its revocation along.
 
 ## Tests that were replaced
@@ -27,7 +28,7 @@ The simulator no longer excuses the loss of a sound record after one fault, unle
 
 ## What it cost
 
-Format 14 takes **258 bytes a fact, against 233**, with 3 million facts as generated: 173 in the log and 85 in the index. That misses the target of 240.
+Format 14 takes **258 bytes a fact, against 233**, with 3 million facts as generated: 173 in the log and 85 in the index. In the lifelike world it is 263, against 238. Both miss the target of 240.
 The nonce and the second checksum are 8 of the 25, and most of the rest is whole revocations.
 
 **Left:** if the index and a sector of the log are lost before one repair, what refers to that sector is lost as before, revocations aside. So it is if a file of the log is replaced by one from another history.

@@ -15,7 +15,7 @@ And it gives a spare in the new index to every card that has outlived its own re
 
 ## Test
 
-`library/store/faults/only_copies.rs::a_repair_leaves_two_copies_of_what_others_refer_to` damages the fact, the card and the card again, with a repair after each, by one bit and by two, and also loses the index in between.
+`library/store/faults/only_copies.rs::a_repair_leaves_two_copies_of_what_others_refer_to` damages the fact, the card and the card again, with a repair after each, by one bit and by two, and also loses the index in between. It fails without either half of the fix.
 The scene `flip-after-repair` lost 50 facts with the old program, and none with the new.
 
 ## What it cost

@@ -15,7 +15,8 @@ One flipped bit is [corrected](bug-06-one-flipped-bit.md), so the inside of the 
 
 ## Test
 
-`library/store/faults/planted_records.rs`. Its new case flips two bits, so that only the nonce can help. The cases that hide revocations now also wipe the second copy, which would bring them back.
+`library/store/faults/planted_records.rs`. A new case flips two bits, which cannot be corrected. With a fixed nonce these attacks still fail, since the fact's checksum now lies in their way too. So `no_records_checksum_can_be_learnt_from_a_twin` tests the nonce itself, and fails with a fixed one.
+The cases that hide revocations now also wipe the second copy, which would bring them back.
 
 ## What it cost
 

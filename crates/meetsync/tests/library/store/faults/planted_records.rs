@@ -91,10 +91,23 @@ fn nor_does_one_in_a_fact_with_a_planted_record() {
     assert_eq!(after_one_flipped_bit(true), (50, 0));
 }
 
-/// The repair then searches the fact byte by byte, and only the nonces keep the planted record from passing.
+/// The repair then searches the fact byte by byte.
 #[test]
 fn nor_does_damage_to_it_that_cannot_be_corrected() {
     assert_eq!(after_flipped_bits(true, BEYOND_CORRECTION), (50, 0));
+}
+
+/// The attacks here also founder on other parts of the layout, so they do not show this by themselves.
+#[test]
+fn no_records_checksum_can_be_learnt_from_a_twin() {
+    let net = Network::new();
+    let facts: Vec<Fact> = (0..20).map(|n| wrapper(&net.teams[0][4], vec![n])).collect();
+    let logs = [(); 2].map(|()| log_of_twin(&net, &[], &facts));
+    for fact in &facts {
+        let [one, other] =
+            logs.each_ref().map(|log| &log[find(log, fact.bytes()) + fact.bytes().len()..][..4]);
+        assert_ne!(one, other);
+    }
 }
 
 /// An input for which `affine`, a function over the field of two elements, gives zero.
