@@ -34,6 +34,7 @@ These are for bugs 4, 5, 6 and 8.
 | `tamper::substitute`, `smuggling.rs`, the simulator's `machine/log.rs` and `fuzzing/store.rs` | They follow the new layout. The fuzzer's log has four forms of record, since the fifth is no longer written |
 | the simulator's faults | Where it flipped a bit, it now spoils the byte one time in three and zeroes the sector another, so that records are still lost. No random draw has changed. One scene in `found/disks.rs` called 600 zeros a flipped bit, and now calls them a lost sector |
 | the simulator's `Durable` | It allowed two facts for one bit, and allows none |
+| the drill `conversion` | It took a smaller log as the sign that the old one was gone. From format 13 the log grows, so there it must be one file, which the old store did not have |
 | `checker/judge/durability.py`, `checker/tests/{story,test_flips}.py` | A lost fact takes two flips, so the honest story that loses one has two. The old count remains for a device that ran an earlier release |
 
 ## What it cost
@@ -41,4 +42,4 @@ These are for bugs 4, 5, 6 and 8.
 Four bytes a record, and one more pass over the log in a repair. A repair may now write to a file that a snapshot shares, but only to bytes that are damaged in both.
 
 **Left:** the records of formats 12 and 13 cannot be corrected, so a bit that flipped before the upgrade still costs its record. Nor can a record that directly follows one with fresh, wider damage.
-The drill `conversion` still expects the log to shrink, which holds from format 12 but not from 13. No fuzzer edits records of format 13 any more.
+No fuzzer edits records of format 13 any more.

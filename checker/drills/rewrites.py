@@ -104,7 +104,9 @@ class Rewrite:
         audit, status = daemon.post("audit"), daemon.get("status")
         daemon.stop(signal.SIGTERM)
         self.options.recorder.write("examined", signed=len(signed), missing=len(missing), audit=audit, status=status, revoked_keys=base["revoked_keys"],
-                                    log_bytes=log_bytes(self.folder), old_log_bytes=log_bytes(self.template))
+                                    log_bytes=log_bytes(self.folder), old_log_bytes=log_bytes(self.template),
+                                    segments=segments(self.folder), old_segments=segments(self.template),
+                                    grows=self.starts_old and (self.template / "store/manifest").read_bytes()[0] == 13)
         self.signed.unlink()
 
     def contents(self, daemon):
@@ -129,7 +131,10 @@ class Rewrite:
                 is_whole = not event["missing"] and audit["revoked_keys"] == event["revoked_keys"] and status["caught_up"]
                 if not is_whole or audit["disagreements"] or status["mended"]:
                     yield f"lost or damaged: {event}"
-                if event["log_bytes"] >= event["old_log_bytes"]:
+                if event.get("grows"):  # the records of format 13 are smaller than today's
+                    if len(event["segments"]) != 1 or event["segments"][0] in event["old_segments"]:
+                        yield f"the log was not rewritten, or another is left: {event}"
+                elif event["log_bytes"] >= event["old_log_bytes"]:
                     yield f"the log has not shrunk, or the old one is left: {event}"
         if cuts:
             yield "the last store was never examined"
@@ -184,3 +189,7 @@ def fingerprint(text):
 
 def log_bytes(folder):
     return sum(file.stat().st_size for file in folder.glob("store/facts-*"))
+
+
+def segments(folder):
+    return sorted(file.name for file in folder.glob("store/facts-*") if file.stat().st_size)
