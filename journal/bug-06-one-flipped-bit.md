@@ -20,6 +20,8 @@ The log is then as it was, and the device stays caught up.
 `library/store/packing.rs::a_flipped_bit_costs_nothing` flips a bit in every byte of a log with every form of record. `library/store/faults/only_copies.rs` has the roster, many bits at once, and a bit beside an earlier gap.
 The scenes `flip-roster` and `flip-revocation` lose a fact with the old program, and none with the new. The simulator and the history checker now excuse no loss after one flipped bit.
 
+The stricter simulator then found an older fault (seed 71004889). A repair took in the file that a failed compaction had left, without syncing it, so a power loss damaged the store again. Such a file is now written again and synced first, and `only_copies.rs` has the case.
+
 ## Tests that were replaced
 
 These are for bugs 4, 5, 6 and 8.

@@ -57,8 +57,14 @@ impl Store {
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let acknowledged = written.max(manifest.indexed);
         let segments = self.segments(manifest.network, acknowledged)?;
-        for segment in segments.iter().filter(|segment| segment.end > acknowledged) {
-            self.make_durable(segment, acknowledged)?;
+        for segment in &segments {
+            // A compaction that failed may have left a file behind, which nothing ever synced.
+            let is_stray = segment.segment < manifest.segment
+                && !manifest.closed.iter().any(|extent| extent.segment == segment.segment);
+            let durable = if is_stray { segment.start } else { acknowledged };
+            if segment.end > durable {
+                self.make_durable(segment, durable)?;
+            }
         }
         // Take a new id unless the head has the same, so that a repair never makes a manifest from before a
         // wipe match the head.
@@ -169,7 +175,7 @@ impl Store {
         earlier.iter().filter(hides).map(Some).chain([None]).map(open).collect()
     }
 
-    /// Rewrites and syncs the records beyond the head. They are kept too, but may be only in the page cache,
+    /// Rewrites and syncs the records beyond `acknowledged`. They are kept too, but may be only in the page cache,
     /// even marked clean.
     fn make_durable(&self, segment: &Extent, acknowledged: Position) -> Result<()> {
         const CHUNK_BYTES: usize = 1 << 20;

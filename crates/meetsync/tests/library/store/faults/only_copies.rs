@@ -148,6 +148,26 @@ fn nor_does_one_next_to_the_gap_of_an_earlier_repair() {
     }
 }
 
+/// A compaction that fails can leave such a file. The simulator found this.
+#[test]
+fn what_a_repair_takes_from_a_file_that_was_never_synced_outlasts_a_power_loss() {
+    let net = Network::new();
+    let stray = net.filler(1);
+    let file = Tablet::new(&net, &net.root, &stray, settings()).log();
+    let cut_off = [
+        net.revoke(&net.teams[1][0], &net.teams[1][4]),
+        net.enroll(&net.teams[1][4], Role::Subkey).enrollment(),
+    ];
+    let tablet = Tablet::new(&net, &net.root, &cut_off, settings());
+    tablet.device.compact(&mut |_, _| {}).unwrap();
+    tablet.store.create(LOG).unwrap().write_at(&file, 0).unwrap();
+    tablet.files("index-").iter().for_each(|name| tablet.store.remove(name).unwrap());
+    let tablet = tablet.mended();
+    assert_eq!(count_held(&tablet.device, &stray), stray.len());
+    let after = net.restart(tablet.store.durable(), &net.root, settings());
+    assert!(after.audit(&mut |_, _| {}).is_ok_and(|audit| audit.is_sound()));
+}
+
 #[test]
 fn a_kill_a_power_loss_or_an_error_at_any_step_of_the_repair_costs_nothing_more() {
     let net = Network::new();
