@@ -14,7 +14,7 @@ Declining a fact ended only the agreements of that moment. A friend that held th
 1. **No answer rests on a place without room** (`ingest/room.rs`). An admin's subtree has no room if the largest fact would not fit with 1/64 to spare. Its teams are then refused, and so is the denial of an unknown key (`no_room`). A disk that is down to its reserve counts so for every team.
    This is worked out from the store, so no restart loses it and no witness can undo it. The search for such subtrees is exact, and halves the range of keys instead of visiting each admin (`store/large_subtrees.rs`).
    A yes for a key's chain needs no room, because no declined fact can undo it.
-2. **A declined roster or admin's enrollment is awaited** (`ingest/awaited.rs`, `fact_awaited`), until it comes, is cut off or outdated, or has had room for one period of uptime. Only a fact inside the subtree that had no room is awaited.
+2. **A declined roster or admin's enrollment is awaited** (`ingest/awaited.rs`, `fact_awaited`), until it comes, is cut off or outdated, or has had room for one period of uptime. Meetings and maintenance both count that time: at first only meetings did, and a device that was restarted after each never gave up (seeds 2014 and 70001046). Only a fact inside the subtree that had no room is awaited.
 3. **Revoking a thief ends the silence.** Cut-off facts count against an admin only beyond one further allowance. The index keeps their cost as one more running total.
 
 ## Test

@@ -79,6 +79,8 @@ def check_answer(history, findings, call, visits):
     findings.count("answers held against their witnesses")
     if not visits:
         return findings.require(False, AGREED, call, "every recent witness is known to be revoked or cut off")
+    if is_yes and not run.is_old:
+        findings.require(not all(knew_revoked(history, visit, key) for visit in visits), AGREED, call, "every witness held the key's revocation")
     common = reduce(and_, (visit.owed for visit in visits))
     state = listing and history.items.of(run, listing)
     lacking = common.lacking(state) if state else Owed()
@@ -88,6 +90,13 @@ def check_answer(history, findings, call, visits):
     if call.op != "trusted" and lacking:
         lacking &= basis_of_team(history, call.args["team"], version_in_force(history, call, listing))
         findings.require(not lacking, AGREED, call, f"lacks, of what the team's roster rests on, {history.items.describe(lacking)}")
+
+
+def knew_revoked(history, visit, key):
+    """Whether or not either side had an enrollment of the key."""
+    peer, meeting = visit.peer, visit.meeting
+    held = peer.acknowledged_before(meeting.start - history.skew)
+    return peer.sound_until > meeting.end + history.skew and peer.trust(held.length).standing(key) == "revoked"
 
 
 def check_chain(history, findings, call, lacking, state):

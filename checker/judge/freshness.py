@@ -92,9 +92,16 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 has_lost_witness = not after.trusted(history.keys[witness.device])
                 may_be_unconfirmed = reason == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and may_rest_on_unsettled(history, meeting, call, before, after)
-                is_due = not is_plain_no and (has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
+                may_be_new = reason == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], meeting) or may_rest_on_unsettled(history, meeting, call, before, after))
+                is_due = not is_plain_no and (may_be_new or has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
                 # `reasons.py` judges whether the device can be shut out.
                 findings.require(is_due or reason == "excluded", AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
+
+
+def may_be_enrolled_since(history, run, key, call):
+    """Whether some enrollment of the key was not certainly held when `call` began."""
+    then = run.trust(run.acknowledged_before(call.start - history.skew).length)
+    return key not in history.catalog.enrollments or not all(then.holds(id) for id in history.catalog.enrollments[key])
 
 
 def names_fallen_witness(history, call, after):

@@ -2,7 +2,7 @@
 import math
 from bisect import bisect_left
 
-from .freshness import JUDGED_BY_REASON, acts_fresh
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -60,6 +60,8 @@ def may_be_true(history, call, said, before, after):
             # What a run declines waits for the next, which can begin before the disk has room.
             earlier = [each for each in history.runs_of[run.device] if each.start < run.start][-1:]
             return any(each.tight_since <= call.end for each in (run, *earlier)) and concerns_it
+        case "enrolled_since":
+            return any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in run.visits if visit.start <= call.end)
         case "no_room" | "fact_awaited":
             return may_lack_room(history, call, before, after)
         case reason:
@@ -94,5 +96,6 @@ def check_all_clear(history, findings, status, refusals):
             may_have_expired = any(status.start - history.skew <= each.end + period and each.start + period <= call.end + history.skew for each in meetings)
             may_have_fallen = call.staleness["reason"] == "witness_untrusted" and after.cut_off | after.ended != before.cut_off | before.ended
             may_have_filled = call.staleness["reason"] == "not_agreed" and after.held & items.fillable & ~before.cut_off
-            is_due = may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in (*JUDGED_BY_REASON, "excluded")
+            may_be_new = call.staleness["reason"] == "enrolled_since" and may_be_enrolled_since(history, run, call.staleness["key"], status)
+            is_due = may_be_new or may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in (*JUDGED_BY_REASON, "excluded")
             findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")

@@ -178,8 +178,8 @@ test("a new device is added, and a slip in the team's name starts no team", asyn
   await sees(page.getByRole("dialog"), `--Zoë's phone ${key.slice(0, 8)} · device of ${TEAM}`);
   await inspect(page, "enrolled");
   await tap(page, "Done");
-  assert.equal(alma.run("check", key, "--team", TEAM).answer, "allowed");
   sam.run("meet", alma.address);
+  assert.equal(alma.run("check", key, "--team", TEAM).answer, "allowed");
 });
 
 async function takeOff(page, name) {

@@ -1,6 +1,7 @@
 //! What two devices must share, item by item, and what a peer had of that to tell.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,6 +32,9 @@ pub struct Contact {
     /// What it held after its last call.
     pub peer_holds: RefCell<Rc<Model>>,
     pub began: Duration,
+    /// What the device held then, and the keys that an honest peer knew to be revoked.
+    pub held: Rc<Model>,
+    pub revoked_at_peer: BTreeSet<Key>,
     /// What the peer held then, and the device lacked. A liar can withhold anything, so it has none.
     pub news: Vec<Item>,
     /// The keys that the peer knew to be revoked then, in the slots that it has got since. Each is added when the

@@ -204,7 +204,15 @@ fn a_request_can_carry_what_a_fresh_verifier_lacks() {
         Err(Denial::Unknown)
     );
     assert_eq!(fixture.verify(&fixture.sign(&newcomer, &[], true), Need::Member), Err(Denial::NotOnRoster));
-    assert_eq!(fixture.verify(&fixture.sign(&newcomer, with_roster, true), Need::Member), Ok(newcomer.key()));
+    let request = fixture.sign(&newcomer, with_roster, true);
+    assert_eq!(fixture.staleness(&request, Need::Member), Staleness::EnrolledSince { key: newcomer.key() });
+    // The witness had neither fact, and the request has not used up its challenge.
+    fixture.spread(&[]);
+    assert_eq!(fixture.verify(&request, Need::Member), Ok(newcomer.key()));
+
+    let (admin, unlisted) = (&fixture.net.teams[0][0], &fixture.net.teams[0][5]);
+    let roster = fixture.net.roster(admin, 3, std::slice::from_ref(unlisted));
+    assert_eq!(fixture.verify(&fixture.sign(unlisted, &[roster], true), Need::Member), Ok(unlisted.key()));
 }
 
 #[test]
@@ -337,10 +345,10 @@ fn the_largest_request_that_can_be_signed_is_read() {
     let (verifier, challenge) = (fixture.depot.key(), fixture.depot.challenge().unwrap());
     let sign = |bytes| device.sign_request(verifier, challenge, &fixture.team, &vec![0; bytes], true);
     assert!(matches!(sign(MAX_REQUEST_BODY_BYTES + 1), Err(Error::Sign(_))));
-    fixture
-        .depot
-        .verify_request(&sign(MAX_REQUEST_BODY_BYTES).unwrap(), &fixture.team, Need::Member)
-        .unwrap();
+    let request = sign(MAX_REQUEST_BODY_BYTES).unwrap();
+    assert!(matches!(fixture.staleness(&request, Need::Member), Staleness::EnrolledSince { .. }));
+    fixture.spread(&[]);
+    fixture.depot.verify_request(&request, &fixture.team, Need::Member).unwrap();
 }
 
 /// The vectors are built here by another COSE library, from the description in `docs/requests.md`.

@@ -114,12 +114,7 @@ fn no_yes_is_left_for_any_number_of_keys_whose_enrollments_reach_the_witness_mid
                 }
             });
             let rests_on_witness = tablets.iter().filter(|tablet| says_yes(&peer, tablet)).count();
-            // Once the last digest has been taken, the witness has vouched for a peer that had no such key.
-            let is_too_late = !peer_has_them && when > 1;
-            assert!(
-                rests_on_witness == 0 || is_too_late,
-                "{rests_on_witness} of {count}, at {when}: {reports:?}"
-            );
+            assert!(rests_on_witness == 0, "{rests_on_witness} of {count}, at {when}: {reports:?}");
             assert!(says_yes(&peer, &net.teams[5][3]), "at {when}: {reports:?}");
         }
     }

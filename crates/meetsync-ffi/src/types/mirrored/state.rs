@@ -38,6 +38,10 @@ enum Staleness {
     FactAwaited {
         signer: Key,
     },
+    /// The enrollment of `key` came after the meetings that the answer rests on. The next meeting settles it.
+    EnrolledSince {
+        key: Key,
+    },
 }
 
 /// A look at a device. It works when the device is stale.

@@ -78,7 +78,7 @@ impl Record {
         Self { fact, at, pending, is_excess, is_of_member, ends_commit, is_of_earlier_format, form, len }
     }
 
-    pub(in crate::store) fn end(&self) -> Position {
+    pub(crate) fn end(&self) -> Position {
         self.at + u64::from(self.len)
     }
 

@@ -123,7 +123,6 @@ fn past_the_cap(net: &Network) -> (Device, Device, Member) {
 }
 
 #[test]
-#[should_panic(expected = "!matches!(depot.is_allowed(&accomplice.key(),")] // Known issue: bug 14.
 fn past_the_cap_a_roster_by_a_late_admin_gets_no_yes_on_the_holders_word() {
     let net = Network::new();
     let (witness, depot, stolen) = past_the_cap(&net);
@@ -147,7 +146,6 @@ fn what_remains_past_the_cap_a_witness_that_lacks_the_revocation_gives_a_yes() {
 
 /// The peer has no room for the key's enrollment, and so none for its revocation.
 #[test]
-#[should_panic(expected = "a yes on the holder's word")] // Known issue: bug 14.
 fn what_remains_in_a_full_subtree_a_key_that_never_fitted_is_enrolled_elsewhere() {
     let net = Network::new();
     let phone = &net.teams[0][4];

@@ -244,14 +244,13 @@ fn no_yes_follows_a_meeting_with_a_holder() {
 }
 
 #[test]
-#[should_panic(expected = "yes after a holder")] // Known issue: bug 15.
+#[should_panic(expected = "yes after a holder")] // Known issue: bug 13.
 fn nor_in_a_full_subtree_for_a_key_that_was_trusted() {
     let found = search(Kind::Full, 60);
     assert!(!found.contains_key("yes after a holder") && !found.contains_key("yes on a holder's word"));
 }
 
 #[test]
-#[should_panic(expected = "yes on a holder's word")] // Known issue: bug 14.
 fn past_the_cap_no_yes_rests_on_a_holder() {
     assert!(!search(Kind::Flooded, 40).contains_key("yes on a holder's word"));
 }

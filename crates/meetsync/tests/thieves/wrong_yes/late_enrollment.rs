@@ -1,7 +1,7 @@
 //! An enrollment that arrives after its span was agreed must not rest on a witness that knew its key to be revoked.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Need};
+use meetsync::{Device, Error, Need, Staleness};
 use meetsync_testkit::link::{meet, meet_through};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
@@ -47,7 +47,6 @@ impl Theft {
 
 /// The witness has scanned the code of `export --urgent`, which holds the revocation alone. One key is stolen.
 #[test]
-#[should_panic(expected = "the thief is let in")] // Known issue: bug 14.
 fn a_request_that_carries_its_chain_gets_no_yes_on_the_word_of_a_witness_that_held_its_revocation() {
     let theft = Theft::new();
     theft.assert_request_is_not_granted(&theft.depot_after_meeting(std::slice::from_ref(&theft.revocation)));
@@ -61,7 +60,6 @@ fn control_the_witness_held_the_enrollment_too() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 14.
 fn an_imported_enrollment_gets_no_yes_on_the_word_of_a_witness_that_held_its_revocation() {
     let theft = Theft::new();
     let depot = theft.depot_after_meeting(std::slice::from_ref(&theft.revocation));
@@ -71,7 +69,6 @@ fn an_imported_enrollment_gets_no_yes_on_the_word_of_a_witness_that_held_its_rev
 
 /// A new device is no witness, so the only agreement is still the one with the holder of the revocation.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 14.
 fn nor_does_one_that_the_thief_shows_in_a_meeting_in_which_it_is_no_witness() {
     let theft = Theft::new();
     let depot = theft.depot_after_meeting(std::slice::from_ref(&theft.revocation));
@@ -80,9 +77,7 @@ fn nor_does_one_that_the_thief_shows_in_a_meeting_in_which_it_is_no_witness() {
     assert_no_yes(&depot, &theft.stolen);
 }
 
-/// `thieves/always_taken.rs` excuses these cases as too late.
 #[test]
-#[should_panic(expected = "a yes, as (the witness dialed, the flight before which it")] // Known issue: bug 14.
 fn nor_does_one_that_reaches_both_sides_at_any_moment_of_their_meeting() {
     let (theft, mut wrong) = (Theft::new(), Vec::new());
     for witness_dials in [true, false] {
@@ -105,4 +100,48 @@ fn nor_does_one_that_reaches_both_sides_at_any_moment_of_their_meeting() {
         }
     }
     assert_eq!(wrong, [], "a yes, as (the witness dialed, the flight before which it came)");
+}
+
+/// Version 7 is in conflict only by the word of an admin whom the witness knew to be revoked.
+#[test]
+fn a_late_admins_conflict_does_not_bring_an_older_roster_back() {
+    let net = Network::new();
+    let (team, stolen) = (&net.teams[1], net.enroll(&net.teams[1][0], Role::Admin));
+    let history = [net.roster(&team[0], 6, &team[1..3]), net.roster(&team[0], 7, &team[1..2])];
+    let witness = device(&net, &net.teams[20][4], &[&history[..], &[net.revoke(&team[0], &stolen)]].concat());
+    let depot = device(&net, &net.teams[21][4], &[]);
+    complete(&witness, &depot);
+    give(&depot, &[stolen.enrollment(), net.roster(&stolen, 7, &[])]);
+    assert!(!matches!(depot.is_allowed(&team[2].key(), &stolen.scope), Ok(true)));
+    complete(&witness, &depot);
+    assert!(!depot.is_allowed(&team[2].key(), &stolen.scope).unwrap());
+}
+
+#[test]
+fn a_new_key_is_refused_by_name_until_the_next_meeting_and_silences_no_team() {
+    let net = Network::new();
+    let [witness, depot] = [20, 21].map(|team| device(&net, &net.teams[team][4], &[]));
+    complete(&witness, &depot);
+    let new = net.admin(&net.root, "r0");
+    give(&depot, &[new.enrollment()]);
+    let why = Staleness::EnrolledSince { key: new.key() };
+    assert!(matches!(depot.is_trusted(&new.key()), Err(Error::Stale(given)) if given == why));
+    assert_eq!(depot.status().unwrap().partly_stale, Some(why));
+    depot.roster(&net.teams[0][0].scope).unwrap();
+    complete(&witness, &depot);
+    assert!(depot.is_trusted(&new.key()).unwrap() && depot.status().unwrap().partly_stale.is_none());
+}
+
+#[test]
+fn a_handover_of_a_key_that_the_last_meeting_showed_stops_no_answer() {
+    let net = Network::new();
+    let (admin, successor) = (&net.teams[0][0], net.admin(&net.root, "r0"));
+    let history = [successor.enrollment(), net.roster(admin, 1, &net.teams[0])];
+    let [witness, depot] = [20, 22].map(|team| device(&net, &net.teams[team][4], &history));
+    complete(&witness, &depot);
+    let (secret, scope) = (admin.secret.clone(), admin.scope.clone());
+    let again = net.enroll_key(&successor, secret, Role::Admin, scope, Default::default());
+    give(&depot, &[again.enrollment(), net.roster(&again, 1, &net.teams[0])]);
+    give(&depot, &[net.revoke(&net.root, &net.coordinators[0])]);
+    assert!(depot.is_allowed(&admin.key(), &admin.scope).unwrap());
 }

@@ -90,6 +90,12 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         keyLink(signer),
         " signed, and still lacks it. Bring it near a device that has it.",
       ];
+    case "enrolled_since":
+      return [
+        "The enrollment of ",
+        keyLink(key),
+        ` came after its last meeting, so nobody has said whether that key is revoked. Bring it near ${WITNESS}.`,
+      ];
     case "unconfirmed":
       return ["It has caught up only from the branch of ", keyLink(branch), `. ${HOW_TO_CONFIRM}`];
     default:

@@ -1,0 +1,135 @@
+//! An agreement speaks only for the enrollments that its meeting has shown.
+//!
+//! A witness tells of a key's revocation only once one of the two has a live enrollment of that key. So it may have
+//! held the revocation all along, if the enrollment came afterwards: in a request, in a file or from another peer.
+
+use itertools::Itertools;
+
+use super::answers::{AnswerContext, Support};
+use super::{Error, Staleness};
+use crate::fact::{FactId, Scope};
+use crate::meeting::Agreement;
+use crate::store::address::{self, Tier};
+use crate::store::{EnrollmentLink, Result as StoreResult};
+use crate::trust::InForce;
+
+/// With more records than this since its last complete meeting, the status does not look for an enrollment among them.
+const MAX_READ: usize = 4096;
+
+impl AnswerContext<'_> {
+    /// Takes `support` away unless each enrollment from `id` up is agreed on with a witness that has spoken for it.
+    pub(super) fn with_chain_shown(&self, id: &FactId, support: Support) -> Result<Support, Error> {
+        let Ok(oldest) = support else { return Ok(support) };
+        let (mut index, mut next) = (oldest, self.trust.view().named_link(id)?);
+        // Whoever held an enrollment held those above it too.
+        let mut is_shown = vec![false; self.agreements.len()];
+        while let Some(link) = next {
+            for (is_shown, agreement) in is_shown.iter_mut().zip(self.agreements.iter()) {
+                *is_shown |= agreement.shown.contains(&link.at);
+            }
+            if is_shown.iter().take(oldest + 1).all(|is| *is) {
+                break;
+            }
+            match self.first_to_speak_for(&link, &is_shown)? {
+                Some(speaker) => index = index.max(speaker),
+                None => return Ok(Err(Staleness::EnrolledSince { key: link.enrollment().key })),
+            }
+            next = link.above.clone();
+        }
+        Ok(Ok(index))
+    }
+
+    /// The same for the signer of the roster in force, and for those of the conflicting rosters above it.
+    pub(super) fn with_signers_shown(
+        &self,
+        team: &Scope,
+        in_force: Option<&InForce>,
+        mut support: Support,
+    ) -> Result<Support, Error> {
+        let view = self.trust.view();
+        let has_shown_all = |agreement: &Agreement| agreement.shown.gaps(&(0..view.end())).next().is_none();
+        let Ok(oldest) = support else { return Ok(support) };
+        if self.agreements.iter().take(oldest + 1).all(|agreement| has_shown_all(agreement)) {
+            return Ok(support);
+        }
+        let mut rosters = Vec::from_iter(in_force.map(|roster| view.get(&roster.id)).transpose()?.flatten());
+        let version = in_force.map(|roster| roster.version);
+        if self.trust.highest_version(team)? != version {
+            // Only a thief gives a team more admins than this, and it can silence that team anyway.
+            let Some(admins) = self.trust.admins_of(team, view.caps().team_admins)? else {
+                return Ok(self.any_enrolled_since()?.map_or(support, Err));
+            };
+            for admin in admins {
+                for item in view.items(&address::rosters(&admin, team, version.unwrap_or(0)), 1)? {
+                    rosters.push(view.read(item.at)?);
+                }
+            }
+        }
+        for via in rosters.iter().filter_map(|roster| roster.fact.via()) {
+            support = self.with_chain_shown(&via, support)?;
+        }
+        Ok(support)
+    }
+
+    /// Why some enrollment that has come since the last complete meeting gives no yes, if one does not.
+    pub(super) fn any_enrolled_since(&self) -> Result<Option<Staleness>, Error> {
+        let (view, mut read) = (self.trust.view(), 0);
+        let index = match self.complete_agreement()? {
+            Ok(index) => index,
+            Err(why) => return Ok(Some(why)),
+        };
+        for gap in self.agreements[index].shown.gaps(&(0..view.end())) {
+            for record in view.records_from(gap.start) {
+                let record = record?;
+                if record.at >= gap.end {
+                    break;
+                }
+                read += 1;
+                if read > MAX_READ {
+                    return Ok(Some(Staleness::NotAgreed { subtree: None }));
+                }
+                if record.fact.as_enrollment().is_some()
+                    && let Some(link) = view.link(&record.fact.id())?
+                    && self.trust.is_live(&link.subtree())?
+                    && let Err(why) = self.with_chain_shown(&link.fact.id(), Ok(index))?
+                {
+                    return Ok(Some(why));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The newest valid agreement on the slot of `link` whose meeting has shown it. One on the key's first slot does as
+    /// well, so that a raise or a handover stops no answer.
+    fn first_to_speak_for(&self, link: &EnrollmentLink, is_shown: &[bool]) -> StoreResult<Option<usize>> {
+        let view = self.trust.view();
+        let first = view.first_enrollment(&link.enrollment().key)?;
+        let revoked_at = first.iter().flat_map(|first| first.chain.iter()).map(|key| view.revoking(key));
+        let cut_off_at =
+            revoked_at.flatten_ok().map_ok(|record| record.at).process_results(|all| all.min())?;
+        for (index, agreement) in self.agreements.iter().enumerate() {
+            let by_first = |first: &EnrollmentLink| {
+                agreement.shown.contains(&first.at)
+                    && cut_off_at.is_none_or(|at| at >= agreement.log_end)
+                    && agreement.covers_slot(first)
+            };
+            let speaks =
+                (is_shown[index] && agreement.covers_slot(link)) || first.as_deref().is_some_and(by_first);
+            if speaks && self.is_valid(agreement)? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Agreement {
+    /// Whether it covers an enrollment, and the place of its mark.
+    fn covers_slot(&self, link: &EnrollmentLink) -> bool {
+        let (key, role) = (&link.enrollment().key, link.enrollment().role);
+        let slots =
+            [Tier::of_mark(role), Tier::of_enrollment(role)].map(|tier| tier.slot(&link.chain, role, key));
+        slots.iter().all(|slot| self.spans.gaps(slot).next().is_none())
+    }
+}
