@@ -30,3 +30,7 @@ These reproductions were changed in how they stage their bug, and not in what th
 | the enrollments at once (27, 42), `Restarts` (60) | one round, 20 restarts | ten rounds, 100 restarts |
 | the quick restart of BlueZ (64) | as quick as Python starts | The new one is waiting already, and it is tried five times |
 | `answers::confirming` (22) | a bare race, which 74 of 300 devices lost | unchanged: no disk or clock is called within that race |
+
+## The independent check
+
+The moved reproductions were compared with the originals, line by line. They assert what they did. The restaged tests of bugs 27, 42, 49 and 60 fail with the program of `d65c0dc`, and their controls pass. Those of bugs 50 and 64 were only read. `test_discovery.py` now skips where it may not make a network namespace.

@@ -34,3 +34,14 @@ See the next table. `droppable` excuses no more than it did. Its alarm now says 
 
 ## What it cost
 Nothing in the program. `droppable` may raise its alarm again.
+
+## The independent check
+The fault that each check should catch was planted, where that could be done. Two were too wide, and have been narrowed. The narrowing has had no check of its own.
+
+| where | what was tried | verdict |
+| --- | --- | --- |
+| `strict_check.py` | Eight histories, written by hand, in `test_last_copies.py` | **Too wide.** It also excused a new roster, an acknowledged fact that a listing showed first, a revocation, and a fact in the backup that was put back. It now excuses only a copy of another of the device's facts, which nobody asked for and no such backup held |
+| `judge/reasons.py` | A refusal that blames a key which nobody has revoked, in `test_limits.py` | **Too wide.** It passed for any key on those chains. There must now be a revocation of that key, or a request for one |
+| `checks/observer.rs` | A live roster, a live enrollment and a revocation were each hidden after an unseen compaction, in seed 61181286 | All three are caught. In 600 seeds, 52 of 60 that lost an enrollment so failed. Of the other eight, three were looked at, and that device's files had been damaged too |
+| `judge/freshness.py` | `test_witnesses.py` has a process of the new release answer when it is cut off | caught |
+| `search/shape.rs`, `record/device.py` | read, and the first one's tests were run | no wider than the table above says |

@@ -59,13 +59,19 @@ def may_be_true(history, call, said, before, after):
             concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in rests_on)
             # What a run declines waits for the next, which can begin before the disk has room.
             earlier = [each for each in history.runs_of[run.device] if each.start < run.start][-1:]
-            return any(each.tight_since <= call.end for each in (run, *earlier)) and concerns_it
+            return any(each.tight_since <= call.end for each in (run, *earlier)) and concerns_it and may_be_revoked(history, staleness["key"])
         case "enrolled_since":
             return any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in run.visits if visit.start <= call.end)
         case "no_room" | "fact_awaited":
             return may_lack_room(history, call, before, after)
         case reason:
             return reason == "not_agreed"
+
+
+def may_be_revoked(history, key):
+    """A revocation that its signer's own disk declined may have been shown to no client."""
+    requests = (call for run in history.runs for call in run.calls if call.op == "revocations")
+    return bool(history.catalog.revocations.get(key)) or any(call.args.get("key") == key for call in requests)
 
 
 def may_lack_room(history, call, before, after):

@@ -84,6 +84,7 @@ class Doctored(unittest.TestCase):
         self.assertEqual(violations({}, DeclinedWitness), {})
         for lies in (
             {"a key that only its witness ties to it": declined("T")},
+            {"a key that only its witness ties to it": declined("R")},
             {"seconds since the meeting": 20},
             {"room on the disk": 1 << 30},
         ):
