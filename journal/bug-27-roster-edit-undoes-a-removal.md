@@ -25,3 +25,9 @@ The key signs outside the store's lock, since a key store may ask a person, and 
 A new field, `basis`, and a new error, `changed`. The team's roster is looked up once more while the store is locked. A thief who is an admin of the team can lengthen that, within its allowance, and can make edits fail by signing rosters, until it is revoked.
 
 `sign_roster`, and `POST /v1/rosters` without a basis, still mean "exactly these members". An app that builds an edit on them can undo another's change, and their documents say so.
+
+## The independent check
+
+The reproductions fail with the program of `d65c0dc`, and pass now, as do the eight edits at once by all four ways. Every command and the console's page name a basis. Only an app that calls `sign_roster`, or posts none, can still replace a list that it has not read.
+
+**One more way to undo a removal was found.** An admin whose device had been handed over signed a new roster under the leaver's chain only, and copied it later. If she was stale, or the device was switched off at once, the leaver's revocation came first, and the member was back, although `handover status` had said yes. Such a device now signs a roster under all its live chains in one commit, at one more signature for each. `a_removal_after_a_handover_outlasts…` in `library/device/handover.rs` failed before that. This mend has had no check of its own. An enrollment that is signed at such a time still falls with the leaver, and its key needs a rescue.

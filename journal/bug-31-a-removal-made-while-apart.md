@@ -37,3 +37,15 @@ What is left:
 - If Sam never held the revoked admin's rosters, or has compacted them away, his version meets no live one, and nothing is flagged. `a_removal_is_flagged_when_its_admin_never_held…` shows it, and is expected to fail. A roster does not name the one that it was made from, so these facts can be just those of Cora adding Ben back on purpose. A fix needs a new kind of fact that names it.
 - The flag goes after 64 further versions, or if Cora's next roster repeats her last one.
 - A thief who signs the second list with an admin of its own making looks like a coordinator and her team's admin, and can settle that conflict. The roster query still lists it.
+
+## The independent check
+
+The reproductions fail with the program of `d65c0dc`, and pass now.
+
+**Skipping cut-off versions has opened a case.** Both admins have heard of a revocation, and only Cora holds the thief's roster. She skips its version and Sam does not, so her edit passes over his removal with no flag. Before, both took one version, which left Ben in too, but was flagged. `a_removal_is_flagged_when_only_the_other_admin…` shows it, and is expected to fail. The skip stays, since without it the removal is lost as silently whenever one admin has not yet heard of the revocation.
+
+Not yet tried: whoever skips could also sign the members in force under the first version that she skips, which Sam's would meet as a conflict. The history checker would have to learn of that further fact.
+
+Of the replaced tests, the judge's `next_version` is as exact as it was. `racing.rs` let any one settled conflict be flagged. It now allows that only if a list lacks a member who is in force, or one key signed two.
+
+The flag that lapses after 64 versions, and the thief with an admin of its own making, now have tests in `overridden.rs` that are expected to fail. A repeated list has none: those are the very facts of an admin who chooses one list, which must settle a conflict.

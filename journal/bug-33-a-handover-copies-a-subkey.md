@@ -19,3 +19,7 @@ A takeover copies no subkey's enrollment. The documents already said that a leav
 ## What it cost
 
 Nothing. A copy that an earlier release made stays until that key is revoked.
+
+## The independent check
+
+The reproduction was run again, and the other ways to a copy were read: a device that follows copies only its own subkeys, which act as itself. Nothing was found.

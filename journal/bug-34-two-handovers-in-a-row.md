@@ -21,3 +21,7 @@ The first attempt looked under cut-off chains with a query that skips cut-off fa
 ## What it cost
 
 A small fact for each chain of a key that is handed over. What is left: a device loses its consent if every chain that it knew then is cut off, and it is compacted or wiped before it has followed. If it has two other chains by then, it does not follow. `handover status` then goes on listing it, and `handover consent` on it mends that.
+
+## The independent check
+
+The reproduction fails with the program of `d65c0dc`, and passes now. Only the device's own signature makes a consent count, so counting cut-off ones gives a thief nothing. The consent that a compaction loses now has a test that is expected to fail: `a_device_follows_although_its_only_consent…`. A roster that is signed after a handover could still be lost: see [bug 27](bug-27-roster-edit-undoes-a-removal.md#the-independent-check).

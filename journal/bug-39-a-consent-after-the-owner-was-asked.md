@@ -19,3 +19,7 @@ They are made again after the answer, and again after the key has signed. A cons
 ## What it cost
 
 A few more look-ups.
+
+## The independent check
+
+The tests were run again, and the order of the checks was read. Nothing was found.

@@ -21,3 +21,7 @@ A fixed bound would only move the attack: the thief signs just below it, one adm
 ## What it cost
 
 While a thief's very high roster is live, edits are refused. After an attack at the bound, an admin whose clock is behind has to name the version until that has caught up.
+
+## The independent check
+
+The tests were run again, and clocks that differ were thought through, not run. A team cannot run out, whatever the clocks say. But after an attack at the bound, an admin whose date is years behind is refused after each edit of another admin's, and the error blamed only that admin. It now also says to correct the date. If it was the clock of the admin who followed the thief that was years ahead, the others must name a version each time.

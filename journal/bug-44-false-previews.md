@@ -19,3 +19,7 @@ A preview has `stale`, unless the device has lately agreed with a witness on all
 ## What it cost
 
 Two new fields. `handover status` needs a recent meeting before it says yes, and a flood below the leaver can keep it from that.
+
+## The independent check
+
+The reproductions fail with the program of `d65c0dc`, and pass now. "Complete" could still become false by a later edit: see [bug 27](bug-27-roster-edit-undoes-a-removal.md#the-independent-check).

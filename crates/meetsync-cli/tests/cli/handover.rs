@@ -124,3 +124,40 @@ fn accepting_shows_every_term_and_member_and_takes_no_raise_unasked() {
     assert_eq!(root.ok(&["audit"]), before);
     assert_eq!(answering(&root, &accept, "y\n").0, YES);
 }
+
+#[test]
+fn accepting_again_takes_no_raise_unasked() {
+    let root = Device::founder();
+    let daemon = root.serve();
+    let leaver = root.sponsor(&[], &["--role", "admin", "--scope", "north"]);
+    let admin = leaver.sponsor(&[], &["--role", "admin", "--scope", TEAM]);
+    let invitation = text(&root.ok(&["invite"])["invitation"]);
+    admin.ok(&["handover", "consent", &invitation, "--yes", "--even-if-stale"]);
+    for device in [&leaver, &admin, &leaver] {
+        device.meet(&daemon);
+    }
+    let accept = ["handover", "accept", &leaver.key(), "--yes"];
+    assert_eq!(root.ok(&accept)["keys"], json!([admin.key()]));
+
+    leaver.ok(&["allowance", "raise", &admin.key(), "4000000", "--even-if-stale"]);
+    leaver.meet(&daemon);
+    assert_eq!(root.error(&accept), "usage");
+}
+
+#[test]
+fn accepting_puts_no_dropped_member_back_unasked() {
+    let root = Device::founder();
+    let daemon = root.serve();
+    let (leaver, dropped) =
+        (root.sponsor(&[], &["--role", "admin", "--scope", "north"]), root.member().key());
+    root.ok(&["roster", "sign", TEAM, &root.key(), &dropped, "--even-if-stale"]);
+    root.ok(&["roster", "remove", TEAM, &dropped, "--even-if-stale"]);
+    leaver.meet(&daemon);
+    leaver.ok(&["roster", "add", TEAM, &dropped, "--even-if-stale"]);
+    leaver.meet(&daemon);
+
+    let accept = ["handover", "accept", &leaver.key()];
+    assert_eq!(root.error(&[&accept[..], &["--yes"]].concat()), "usage");
+    let (exit, shown) = answering(&root, &accept, "y\n");
+    assert!(exit == YES && shown.contains(&format!("LOOK: the roster of {TEAM}")), "{shown}");
+}

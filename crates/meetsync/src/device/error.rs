@@ -66,7 +66,7 @@ pub enum CallerError {
     NotEntitled,
     /// A roster's version cannot be counted up, or is so high that the team could run out of versions.
     #[error(
-        "a live roster of that team has a version at or near the last there is; revoke its signer if that key is stolen, or name a version"
+        "a live roster of that team has a version at or near the last there is; revoke its signer if that key is stolen; if not, correct this device's date, or name a version"
     )]
     NoNextVersion,
     /// The team's roster, or a conflict above it, is no longer the one that was edited.

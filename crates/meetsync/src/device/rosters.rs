@@ -81,8 +81,9 @@ impl Device {
         // A key store may ask a person, who can take any time. So the store is not locked meanwhile, and all is
         // checked again.
         let fact = self.sign(via.id, Body::Roster(Roster::new(team.clone(), version, members.to_vec())))?;
+        let facts = [vec![fact.clone()], self.copies_of_roster(&fact, &via)?].concat();
         grant()?;
-        self.keep_if(std::slice::from_ref(&fact), still_stands).map(|()| fact)
+        self.keep_if(&facts, still_stands).map(|()| fact)
     }
 
     fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {

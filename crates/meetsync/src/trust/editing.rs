@@ -2,8 +2,9 @@
 
 use itertools::Itertools;
 
+use super::signers::LiveSigners;
 use super::{InForce, Trust};
-use crate::fact::{Basis, Key, Scope};
+use crate::fact::{Basis, Key, Roster, Scope};
 use crate::store::Result;
 
 /// No admin is shown more versions in conflict than this.
@@ -53,6 +54,25 @@ impl Trust<'_> {
             highest = highest.max(scan.next_listing()?.map(|listing| listing.version));
         }
         Ok(highest)
+    }
+
+    /// Whether `roster` lists a key that the last live roster of another key than `signer` lacks, unless that has a
+    /// higher version. Every signer counts, since a thief can have an admin of its own making sign one in between.
+    pub(crate) fn adds_to_anothers_roster(&self, roster: &Roster, signer: &Key) -> Result<bool> {
+        let mut signers = LiveSigners::new(self, self.view.rosters(&roster.team)?);
+        while let Some(is_live) = signers.advance()? {
+            if is_live
+                && signers.chain().last() != Some(signer)
+                && let Some(last) = signers.rosters.next_listing()?
+                && last.version <= roster.version
+            {
+                let (theirs, _) = self.view.roster_at(last.at)?;
+                if roster.members.iter().any(|key| theirs.members.binary_search(key).is_err()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether `key` has itself signed a live roster of that version, and none higher.

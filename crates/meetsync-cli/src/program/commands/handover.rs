@@ -147,10 +147,15 @@ fn with_several_terms(plan: &Takeover) -> Vec<Key> {
     terms.unique().map(|(key, ..)| key).duplicates().collect()
 }
 
-/// Only a person can tell whether the leaver gave a key more, or its thief did.
+/// Only a person can tell whether the leaver gave a key more or put it in a team, or its thief did.
 fn refuse_unseen_raise(names: &KeyNames, plan: &Takeover) -> Result<()> {
     match &with_several_terms(plan)[..] {
-        [] => Ok(()),
+        [] if plan.widened.is_empty() => Ok(()),
+        [] => Err(Failure::Usage(format!(
+            "the leaver's key has added members to another admin's roster of {}, as its thief might. Run this \
+             without --yes to look at them",
+            plan.widened.iter().take(MAX_SHOWN).join(", ")
+        ))),
         keys => Err(Failure::Usage(format!(
             "the leaver's key has given more than one role, scope or allowance to {}, as its thief might. Run this \
              without --yes to look at them, or leave them out with --except",
@@ -186,6 +191,10 @@ fn listing(names: &KeyNames, plan: &Takeover) -> String {
             "LOOK: {} is listed more than once, and would get the most of each",
             names.label(&key)
         ));
+    }
+    for team in &plan.widened {
+        lines
+            .push(format!("LOOK: the roster of {team} lists someone whom another admin's last one does not"));
     }
     if lines.is_empty() {
         "\n  nothing".into()

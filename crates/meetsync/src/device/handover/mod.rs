@@ -68,7 +68,7 @@ impl Device {
 
     /// What [`Device::take_over`] would sign for all the keys that have consented. It is refused when stale.
     pub fn plan_takeover(&self, leaver: &Key) -> Result<Takeover, Error> {
-        Ok(Takeover::of(&self.draft_takeover(leaver)?))
+        self.describe_takeover(leaver, &self.draft_takeover(leaver)?)
     }
 
     /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan
@@ -85,7 +85,7 @@ impl Device {
         };
         let (keys, mut drafts): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
         drafts.retain(|draft| !matches!(&draft.body, Body::Enrollment(one) if !keys.contains(&one.key)));
-        let takeover = Takeover::of(&drafts);
+        let takeover = self.describe_takeover(leaver, &drafts)?;
         let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
         // A key store can take any time, and meetings go on meanwhile.
         as_planned()?;
@@ -133,6 +133,21 @@ impl Device {
         Ok(signed)
     }
 
+    /// A new roster of this device's under its other chains, if it has been handed over. A later call of
+    /// [`Device::follow_handovers`] may come after the leaver's revocation, which would then undo a removal.
+    pub(super) fn copies_of_roster(&self, roster: &Fact, via: &Grant) -> Result<Vec<Fact>, Error> {
+        let trust = self.trust()?;
+        if handed_chains(&trust, &via.key)?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (chains, body) = (live_chains(&trust, &via.key)?, roster.body());
+        let others = chains.iter().filter(|grants| grants[0].chain != via.chain);
+        others
+            .filter_map(|grants| grants.iter().find(|grant| permits(grant, body)))
+            .map(|grant| self.sign_draft(Draft { via: grant.id, date: roster.date(), body: body.clone() }))
+            .collect()
+    }
+
     /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,
     /// and is then lost in a compaction or a wipe.
     fn renew_consent(&self, trust: &Trust, grants: &[Grant]) -> Result<(), Error> {
@@ -163,7 +178,7 @@ impl Device {
             FactsToCopy::of_leaver(trust, leaver, &leavers_grants)?,
             FactsToCopy::own(trust, &own, &grants)?,
         );
-        let mut drafts = Vec::new();
+        let (mut drafts, mut keys_with_news) = (Vec::new(), HashSet::new());
         for (mut body, date) in theirs.bodies() {
             match &body {
                 // A subkey acts as its sponsor, so a copy would let it into every team that lists this device.
@@ -180,14 +195,30 @@ impl Device {
                     _ => continue,
                 }
             }
-            if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
-                && !ours.has(trust, grant, &body)?
-                && is_sure_of(&context, grant, &body)?
-            {
-                drafts.push(Draft { via: grant.id, date, body });
+            let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
+            let is_new = !ours.has(trust, grant, &body)? && is_sure_of(&context, grant, &body)?;
+            match &body {
+                Body::Enrollment(enrollment) => keys_with_news.extend(is_new.then_some(enrollment.key)),
+                _ if !is_new => continue,
+                _ => {}
+            }
+            drafts.push(Draft { via: grant.id, date, body });
+        }
+        // A key's new terms are listed beside those that were taken over before, or a raise would not look like one.
+        drafts.retain(
+            |draft| !matches!(&draft.body, Body::Enrollment(one) if !keys_with_news.contains(&one.key)),
+        );
+        Ok(drafts)
+    }
+
+    fn describe_takeover(&self, leaver: &Key, drafts: &[Draft]) -> Result<Takeover, Error> {
+        let (trust, mut plan) = (self.trust()?, Takeover::of(drafts));
+        for roster in &plan.rosters {
+            if plan.widened.last() != Some(&roster.team) && trust.adds_to_anothers_roster(roster, leaver)? {
+                plan.widened.push(roster.team.clone());
             }
         }
-        Ok(drafts)
+        Ok(plan)
     }
 
     fn sign_drafts(&self, drafts: Vec<Draft>) -> Result<(), Error> {

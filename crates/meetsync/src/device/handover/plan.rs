@@ -11,7 +11,7 @@ use crate::fact::{Basis, Body, Enrollment, Guardians, Key, Label, Role, Roster, 
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Takeover {
-    /// The keys that it enrolls. Those that it has taken over before are left out.
+    /// The keys that it enrolls. Those that it has taken over before are left out, unless they have new terms.
     pub keys: Vec<Key>,
     /// The teams whose current rosters it signs as the leaver did.
     pub teams: Vec<Scope>,
@@ -19,9 +19,11 @@ pub struct Takeover {
     pub enrollments: Vec<HandedEnrollment>,
     /// Each roster, by team.
     pub rosters: Vec<Roster>,
+    /// The teams in which such a roster lists a key that another admin's last one lacks. A thief may have added it.
+    pub widened: Vec<Scope>,
     /// The revoked keys of which it signs notices, so that their revocations go on spreading.
     pub notices: Vec<Key>,
-    /// Names all of that, for [`Device::take_over`](crate::Device::take_over).
+    /// Names all that is signed, for [`Device::take_over`](crate::Device::take_over).
     pub basis: Basis,
 }
 
@@ -66,7 +68,7 @@ impl Takeover {
         let keys = enrollments.iter().map(|one| one.key).dedup().collect();
         let teams = rosters.iter().map(|one| one.team.clone()).dedup().collect();
         let basis = Basis::of(&(&enrollments, &rosters, &notices));
-        Self { keys, teams, enrollments, rosters, notices, basis }
+        Self { keys, teams, enrollments, rosters, widened: Vec::new(), notices, basis }
     }
 
     /// Leaves keys out of what is shown. The basis stays that of the whole plan.

@@ -27,6 +27,8 @@ struct Expected {
     teams: Vec<Team>,
     conflicts: Vec<(Scope, u64)>,
     unsettled: Vec<(Scope, u64)>,
+    /// The conflicts in which a list lacks a member of the roster in force, or one key signed two lists.
+    may_be_overridden: BTreeSet<(Scope, u64)>,
 }
 
 impl Expected {
@@ -46,6 +48,16 @@ impl Expected {
             conflicts.extend(versions.iter().rev().filter(|(_, lists)| lists.len() > 1).map(of));
             unsettled.extend(versions.iter().rev().take_while(|(_, lists)| lists.len() > 1).map(of));
         }
+        let (mut may_be_overridden, mut first_lists) = (BTreeSet::new(), BTreeMap::new());
+        let in_force: BTreeMap<_, _> = lists.keys().map(|team| (team, model.roster(team))).collect();
+        for (author, roster) in model.live().filter_map(|fact| Some((fact.author(), fact.as_roster()?))) {
+            let first = first_lists.entry((&roster.team, roster.version, author)).or_insert(&roster.members);
+            let mut members = in_force[&roster.team].iter().flat_map(|(_, members)| members);
+            if **first != roster.members || members.any(|key| !roster.members.contains(key)) {
+                may_be_overridden.insert((roster.team.clone(), roster.version));
+            }
+        }
+        may_be_overridden.retain(|(team, version)| lists[team][version].len() > 1);
         let team = |team: Scope| {
             let roster = model.roster(&team);
             let members = roster.as_ref().map_or(&[][..], |(_, members)| members);
@@ -54,7 +66,7 @@ impl Expected {
             (team, roster, highest, allowed)
         };
         let standings = keys.iter().map(|key| (*key, model.standing(*key))).collect();
-        Self { standings, teams: TEAMS.map(scope).map(team).into(), conflicts, unsettled }
+        Self { standings, teams: TEAMS.map(scope).map(team).into(), conflicts, unsettled, may_be_overridden }
     }
 
     fn check(&self, trust: &Trust, is_thorough: bool) -> Result<()> {
@@ -92,7 +104,7 @@ impl Expected {
             }
             // A team with no conflict above its roster may show one that the roster has only overridden.
             let mut flagged: BTreeSet<_> = self.unsettled.iter().map(|(team, _)| team.clone()).collect();
-            all.retain(|one| !(self.conflicts.contains(one) && flagged.insert(one.0.clone())));
+            all.retain(|one| !(self.may_be_overridden.contains(one) && flagged.insert(one.0.clone())));
             assert!(all == self.unsettled, "{} unsettled, not {}", all.len(), self.unsettled.len());
         }
         Ok(())

@@ -474,30 +474,98 @@ fn a_device_that_has_met_nobody_does_not_call_a_handover_complete() {
 }
 
 /// She hears at one time that the second leaver is revoked, and that she was taken over from it.
+fn follows_after_her_consent_was_cut_off(knows_first_chain: bool, compacts: bool) -> bool {
+    let mut region = Region::new();
+    let (third, guardians) =
+        (region.root.enroll("third", Role::Admin, "n"), Guardians::new([key("tablet")], 1));
+    let [under_second, under_third] = [&region.successor, &third]
+        .map(|by| by.enroll_guarded("admin", Role::Admin, TEAM, guardians.clone()));
+    region.facts.extend([third.enrollment(), under_second.enrollment()]);
+    let admin = Phone::caught_up(&under_second).holding(&third.chain);
+    if knows_first_chain {
+        admin.add(&region.facts);
+    }
+    admin
+        .consent_to_successor(&key("successor"), &invitation_of(&third), WhenStale::SignAnyway, || true)
+        .unwrap();
+
+    admin.add(&[&region.facts[..], &[region.root.revoke(&region.successor)]].concat());
+    if compacts {
+        admin.compact(&mut |_, _| {}).unwrap();
+    }
+    while admin.maintain().unwrap() {}
+    admin.add(&[under_third.enrollment()]);
+    meet_and_follow(&admin, &region.phone(&region.root));
+    is_enrolled_below(&admin, key("tablet"), third.key())
+}
+
 #[test]
 fn a_device_follows_although_its_consent_was_cut_off_before_its_new_chain_came() {
-    for (knows_first_chain, compacts) in [(true, true), (false, false)] {
-        let mut region = Region::new();
-        let (third, guardians) =
-            (region.root.enroll("third", Role::Admin, "n"), Guardians::new([key("tablet")], 1));
-        let [under_second, under_third] = [&region.successor, &third]
-            .map(|by| by.enroll_guarded("admin", Role::Admin, TEAM, guardians.clone()));
-        region.facts.extend([third.enrollment(), under_second.enrollment()]);
-        let admin = Phone::caught_up(&under_second).holding(&third.chain);
-        if knows_first_chain {
-            admin.add(&region.facts);
-        }
-        admin
-            .consent_to_successor(&key("successor"), &invitation_of(&third), WhenStale::SignAnyway, || true)
-            .unwrap();
+    assert!(follows_after_her_consent_was_cut_off(true, true));
+    assert!(follows_after_her_consent_was_cut_off(false, false));
+}
 
-        admin.add(&[&region.facts[..], &[region.root.revoke(&region.successor)]].concat());
-        if compacts {
-            admin.compact(&mut |_, _| {}).unwrap();
-        }
-        while admin.maintain().unwrap() {}
-        admin.add(&[under_third.enrollment()]);
-        meet_and_follow(&admin, &region.phone(&region.root));
-        assert!(is_enrolled_below(&admin, key("tablet"), third.key()), "compacted: {compacts}");
+#[test]
+#[should_panic(expected = "it does not follow")] // Known issue: bug 34.
+fn a_device_follows_although_its_only_consent_was_cut_off_and_compacted_away() {
+    assert!(follows_after_her_consent_was_cut_off(false, true), "it does not follow");
+}
+
+/// Consents come one by one, so a successor accepts more than once.
+#[test]
+fn a_raise_after_a_takeover_is_listed_beside_the_terms_that_were_taken_over() {
+    let region = Region::new();
+    let (successor, _) = region.taken_over();
+    let wider = region.leaver.amend_on(7, &region.admin, |terms| terms.scope = scope("n"));
+    meet(&region.phone(&region.root).holding(&[wider.enrollment()]), &successor);
+    let plan = successor.plan_takeover(&key("leaver")).unwrap();
+    let mut scopes = Vec::from_iter(plan.enrollments.iter().map(|one| one.scope.as_str()));
+    scopes.sort();
+    assert_eq!(scopes, ["n", TEAM]);
+
+    let before = held(&successor).len();
+    successor.take_over(&key("leaver"), &plan.keys, plan.basis).unwrap();
+    assert_eq!(held(&successor).len(), before + 1);
+    assert!(successor.plan_takeover(&key("leaver")).unwrap().is_empty());
+}
+
+/// She is stale, or is switched off at once, so the next thing that she hears is the leaver's revocation.
+#[test]
+fn a_removal_after_a_handover_outlasts_the_leaver_although_the_device_never_follows_again() {
+    let region = Region::new();
+    let ((successor, admin), team) = (region.taken_over(), scope(TEAM));
+    admin.follow_handovers().unwrap();
+    meet(&admin, &successor);
+
+    let (basis, rest) = (admin.roster_to_edit(&team).unwrap().basis, vec![key("admin"), key("tablet")]);
+    admin.edit_roster(team.clone(), basis, None, rest, WhenStale::SignAnyway).unwrap();
+    give(&successor, &[region.root.revoke(&region.leaver)]);
+    meet_and_follow(&admin, &successor);
+    meet_and_follow(&admin, &successor);
+    for phone in [&admin, &successor] {
+        assert!(phone.is_allowed(&key("tablet"), &team).unwrap());
+        assert!(!phone.is_allowed(&key("stolen"), &team).unwrap());
+    }
+}
+
+#[test]
+fn the_plan_names_the_teams_in_which_the_leaver_has_added_to_another_admins_roster() {
+    let region = Region::new();
+    let Region { leaver, admin, tablet, stolen, .. } = &region;
+    let (removal, accomplice) =
+        (admin.roster(TEAM, 3, &[admin, tablet]), leaver.enroll("x", Role::Admin, "n"));
+    let undone = |by: &Member, version| by.roster(TEAM, version, &[admin, tablet, stolen]);
+    for (planted, is_widened) in [
+        (vec![undone(leaver, 4)], true),
+        (vec![undone(leaver, 3)], true),
+        (vec![accomplice.enrollment(), undone(&accomplice, 4), undone(leaver, 5)], true),
+        (vec![undone(leaver, 2)], false),
+        (vec![leaver.roster(TEAM, 4, &[admin])], false),
+    ] {
+        let [root, successor] = [&region.root, &region.successor].map(|one| region.phone(one));
+        give(&root, &[&planted[..], std::slice::from_ref(&removal)].concat());
+        meet(&root, &successor);
+        let plan = successor.plan_takeover(&leaver.key()).unwrap();
+        assert_eq!(plan.widened, Vec::from_iter(is_widened.then(|| scope(TEAM))), "{planted:?}");
     }
 }

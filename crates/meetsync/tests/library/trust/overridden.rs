@@ -106,3 +106,41 @@ fn a_removal_is_flagged_when_the_other_admin_has_not_heard_of_a_revocation() {
 fn a_removal_is_flagged_when_its_admin_never_held_the_revoked_admins_rosters() {
     assert!(!Team::new().apart_at_a_revocation(false).is_empty(), "undone in silence");
 }
+
+/// Both have heard of the revocation. Only cora holds the thief's roster, so only she skips its version.
+#[test]
+#[should_panic(expected = "undone in silence")] // Known issue: bug 31.
+fn a_removal_is_flagged_when_only_the_other_admin_held_a_thiefs_roster() {
+    let team = Team::new();
+    let (revocation, thiefs) = ([team.root.revoke(&team.alma)], [team.roster(&team.alma, 2, "dan")]);
+    let sign = |admin: &Member, held: &[Fact], members| {
+        team.phone(admin, held)
+            .holding(&revocation)
+            .sign_roster(scope(TEAM), None, members, SignAnyway)
+            .unwrap()
+    };
+    let apart = [sign(&team.sam, &[], Vec::new()), sign(&team.cora, &thiefs, vec![key("ben"), key("eva")])];
+    assert!(!team.flagged(&[&revocation[..], &apart].concat()).is_empty(), "undone in silence");
+}
+
+#[test]
+#[should_panic(expected = "the flag has lapsed")] // Known issue: bug 31.
+fn an_undone_removal_is_flagged_however_many_versions_follow() {
+    let team = Team::new();
+    let coras = (2..70).map(|version| team.roster(&team.cora, version, &format!("ben m{version}")));
+    let facts = Vec::from_iter(coras.chain([team.roster(&team.sam, 2, "")]));
+    assert!(!team.flagged(&facts).is_empty(), "the flag has lapsed");
+}
+
+#[test]
+#[should_panic(expected = "the thief has settled it")] // Known issue: bug 25.
+fn a_thief_does_not_settle_a_conflict_with_an_admin_of_its_own_making() {
+    let team = Team::new();
+    let (thief, puppet) = (&team.sam, team.sam.enroll("puppet", Role::Admin, TEAM));
+    let lists =
+        [team.roster(thief, 2, "ben ana"), team.roster(&puppet, 2, "ben dan"), team.roster(thief, 3, "ben")];
+    assert!(
+        !team.flagged(&[&[puppet.enrollment()], &lists[..]].concat()).is_empty(),
+        "the thief has settled it"
+    );
+}
