@@ -15,7 +15,7 @@ Declining a fact ended only the agreements of that moment. A friend that held th
    This is worked out from the store, so no restart loses it and no witness can undo it. The search for such subtrees is exact, and halves the range of keys instead of visiting each admin (`store/large_subtrees.rs`).
    A yes for a key's chain needs no room, because no declined fact can undo it.
 2. **A declined roster or admin's enrollment is awaited** (`ingest/awaited.rs`, `fact_awaited`), until it comes, is cut off or outdated, or has had room for one period of uptime. Meetings and maintenance both count that time: at first only meetings did, and a device that was restarted after each never gave up (seeds 2014 and 70001046). Only a fact inside the subtree that had no room is awaited.
-3. **Revoking a thief ends the silence.** Cut-off facts count against an admin only beyond one further allowance. The index keeps their cost as one more running total.
+3. **Revoking a thief makes room.** Cut-off facts count against an admin only beyond one further allowance. The index keeps their cost as one more running total.
 
 ## Test
 
@@ -47,3 +47,18 @@ Not forced, and not done: an admin's allowance of under 150 KB can decline a ros
 | the simulator's `Allowance` | Its accounts follow point 3 | To the byte, but with small caps on the backlog anything between forgiven and not |
 | the simulator's healing | A declined fact's only copy may be lost | It lets one period pass, once, and only if a status says `fact_awaited` |
 | `checker/judge`: `freshness.py`, `reasons.py`, `travel.py` | They did not know the two reasons, or point 3 | `may_lack_room` judges each such refusal |
+
+## The independent check
+It ran the random search on 400 seeds, and on 200 of a variant with revoked deputies, raises and mixed allowances. No roster's verdict split. Two seeds of the variant ended while an enrollment that no device held was still awaited, as the rule says. These broke:
+
+- **A lost fact was awaited for good** by a device that met only after each morning's boot: it refused on 30 of 30 days. The check and the author found the same cause and the same mend (point 2), and `awaited.rs` now has that scene.
+  The simulator's healing now has devices do their maintenance after the period that it lets pass. That is fair, since no device can count time in which it is never called before a new boot.
+- **A revocation that a tight disk had passed over with its key's enrollment stayed behind** in a meeting that began once there was room, but before maintenance had noticed. The device then said no, and its peer yes (3 of those 600 seeds).
+  A meeting now first stores it (`lasting.rs`). That mend has had no check of its own. One that a wholly full or failing disk has declined still travels only once maintenance has stored it, and meanwhile the device is no witness for that key.
+
+**Left:** a stolen deputy can fill its team, revoke the puppet that did it, and fill it again. Its own revocation then makes no room. The team, and the denial of unknown keys, stay refused until one raise or a compaction of each device.
+Forgiving more does not help while a deputy is forgiven as much as its sponsor. `sponsors.rs` has it as a test that is expected to fail, beside one of the raise.
+
+The replaced tests were wrong, and their successors are as strict. Fifteen faults were planted in the rule, with up to 1,000 seeds each. The simulator caught thirteen, the four planted bugs among them, and the two refitted ones besides.
+It does not catch a device that awaits nothing, which `scenes.rs` demands, nor one that leaves out the 1/64, which now has a test.
+The history checker accepted `no_room` for any team's admin that had signed anything. It now demands that three quarters of the allowance were signed below it.

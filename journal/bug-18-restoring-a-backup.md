@@ -18,3 +18,7 @@ The Android library's manifest turns backups off, and [the bindings' page](../do
 An Android app that wants backups must override the manifest, and then keep the folder in `noBackupFilesDir`.
 Nothing has run on a phone. From Android 12 on, the manifest does not stop a transfer to a new phone: only that folder does.
 A restore by other commands, or onto a new disk, has no second copy to keep. That is bug 17.
+
+## The independent check
+By reading only. The spare lies in `store.revocations/` too, so the guide's commands keep it.
+No rules were added for Android 12's transfer to a new phone. It copies both folders as they stand, so it brings back no old store, and a library's rules would clash with the app's own.

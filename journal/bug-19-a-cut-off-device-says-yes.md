@@ -24,3 +24,10 @@ The simulator (`Freshness`) and the history checker (`freshness.py`) now fail an
 ## What it cost
 A cut-off device answers nothing, not even no for a revoked key, until it is rescued or handed over. It used to answer for up to a day. `explain` still shows standings.
 Each question looks up the device's own key too.
+
+## The independent check
+Nothing broke. A restart does not end the refusal of a device whose disk declined its admin's revocation, and a meeting that brings a new enrollment does (a new test in `refusals.rs`).
+A device that is handed over answers after one meeting, whichever side dials, and whether or not it already knew itself to be cut off.
+
+The simulator's looser checks are still tight enough. It caught the fix's absence, a declined revocation that is ignored, and two ways of refusing too readily, each within 400 seeds. It also catches the two refitted planted bugs, within 100.
+The replaced story is stricter than before. The checker's allowance for a tight disk is wider than the rule, since it asks neither when the key above was revoked nor whether another chain is live. That was left, as the simulator holds both.

@@ -23,3 +23,7 @@ The program of `d65c0dc` took 31 of those from it, and ended the meeting as refu
 
 **Left:** a cut-off carrier's revocations beyond those 224, and those of other devices' subkeys, stay behind until it is rescued or they are exported. Both have tests that are expected to fail.
 Mending them needs a comparison of marks with a peer that is not admitted, which was not tried.
+
+## The independent check
+A carrier of 224 was compared with one of 32, at four speeds and with early cuts. Revocations are taken as they arrive, so a short call is nearly as good as before: 20 against 28 after 0.6 s, and 5 against 13 after 20 s at 500 bytes a second.
+A whole refused call takes 2.4 s of the standard radio where it took 0.6 s. At 125 bytes a second the hearer gives up after 30 of them. The replaced test is as strict, with its new companion.

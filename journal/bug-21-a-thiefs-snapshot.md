@@ -15,3 +15,8 @@ The library's `provision` was sound, since it reads the second copy into the sam
 
 ## What it cost
 The refusal comes only after the whole snapshot has been verified.
+
+## The independent check
+The same harm came by a whole bundle. A device that had not caught up, and whose disk had declined a thief's revocation, was confirmed by that thief's bundle or by its puppet's.
+A signer now counts for nothing if a revocation on its chain may have been declined, for snapshots too (`library/device/export.rs`). That mend has had no check of its own.
+By reading, the bindings provision with the second copy, and a signer with a second live chain is rightly trusted.

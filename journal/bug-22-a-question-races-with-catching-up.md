@@ -14,3 +14,6 @@ Both are read at once (`Store::catching_up`), before the verdicts. A question th
 
 ## What it cost
 Nothing.
+
+## The independent check
+The change was read, and its test was run again. Nothing broke.

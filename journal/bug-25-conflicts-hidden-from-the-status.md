@@ -19,3 +19,6 @@ The other half of this bug, a thief that clears the flag by signing a higher ver
 ## What it cost
 If the first page is not the last, the status reads up to 64 more, each of which may pass 4,096 settled teams. It may list more than ten conflicts.
 A stolen admin can still crowd out conflicts within its own scope. The cursor leads to all of them.
+
+## The independent check
+The change was read, and its tests were run again. The replaced test still demands the empty page, and more of the status.

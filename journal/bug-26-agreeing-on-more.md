@@ -15,3 +15,6 @@ The search uses the same rule as the answer, `Agreement::leaves_open`. A subtree
 
 ## What it cost
 Nothing.
+
+## The independent check
+The change was read, and its test was run again. Nothing broke.

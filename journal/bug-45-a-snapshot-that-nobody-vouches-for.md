@@ -14,3 +14,6 @@ The new store replaces the old one, and has caught up only if a confirmed device
 
 ## What it cost
 A device that has caught up gets those facts by `export` and `import`, or by a meeting.
+
+## The independent check
+The change was read, and its test was run again. Nothing broke.

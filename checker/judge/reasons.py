@@ -1,6 +1,7 @@
 """A refusal gives its true reason, and the status agrees with what the questions then do."""
 import math
 from bisect import bisect_left
+from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since
 from .rules import within
@@ -9,6 +10,8 @@ REASON, STATUS = "a refusal gives its true reason", "the status agrees with the 
 QUESTIONS = "trusted", "allowed", "roster"
 # How long after a status the questions are held against it.
 STATUS_SECONDS = 0.5
+# The most that a fact costs beyond its size.
+ADVANCE_BYTES = 206
 
 
 def check(history, findings):
@@ -87,7 +90,15 @@ def may_lack_room(history, call, before, after):
     if top is None:
         return call.run.tight_since <= call.end
     bodies = [history.catalog.body(id) for id in history.catalog.enrollments.get(top, ())]
-    return top in history.items.fillable_keys and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
+    return could_fill(history, top) and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
+
+
+def could_fill(history, key):
+    """Whether all that was ever signed below a team's admin comes to three quarters of its allowance."""
+    if key not in history.items.fillable_keys:
+        return False
+    costs = (history.catalog.size(id) + ADVANCE_BYTES for id in history.numbering.members(history.items.below[key]))
+    return any(total >= history.boots[0]["team_allowance"] * 3 // 4 for total in accumulate(costs))
 
 
 def check_all_clear(history, findings, status, refusals):

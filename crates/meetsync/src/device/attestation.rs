@@ -4,6 +4,7 @@
 use super::Error;
 use crate::fact::signature::Claim;
 use crate::fact::{Key, NetworkId, Purpose, Signature, Signer};
+use crate::ingest::Ledger;
 use crate::platform::Disk;
 use crate::store::sums::{Digest, Sum};
 use crate::store::{self, Snapshot, View, address};
@@ -44,8 +45,13 @@ impl Attestation {
     }
 
     /// Whether it is for a bundle with these contents, and its signer is trusted.
-    pub fn holds_for_bundle(&self, contents: &[u8; 32], trust: &Trust) -> store::Result<bool> {
-        self.is_signed_by_member(Purpose::Bundle.message(trust.view().network(), contents), trust)
+    pub fn holds_for_bundle(
+        &self,
+        contents: &[u8; 32],
+        ledger: &Ledger,
+        trust: &Trust,
+    ) -> store::Result<bool> {
+        self.is_signed_by_member(Purpose::Bundle.message(trust.view().network(), contents), ledger, trust)
     }
 
     pub(super) fn sign(signer: &dyn Signer, facts: &View) -> Result<Self, Error> {
@@ -57,14 +63,15 @@ impl Attestation {
     }
 
     /// Whether it is for exactly the accepted facts and revoked keys of `facts`, and its signer is trusted.
-    pub(super) fn holds_for(&self, facts: &View, trust: &Trust) -> store::Result<bool> {
-        self.is_signed_by_member(snapshot_message(facts)?, trust)
+    pub(super) fn holds_for(&self, facts: &View, ledger: &Ledger, trust: &Trust) -> store::Result<bool> {
+        self.is_signed_by_member(snapshot_message(facts)?, ledger, trust)
     }
 
-    /// Whether a trusted root, admin or device has signed `message`.
-    fn is_signed_by_member(&self, message: Vec<u8>, trust: &Trust) -> store::Result<bool> {
+    /// Whether a trusted root, admin or device has signed `message`, and the disk has declined no revocation on its chain.
+    fn is_signed_by_member(&self, message: Vec<u8>, ledger: &Ledger, trust: &Trust) -> store::Result<bool> {
         let claim = Claim { key: self.signer, message, signature: self.signature };
-        Ok(claim.holds() && trust.member_grant(&self.signer)?.is_some())
+        let Some(grant) = trust.member_grant(&self.signer)? else { return Ok(false) };
+        Ok(claim.holds() && ledger.declined().first_on(trust.view(), &grant.subtree())?.is_none())
     }
 }
 

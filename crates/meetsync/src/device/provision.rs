@@ -55,7 +55,7 @@ pub fn provision(
     ledger.maintain_spare();
     let trust = ledger.trust()?;
     if let Some(attestation) = attestation
-        && attestation.holds_for(&as_given, &trust)?
+        && attestation.holds_for(&as_given, &ledger, &trust)?
     {
         ledger.store().mark_caught_up(trust.view())?;
     }

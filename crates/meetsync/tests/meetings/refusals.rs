@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meetsync::fact::{Key, Role};
 use meetsync::{Device, Error, Outcome, Settings, Staleness, Standing};
-use meetsync_testkit::network::give;
+use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 
 /// The refusals among questions about every admin, every team and a stranger, which the status must foretell.
@@ -105,6 +105,23 @@ fn nor_does_one_whose_disk_has_declined_the_revocation_that_cuts_it_off() {
         assert_eq!(device.status().unwrap().standing, Standing::Trusted);
         assert_eq!(refusals(&net, &device) == [Staleness::Excluded], !has_second_sponsor);
     }
+}
+
+#[test]
+fn a_restart_does_not_end_that_refusal_but_a_meeting_that_brings_a_new_enrollment_does() {
+    let net = Network::new();
+    let ((device, disk), tablet) = (fresh_tablet(&net), &net.teams[2][3]);
+    disk.fill_up();
+    net.meet(&device, &net.device(&net.teams[20][3], &[net.depose(2)]), 3.0);
+    drop(device);
+    let device = net.restart(disk.clone(), tablet, settings());
+    net.meet(&device, &net.device(&net.teams[21][3], &[]), 3.0);
+    assert_eq!(refusals(&net, &device), [Staleness::Excluded]);
+
+    disk.make_room();
+    let handover = [net.depose(2), net.enroll_again(&net.teams[4][0], tablet, Role::Device).enrollment()];
+    net.meet(&device, &net.device(&net.teams[20][3], &handover), 3.0).assert_both(Outcome::Complete);
+    assert_eq!(refusals(&net, &device), []);
 }
 
 #[test]

@@ -39,6 +39,8 @@ pub(super) struct Spare {
     owes_acknowledged: AtomicBool,
     /// The disk failed the last attempt to store what waits here.
     has_failed: AtomicBool,
+    /// A revocation has been passed over, and no meeting has begun with room since.
+    has_passed_over: AtomicBool,
     /// The uptime, in seconds, from which maintenance is due.
     due_at: AtomicU64,
     cap: usize,
@@ -54,6 +56,7 @@ impl Spare {
             has_unexamined: true.into(),
             owes_acknowledged: false.into(),
             has_failed: false.into(),
+            has_passed_over: false.into(),
             due_at: 0.into(),
             cap,
         }
@@ -96,7 +99,9 @@ impl Ledger {
                 }
             }
         }
+        let is_any = !entries.is_empty();
         self.keep(entries);
+        self.spare.has_passed_over.fetch_or(is_any, Ordering::Relaxed);
     }
 
     /// Keeps revocations that cannot be unpacked, since the store cannot be read.
@@ -236,6 +241,17 @@ impl Ledger {
     pub fn spare_needs_maintenance(&self) -> bool {
         self.options.clock.uptime().as_secs() >= self.spare.due_at.load(Ordering::Relaxed)
             && self.store().view().is_ok()
+    }
+
+    /// A meeting hands over only what is in the store, and may begin before maintenance has noticed that there is room.
+    pub(crate) fn store_passed_over_if_room(&self) {
+        let is_owed = &self.spare.has_passed_over;
+        if is_owed.load(Ordering::Relaxed)
+            && !self.store().is_low_on_space()
+            && is_owed.swap(false, Ordering::Relaxed)
+        {
+            self.maintain_spare();
+        }
     }
 
     /// Tries to store what waits in the spare, frees the slots that are no longer needed, and returns whether it got

@@ -1,14 +1,14 @@
 //! The list of declined rosters and admins.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Scope};
 use meetsync::platform::Clock;
 use meetsync::{Device, Outcome, Platform, Settings};
 use meetsync_testkit::link::meet;
-use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, VirtualClock};
 
 use super::stage::{DEVICE_BYTES, Node, junk, roster, unless_refused};
@@ -45,12 +45,12 @@ fn a_tablet_cannot_silence_another_region_by_putting_an_enrollment_behind_its_ju
     assert_eq!(teams_silenced_by_a_revoked_tablet(|net| vec![net.admin(&net.root, "r1").enrollment()]), 0);
 }
 
-/// Its uptime runs, and its date is whatever it is set to.
-struct Settable(VirtualClock, AtomicU32);
+/// Its uptime runs from its last boot, and its date is whatever it is set to.
+struct Settable(VirtualClock, AtomicU32, Mutex<Duration>);
 
 impl Clock for Settable {
     fn uptime(&self) -> Duration {
-        self.0.uptime()
+        self.0.uptime() - *self.2.lock().unwrap()
     }
 
     fn date(&self) -> u32 {
@@ -70,7 +70,8 @@ impl<'a> OnceFull<'a> {
     const RESERVE: u64 = 8 << 20;
 
     fn new(net: &'a Network, history: &[Fact], declined: &[Fact]) -> Self {
-        let (disk, clock) = (Arc::<FaultyDisk>::default(), Arc::new(Settable(net.clock.clone(), 0.into())));
+        let (disk, clock) =
+            (Arc::<FaultyDisk>::default(), Arc::new(Settable(net.clock.clone(), 0.into(), Mutex::default())));
         drop(net.device_on(disk.clone(), &net.teams[16][4], history));
         let platform = Platform { disk: disk.clone(), clock: clock.clone(), ..net.platform() };
         let scene = Self { net, platform, clock, friend: net.device(&net.teams[17][4], history) };
@@ -121,6 +122,24 @@ fn control_with_a_true_date_a_lost_enrollment_is_given_up_after_a_day() {
 fn a_device_whose_date_starts_again_at_each_boot_gives_up_a_lost_enrollment_too() {
     let days = days_of_refusal(|_| 0);
     assert!(days <= 3, "it refused on {days} of 30 days");
+}
+
+/// The uptime after its last meeting of each day must count too.
+#[test]
+fn so_does_one_that_is_switched_on_each_morning_and_meets_only_then() {
+    let net = Network::new();
+    let scene = OnceFull::new(&net, &[], &[net.admin(&net.root, "r1").enrollment()]);
+    let refuses_on = |day: &u32| {
+        *scene.clock.2.lock().unwrap() = net.clock.uptime();
+        let device = scene.start();
+        let version = scene.version_after_meeting(&device, day * 86_400, &net.teams[1][0].scope);
+        for _ in 0..12 {
+            net.clock.advance(Duration::from_secs(3600));
+            maintain(&device);
+        }
+        version.is_none()
+    };
+    assert_eq!((0..30).filter(refuses_on).count(), 2);
 }
 
 #[test]

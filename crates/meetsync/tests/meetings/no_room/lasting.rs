@@ -4,7 +4,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
-use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, roster};
+use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, raise, roster};
 
 /// Leaves no room even for an enrollment.
 fn to_the_brim(net: &Network, by: &Member, bytes: usize) -> Vec<Fact> {
@@ -66,4 +66,38 @@ fn a_subkeys_revocation_crosses_from_a_device_that_is_full_to_one_that_is_not() 
         west.meet(&east);
     }
     assert_ne!([&west, &east].map(|node| node.trusts(&stolen.key())), [Some(false), Some(true)]);
+}
+
+/// The revocation or the raise comes from the roster's holder, which has been told that there is no room.
+#[test]
+fn a_roster_crosses_in_the_meeting_that_makes_room_for_it() {
+    for is_raised in [false, true] {
+        let net = Network::new();
+        let admin = &net.teams[0][0];
+        let deputy = net.enroll(admin, Role::Admin);
+        let history = [deputy.enrollment(), roster(admin, 7, &[], 0)];
+        let [west, its_friend, east] = [16, 17, 19].map(|team| Node::new(&net, team, &history));
+        west.hear(&[deputy.chain.clone(), to_the_brim(&net, &deputy, TEAM_BYTES)].concat());
+        west.meet(&its_friend);
+        give(&east, &[roster(admin, 8, &[], 0)]);
+        let raises = vec![raise(&net.coordinators[0], admin), raise(admin, &deputy)];
+        give(&east, &if is_raised { raises } else { vec![net.revoke(admin, &deputy)] });
+        west.meet(&east);
+        assert_eq!([&west, &east].map(|node| node.version(&admin.scope)), [Some(8); 2]);
+    }
+}
+
+/// The meeting comes before maintenance has noticed the room.
+#[test]
+fn a_revocation_that_a_tight_disk_passed_over_crosses_in_the_first_meeting_with_room() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let stolen = net.enroll(admin, Role::Device);
+    let (west, east) = (Node::new(&net, 16, &[]), Node::new(&net, 17, &[]));
+    east.hear(&[stolen.enrollment()]);
+    west.fill_disk();
+    west.hear(&[stolen.enrollment(), net.revoke(admin, &stolen)]);
+    west.disk.make_room();
+    west.meet(&east);
+    assert_eq!([&west, &east].map(|node| node.trusts(&stolen.key())), [Some(false); 2]);
 }

@@ -74,6 +74,21 @@ fn revoking_the_deputy_that_filled_a_team_ends_its_silence_and_a_second_one_need
     }
 }
 
+/// In a large store an allowance grows with every fact elsewhere, which must not at once end a refusal.
+#[test]
+fn room_for_the_largest_fact_is_not_enough_without_a_sixty_fourth_to_spare() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let [west, east] = [16, 17].map(|team| Node::new(&net, team, &[]));
+    for (bytes, version) in [(TEAM_BYTES - 46_000, Some(0)), (6000, None)] {
+        give(&west, &junk(&net, admin, bytes));
+        west.meet(&east);
+        assert_eq!(west.version(&admin.scope), version);
+    }
+    let team = &west.status().unwrap().allowances[0];
+    assert!(team.allowance_bytes - team.used_bytes > 35_000, "{team:?}");
+}
+
 #[test]
 fn each_of_many_full_teams_is_found_among_the_admins_that_have_room() {
     let net = Network::new();
@@ -95,4 +110,36 @@ fn each_of_many_full_teams_is_found_among_the_admins_that_have_room() {
             "{place}"
         );
     }
+}
+
+/// The deputy has used up what its team is forgiven, by filling and revoking a puppet. Returns what two devices say of
+/// the team and of a stranger, once the deputy is revoked.
+fn after_a_deputy_that_filled_its_team_twice(is_raised: bool) -> [(Option<u64>, Option<bool>); 2] {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let deputy = net.enroll(admin, Role::Admin);
+    let puppet = net.enroll(&deputy, Role::Admin);
+    let [west, east] = [16, 17].map(|team| Node::new(&net, team, &[roster(admin, 7, &[], 0)]));
+    for (signer, revoker) in [(&puppet, &deputy), (&deputy, admin)] {
+        west.hear(&[signer.chain.clone(), junk(&net, signer, 2 * TEAM_BYTES)].concat());
+        west.meet(&east);
+        give(&west, &[net.revoke(revoker, signer)]);
+        west.meet(&east);
+    }
+    if is_raised {
+        give(&west, &[raise(&net.coordinators[0], admin)]);
+        west.meet(&east);
+    }
+    [&west, &east].map(|node| (node.version(&admin.scope), node.trusts(&meetsync_testkit::key("stranger"))))
+}
+
+#[test]
+#[should_panic(expected = "left: [(None, None), (None, None)]")] // Known issue: bug 16.
+fn revoking_a_deputy_that_has_filled_its_team_twice_ends_the_silence() {
+    assert_eq!(after_a_deputy_that_filled_its_team_twice(false), [(Some(7), Some(false)); 2]);
+}
+
+#[test]
+fn one_raise_ends_that_silence_on_every_device() {
+    assert_eq!(after_a_deputy_that_filled_its_team_twice(true), [(Some(7), Some(false)); 2]);
 }
