@@ -128,7 +128,9 @@ impl Ledger {
         }
         let with_room = |list: &List| list.facts.iter().map(|fact| fact.waited.is_some()).collect_vec();
         let is_due = started.take().is_some() || passed >= period / SAVES_PER_PERIOD;
-        if with_room(&list) != with_room(&before) || (is_due && list.facts != before.facts) {
+        // An uptime of an earlier boot would be taken off the time that is waited in this one.
+        let has_changed = list.facts != before.facts || now < before.as_of;
+        if with_room(&list) != with_room(&before) || (is_due && has_changed) {
             self.save_awaited(list);
         }
         Ok(())

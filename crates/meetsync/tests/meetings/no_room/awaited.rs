@@ -124,22 +124,24 @@ fn a_device_whose_date_starts_again_at_each_boot_gives_up_a_lost_enrollment_too(
     assert!(days <= 3, "it refused on {days} of 30 days");
 }
 
-/// The uptime after its last meeting of each day must count too.
+/// The uptime after its last meeting of each day must count too, however seldom its maintenance runs.
 #[test]
 fn so_does_one_that_is_switched_on_each_morning_and_meets_only_then() {
-    let net = Network::new();
-    let scene = OnceFull::new(&net, &[], &[net.admin(&net.root, "r1").enrollment()]);
-    let refuses_on = |day: &u32| {
-        *scene.clock.2.lock().unwrap() = net.clock.uptime();
-        let device = scene.start();
-        let version = scene.version_after_meeting(&device, day * 86_400, &net.teams[1][0].scope);
-        for _ in 0..12 {
-            net.clock.advance(Duration::from_secs(3600));
-            maintain(&device);
-        }
-        version.is_none()
-    };
-    assert_eq!((0..30).filter(refuses_on).count(), 2);
+    for hours_between in [1, 12] {
+        let net = Network::new();
+        let scene = OnceFull::new(&net, &[], &[net.admin(&net.root, "r1").enrollment()]);
+        let refuses_on = |day: &u32| {
+            *scene.clock.2.lock().unwrap() = net.clock.uptime();
+            let device = scene.start();
+            let version = scene.version_after_meeting(&device, day * 86_400, &net.teams[1][0].scope);
+            for _ in 0..12 / hours_between {
+                net.clock.advance(Duration::from_secs(3600 * hours_between));
+                maintain(&device);
+            }
+            version.is_none()
+        };
+        assert_eq!((0..30).filter(refuses_on).count(), 2, "every {hours_between} hours");
+    }
 }
 
 #[test]
