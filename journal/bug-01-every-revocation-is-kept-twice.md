@@ -37,4 +37,15 @@ The copy takes about 215 bytes for each revocation, so 65 MB for 300,000, and a 
 A start after a wipe verifies and stores all of the copy before it answers.
 With 300,000 revocations and nothing else, on two threads of a busy machine in the dev profile, that took 19 s and 23 MB. Rewriting the copy then took 11 s and 65 MB, filling a lost one 3 s, and an ordinary start 6 ms.
 
-What is left: until maintenance has filled the copy after an upgrade, the store alone has the older subkeys' revocations. On a disk with no room for the copy, it alone has all but 256 of the new ones.
+What is left: until the start that converts a store has ended, the store alone has the older subkeys' revocations. On a disk with no room for the copy, it alone has all but 256 of the new ones.
+
+## The independent check
+
+It cut the power, killed the process or failed a write at every operation of either disk, while revocations were declined, kept only in the spare, or taken during a repair. A wipe, an old store or a second power loss followed. In 12,048 such runs no acknowledged or declined revocation was lost while the spare had places.
+It also ran seven threads against disks that failed at random, and then wiped the store. None deadlocked. Two things broke, and were mended. The mends have had no check of their own.
+
+- **A revocation was acknowledged with no second copy**, in at least 1 of 30 threaded runs. Between its commit and its copying, one thread failed to copy it and another rewrote the file. A commit now notices such a lapse, and adds its revocations itself. 150 runs then lost none. Test: `a_revocation_that_another_thread_…` in `thieves/spare_faults.rs`.
+- An upgraded store that was wiped before its first maintenance lost what the earlier release had not copied. The start that converts it now fills the copy, and takes that much longer. Test: `the_start_that_converts_a_store_…` in `library/frozen/stores.rs`.
+
+What is left of a full second disk is marked as expected to fail: `more_revocations_than_the_spare_holds_outlast_a_wipe_…`.
+The replaced tests were wrong or only counted files, and the new ones are as strict. The figures for 300,000 revocations were not measured again.

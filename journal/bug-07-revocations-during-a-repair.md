@@ -30,3 +30,14 @@ They go to [the spare](bug-02-declined-revocations-wait-in-the-spare.md), which 
 
 What is left: a carrier announces only its latest five revocations, and none of a subkey. Whoever has the members' secret can fill the spare with 256 announcements during a repair, and later ones are dropped; the device then has to catch up again.
 A store that a bad sector keeps from opening at all hears nothing.
+
+## The independent check
+
+Three things broke, and were mended. The mends have had no check of their own. The tests are in `thieves/spare_faults.rs`.
+
+- **The revocation of a key that had been handed over was still forgotten**, if the repair lost the key's enrollments. It is announced whole, so it was unpacked at once and dropped as a stranger's. The announcement now waits for the key. Test: `an_announced_revocation_waits_…`.
+- A revocation that was acknowledged during a repair was found in the second copy afterwards, and taken as proof of a loss. So the device had to catch up again, though it had lost nothing. Test: `a_revocation_that_is_acknowledged_during_a_repair_…`.
+- With the second disk full it was acknowledged while the spare alone had it. It is now kept, but not acknowledged. Test: `a_revocation_is_kept_but_not_acknowledged_…`.
+
+A thief's 256 junk announcements do end in a yes for a key that a carrier announced after them. That is marked as expected to fail: `a_carriers_announcement_…_after_a_thiefs_junk`.
+The replaced test pinned the bug, and the new one is as strict.

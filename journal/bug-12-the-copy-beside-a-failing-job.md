@@ -19,3 +19,7 @@ It does the copy's jobs before it returns that error. `provision` does them all,
 ## What it cost
 
 `provision` takes as much longer as the copy takes to fill. What is left: a revocation in a call that died was not acknowledged. The next start copies it if the copy matches the store, and otherwise maintenance does.
+
+## The independent check
+
+`provision` now failed if the second disk was full, with the store in place and not caught up. It leaves the filling to maintenance then. The mend has had no check of its own. Test: `a_snapshot_is_provisioned_although_…` in `thieves/spare_faults.rs`.

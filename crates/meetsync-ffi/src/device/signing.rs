@@ -85,7 +85,8 @@ impl Device {
     }
 
     /// Revokes a key, for good, and returns the revocation. It works when stale. That of an admin or a device is
-    /// stored with a notice, unless it cuts this device off.
+    /// stored with a notice, unless it cuts this device off. An error of the disk does not undo it: a revocation that
+    /// was signed is kept, and takes effect once the disk takes it.
     #[uniffi::method(default(cosignatures = []))]
     pub fn revoke(&self, plan: RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact> {
         Ok(self.inner()?.revoke(&plan, cosignatures)?.into())

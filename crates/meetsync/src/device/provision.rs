@@ -51,7 +51,9 @@ pub fn provision(
     }
     let as_given = ledger.store().view()?;
     // A thief leaves its own revocation out of its snapshot, but the second copy may hold it.
-    while ledger.maintain_second_copy()? {}
+    ledger.maintain_second_copy()?;
+    // A copy that cannot be filled now is left to maintenance, and must not cost the device its snapshot.
+    while let Ok(true) = ledger.maintain_second_copy() {}
     ledger.maintain_spare();
     let trust = ledger.trust()?;
     if let Some(attestation) = attestation

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::checking::{Checked, CheckedGroups, Searched};
+use super::checking::{Checked, CheckedGroups, Searched, enrollment_of};
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::{Ledger, Refusal};
 use crate::fact::Fact;
@@ -42,23 +42,33 @@ impl Ledger {
     ///
     /// If other commits are waiting, it splits the work into several commits and calls `pause` between them.
     pub fn deliver(&self, groups: &[Vec<Fact>], pause: impl Fn()) -> Result<Vec<Delivery>> {
-        self.deliver_streaming(groups.iter().cloned().map(Ok), pause)
+        self.deliver_streaming(groups.iter().cloned().map(Ok), |_| true, pause)
     }
 
     /// As [`Self::deliver`], but it starts verifying while later groups are still being unpacked. If the
-    /// iterator fails, the revocations so far are kept in the spare, and nothing is stored.
+    /// iterator fails, nothing is stored. The revocations so far are kept in the spare only if that `is_of_disk`, or any
+    /// peer could fill the spare of a sound device.
     pub fn deliver_streaming<E: From<StoreError>>(
         &self,
         groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
+        is_of_disk: impl Fn(&E) -> bool,
         pause: impl Fn(),
     ) -> Result<Vec<Delivery>, E> {
-        let mut revocations = Vec::new();
+        let (mut revocations, mut with_enrollment) = (Vec::new(), Vec::new());
         let groups = groups.inspect(|group| {
-            revocations.extend(group.iter().flatten().filter_map(Fact::revocation).cloned());
+            let facts = || group.iter().flatten();
+            for revocation in facts().filter_map(Fact::revocation) {
+                with_enrollment.extend(enrollment_of(revocation, facts()).map(|_| revocation.clone()));
+                revocations.push(revocation.clone());
+            }
         });
         let checked = groups.process_results(|groups| self.check_groups(groups));
-        let checked =
-            checked.and_then(|checked| Ok(checked?)).inspect_err(|_| self.note_unchecked(&revocations))?;
+        let checked = checked.and_then(|checked| Ok(checked?)).inspect_err(|error| {
+            if is_of_disk(error) {
+                self.note_unchecked(&revocations);
+                self.note_passed_over_unchecked(&with_enrollment);
+            }
+        })?;
         if checked.groups.is_empty() { Ok(Vec::new()) } else { Ok(self.commit_all(checked, pause)?) }
     }
 

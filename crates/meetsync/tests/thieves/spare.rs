@@ -13,38 +13,38 @@ use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::bulk::{device, dock, says_yes};
 
-struct Tablet {
-    net: Network,
-    store: FaultyDisk,
-    copy: FaultyDisk,
+pub struct Tablet {
+    pub net: Network,
+    pub store: FaultyDisk,
+    pub copy: FaultyDisk,
 }
 
 impl Tablet {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { net: Network::new(), store: FaultyDisk::default(), copy: FaultyDisk::default() }
     }
 
-    fn platform(&self, store: Arc<dyn Disk>, copy: Arc<dyn Disk>) -> Platform {
+    pub fn platform(&self, store: Arc<dyn Disk>, copy: Arc<dyn Disk>) -> Platform {
         Platform { disk: store, second_disk: Some(copy), ..self.net.platform() }
     }
 
-    fn set_up(&self, history: &[Fact]) -> Device {
+    pub fn set_up(&self, history: &[Fact]) -> Device {
         let platform = self.platform(Arc::new(self.store.clone()), Arc::new(self.copy.clone()));
         let tablet = open_caught_up(platform, &self.net.root, self.net.teams[21][4].identity(), settings());
         give(&tablet, &[&self.net.enrollments(), history].concat());
         tablet
     }
 
-    fn start_on(&self, store: Arc<dyn Disk>, copy: Arc<dyn Disk>) -> Device {
+    pub fn start_on(&self, store: Arc<dyn Disk>, copy: Arc<dyn Disk>) -> Device {
         Device::open(self.platform(store, copy), self.net.teams[21][4].identity(), settings()).unwrap()
     }
 
-    fn start(&self) -> Device {
+    pub fn start(&self) -> Device {
         self.start_on(Arc::new(self.store.clone()), Arc::new(self.copy.clone()))
     }
 
     /// It starts without the files whose names begin so, and has yet to be repaired.
-    fn damaged(&self, lost: &str) -> Device {
+    pub fn damaged(&self, lost: &str) -> Device {
         drop(self.set_up(&self.net.filler(300)));
         let names = self.store.list().unwrap().into_iter().filter(|name| name.starts_with(lost));
         names.for_each(|name| self.store.remove(&name).unwrap());
@@ -53,21 +53,21 @@ impl Tablet {
         tablet
     }
 
-    fn stolen(&self) -> &Member {
+    pub fn stolen(&self) -> &Member {
         &self.net.teams[1][4]
     }
 
-    fn revocation(&self) -> [Fact; 1] {
+    pub fn revocation(&self) -> [Fact; 1] {
         [self.net.revoke(&self.net.teams[1][0], self.stolen())]
     }
 
-    fn carrier(&self) -> Device {
+    pub fn carrier(&self) -> Device {
         device(&self.net, &self.net.teams[20][4], &self.revocation())
     }
 
     /// Two honest witnesses that have not heard do not make it say yes, before its maintenance or after.
     #[track_caller]
-    fn assert_thief_stays_out(&self, tablet: &Device) {
+    pub fn assert_thief_stays_out(&self, tablet: &Device) {
         maintain(tablet);
         for witness in [&self.net.teams[22][4], &self.net.teams[8][4], &self.net.teams[21][0]] {
             meet(&device(&self.net, witness, &[]), tablet);
@@ -79,7 +79,7 @@ impl Tablet {
     }
 
     /// The enrollments and the revocations of more subkeys of a thief than the spare holds.
-    fn junk(&self) -> (Vec<Member>, Vec<Fact>, Vec<Fact>) {
+    pub fn junk(&self) -> (Vec<Member>, Vec<Fact>, Vec<Fact>) {
         let thief = &self.net.teams[0][4];
         let keys: Vec<Member> = (0..300).map(|_| self.net.enroll(thief, Role::Subkey)).collect();
         let (enrollments, revocations) =

@@ -11,13 +11,15 @@ use crate::store::{Result, SPARE_SLOTS, SpareFile, Subtree, SubtreeSet, busiest_
 const MARK_SLOT: usize = 0;
 /// So many of the longest chains fit a slot.
 const MAX_MARKED_SUBTREES: usize = 4;
+/// Revocations that were passed over keep one place in so many, or a thief's junk would push them all out.
+const PASSED_OVER_SHARE: usize = 8;
 
 /// Why a revocation is in the spare. The numbers are in the file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
 #[repr(u8)]
 pub(in crate::ingest) enum Why {
     /// A full disk passed over it along with its key's enrollment. The key is not trusted here, so no yes is at
-    /// stake yet, and it is the first to make way.
+    /// stake yet, and beyond their share these are the first to make way.
     PassedOver = 0,
     /// A peer sent it while the store could not tell whether its key is known.
     Unsorted = 1,
@@ -61,6 +63,8 @@ pub(super) struct Entries {
     pub list: Vec<Entry>,
     /// Nothing is written until the file has been read, since any slot may be in use.
     pub is_loaded: bool,
+    /// The file has all its room.
+    pub is_allocated: bool,
     /// The subtrees in which this run has dropped a revocation that the store lacks.
     dropped: SubtreeSet,
     /// This run has dropped one that the store has, and the second copy lacks.
@@ -119,8 +123,10 @@ impl Entry {
     /// Whether `other` would add nothing to it.
     fn covers(&self, other: &Content) -> bool {
         let is_same_key = other.key().is_some() && self.content.key() == other.key();
-        self.content == *other
-            || (is_same_key && self.content.why() >= other.why() && other.why() != Why::Acknowledged)
+        let (why, others) = (self.content.why(), other.why());
+        // An unsorted one is dropped if its key turns out to be unknown, as that of one that was passed over is.
+        let is_needed = others == Why::Acknowledged || (why, others) == (Why::Unsorted, Why::PassedOver);
+        self.content == *other || (is_same_key && why >= others && !is_needed)
     }
 }
 
@@ -130,6 +136,7 @@ impl Entries {
             file,
             list: Vec::new(),
             is_loaded: false,
+            is_allocated: false,
             dropped: SubtreeSet::default(),
             has_dropped_uncopied: false,
             inherited: None,
@@ -162,9 +169,10 @@ impl Entries {
 
     /// Takes the file's room if it has lost it, and has the next save write everything again.
     pub fn renew(&mut self) {
-        if let Err(error) = self.file.allocate() {
-            tracing::warn!(%error, "could not allocate the spare room for revocations");
-        }
+        let allocated = self.file.allocate();
+        self.is_allocated = allocated
+            .inspect_err(|error| tracing::warn!(%error, "could not allocate the spare room for revocations"))
+            .is_ok();
         self.list.iter_mut().for_each(|entry| entry.is_durable = false);
         self.written_mark = None;
     }
@@ -206,8 +214,10 @@ impl Entries {
             self.list.iter().positions(|entry| whys.contains(&entry.content.why())).collect_vec()
         };
         let (unsorted, mut sorted) = (with(&[Why::Unsorted]), with(&[Why::PassedOver]));
-        if sorted.is_empty() {
-            sorted = with(&[Why::Declined, Why::Uncopied]);
+        let declined = with(&[Why::Declined, Why::Uncopied]);
+        let is_within_share = sorted.len() * PASSED_OVER_SHARE <= newest && declined.len() > sorted.len();
+        if sorted.is_empty() || is_within_share {
+            sorted = declined;
             if unsorted.len() >= sorted.len() {
                 return unsorted.last().copied().unwrap_or(newest);
             }
@@ -221,6 +231,7 @@ impl Entries {
 
     pub fn has_work(&self) -> bool {
         !self.is_loaded
+            || !self.is_allocated
             || !self.list.is_empty()
             || self.has_dropped_uncopied
             || self.inherited.is_some()

@@ -17,7 +17,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Ledger;
-use super::checking::Checked;
+use super::checking::{Checked, enrollment_of};
 use super::commit_builder::{CommitBuilder, FactSource};
 use crate::fact::{Fact, Verified};
 use crate::store::{Result, SpareFile, StoreError, Subtree, View};
@@ -89,19 +89,31 @@ impl Ledger {
     /// Keeps the revocations of a group that a full disk has declined, if the group has a valid live enrollment of
     /// their keys. Otherwise a later meeting with room could bring the enrollment alone.
     pub(super) fn note_passed_over<'g>(&self, groups: impl Iterator<Item = &'g Checked>) {
-        let Ok(trust) = self.trust() else { return };
-        let mut entries = Vec::new();
+        let (trust, mut entries) = (self.trust().ok(), Vec::new());
         for group in groups {
             for revocation in &group.revocations {
-                if let Ok(Some(subtree)) = group.live_subtree_of(&trust, revocation) {
-                    let content = Content::Revocation(Why::PassedOver, Fact::clone(revocation));
-                    entries.push(Entry::new(content, Some(subtree)));
-                }
+                let subtree =
+                    match trust.as_ref().and_then(|trust| group.live_subtree_of(trust, revocation).ok()) {
+                        Some(Some(subtree)) => Some(subtree),
+                        // The store cannot be read to check the enrollment.
+                        None if enrollment_of(revocation, group.sent()).is_some() => None,
+                        _ => continue,
+                    };
+                entries
+                    .push(Entry::new(Content::Revocation(Why::PassedOver, Fact::clone(revocation)), subtree));
             }
         }
         let is_any = !entries.is_empty();
         self.keep(entries);
         self.spare.has_passed_over.fetch_or(is_any, Ordering::Relaxed);
+    }
+
+    /// As [`Self::note_passed_over`], for revocations that came with their keys' enrollments while the store could not
+    /// be read to check those.
+    pub(super) fn note_passed_over_unchecked(&self, revocations: &[Fact]) {
+        let proved = self.verify(revocations).into_iter().flatten().filter(|fact| self.is_proved(fact));
+        let contents = proved.map(|fact| Content::Revocation(Why::PassedOver, Fact::clone(&fact)));
+        self.keep(contents.map(|content| Entry::new(content, None)).collect());
     }
 
     /// Keeps revocations that cannot be unpacked, since the store cannot be read.
@@ -122,7 +134,7 @@ impl Ledger {
     }
 
     /// Takes the operator's facts while the store is damaged, and returns whether they can be acknowledged: all are
-    /// valid revocations, and are durable outside the store's folder.
+    /// valid revocations, and are durable twice outside the store's folder.
     pub(super) fn accept_while_damaged(&self, facts: &[&Fact]) -> bool {
         let fits = (1..=self.spare.cap).contains(&facts.len());
         if self.second_copy.is_none() || !fits || !facts.iter().all(|fact| self.is_proved(fact)) {
@@ -130,11 +142,16 @@ impl Ledger {
         }
         let contents = facts.iter().map(|fact| Content::Revocation(Why::Acknowledged, (*fact).clone()));
         self.keep(contents.clone().map(|content| Entry::new(content, None)).collect());
-        self.copy_ahead_of_store(&facts.iter().copied().cloned().collect_vec());
+        let is_copied = self.copy_ahead_of_store(&facts.iter().copied().cloned().collect_vec());
         let entries = self.spare.entries.lock();
-        contents
-            .into_iter()
-            .all(|kept| entries.list.iter().any(|held| held.is_durable && held.content == kept))
+        let is_durable = |kept| entries.list.iter().any(|held| held.is_durable && held.content == kept);
+        is_copied && contents.into_iter().all(is_durable)
+    }
+
+    /// Whether `revocation` went to the second copy ahead of the store, so that a store without it has lost nothing.
+    pub(super) fn came_while_damaged(&self, revocation: &Fact) -> bool {
+        let content = Content::Revocation(Why::Acknowledged, revocation.clone());
+        self.spare_contents().is_ok_and(|contents| contents.contains(&content))
     }
 
     fn is_proved(&self, fact: &Fact) -> bool {
@@ -207,10 +224,14 @@ impl Ledger {
         for content in self.spare_contents()? {
             let Content::Packed(packing, bytes) = &content else { continue };
             let is_confirmed = self.store().is_confirmed();
-            let (facts, is_all) = unpack(view, *packing, bytes)?;
+            let (facts, mut is_all) = unpack(view, *packing, bytes)?;
             let mut news = Vec::new();
             for fact in facts {
-                if fact.revoked_key().map(|key| view.is_revoked(&key)).transpose()? == Some(false) {
+                if let Some(key) = fact.revoked_key()
+                    && !view.is_revoked(&key)?
+                {
+                    // One that was sent whole needs no enrollment to be unpacked, but it needs one to be kept.
+                    is_all &= view.first_subtree(&key)?.is_some();
                     news.push(fact);
                 }
             }
@@ -265,7 +286,13 @@ impl Ledger {
         let stored = self.store_spare();
         let has_failed = matches!(stored, Err(StoreError::Full | StoreError::Io(_)));
         self.spare.has_failed.store(has_failed, Ordering::Relaxed);
-        let saved = self.change_spare(|_| {});
+        // On a tight disk it would take the room that is kept for revocations.
+        let has_room = !self.store().is_low_on_space();
+        let saved = self.change_spare(|entries| {
+            if has_room && !entries.is_allocated {
+                entries.renew();
+            }
+        });
         if self.spare.entries.lock().has_work() {
             self.spare.due_at.fetch_min(retry_at, Ordering::Relaxed);
         }

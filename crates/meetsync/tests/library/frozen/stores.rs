@@ -155,6 +155,18 @@ fn the_second_copy_of_every_format_restores_a_wiped_store() {
     assert!(after == tamper::contents(&*frozen_copy(STORE_FORMAT)), "it was taken for damaged");
 }
 
+/// An earlier release left some revocations out of its copy. Here it has left out all.
+#[test]
+fn the_start_that_converts_a_store_fills_its_second_copy() {
+    for format in FIRST_FORMAT..STORE_FORMAT {
+        let copy: Arc<dyn Disk> = Arc::new(MemoryDisk::default());
+        let open = |store| Phone::with_copy(store, copy.clone(), &roots()[0], settings());
+        drop(open(tamper::disk_with(frozen(format))));
+        let wiped = open(Arc::new(MemoryDisk::default()));
+        assert_eq!(REVOKED.map(|name| wiped.standing(key(name))), [Standing::Revoked; 7]);
+    }
+}
+
 /// The newest fixture, with another format in its manifest, and other bytes after the header.
 fn relabelled(format: u32) -> Image {
     let mut image = frozen(STORE_FORMAT);

@@ -124,9 +124,20 @@ pub async fn cosign(
 pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Reply {
     answer(node, move |node| {
         let plan = checked_plan(&node.device, &request)?;
-        Ok(FactView::from(node.device.revoke(&plan, request.cosignatures)?))
+        node.device.revoke(&plan, request.cosignatures).map(FactView::from).map_err(say_it_may_follow)
     })
     .await
+}
+
+/// A revocation that the disk has declined waits in the spare, so this failure does not mean that nothing will happen.
+fn say_it_may_follow(error: meetsync::Error) -> ApiError {
+    let is_of_disk = matches!(error, meetsync::Error::Disk(_));
+    let mut error = ApiError::from(error);
+    if is_of_disk {
+        error.message +=
+            ". The revocation may still take effect: if it was signed, it is kept until the disk takes it";
+    }
+    error
 }
 
 /// Signs and checks a revocation, but does not store it.
@@ -152,4 +163,18 @@ fn checked_plan(device: &Device, request: &RevokeRequest) -> Result<RevocationPl
 
 pub fn when_stale(even_if_stale: bool) -> WhenStale {
     if even_if_stale { WhenStale::SignAnyway } else { WhenStale::Refuse }
+}
+
+#[cfg(test)]
+mod tests {
+    use meetsync::{CallerError, DiskError};
+
+    use super::*;
+
+    #[test]
+    fn a_revocation_that_the_disk_declined_is_not_said_to_be_undone() {
+        let declined = say_it_may_follow(DiskError::Full.into());
+        assert!(declined.code == ErrorCode::DiskFull && declined.message.contains("may still take effect"));
+        assert!(!say_it_may_follow(CallerError::NotEntitled.into()).message.contains("may still"));
+    }
 }
