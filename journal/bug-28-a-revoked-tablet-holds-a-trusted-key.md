@@ -36,4 +36,31 @@ What is left:
 
 - A device that is stolen between `join` and hearing of its enrollment still holds its old key. `revoke` names that key, but someone must revoke it. The test `revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one` is expected to fail. Not yet tried: sealing the old key's revocation to the sponsor, in the request. That would close this for all but admins.
 - A key that is only erased stays trusted. A backup may hold it. No fact links it to the new key, so whoever revokes it elsewhere by its nickname is only told that an admin may have a new key.
-- A store that is put back to before its key was made an admin, and that moves before it hears of that again, would revoke the key. This was not reproduced.
+- A key can still revoke itself although it is an admin's: see the end of the next section.
+
+## The independent check
+
+Two things broke, with real processes. Their mends have had no check of their own.
+
+1. **An admin's key revoked itself, and cut off her team.** It had been promoted with `--keep-key`, her store was put back to before that, and she moved with a welcome. A disk cannot prove that it is not an old copy.
+   Now the revocation is signed and the secret erased as before, but the revocation is held in the store's file `retiring` until a meeting has run to its end. It is dropped if the key then shows as an admin's.
+   The program also keeps a file `admin-KEY`, which outlasts the guide's way of putting a backup back. Tests: `test_moving.RestoredAdmin`, and `a_store_that_may_be_an_old_copy_…` in `library/device/retiring.rs`.
+2. **Under a typed passphrase the old key stayed trusted**, though the question said that it would be revoked. The passphrase now opens the retired keys too. Test: `test_moving.TypedPassphrase`.
+
+These held: a kill at each sync; a move to a revoked thief, after which the old key is revoked, and a rescue with `--team` works; and an upgrade, which revoked a device's old key with its subkey, and only erased an admin's.
+A guardian who has moved could not cosign in the earlier release either, but by putting its old key back by hand. That is now impossible, and nothing said so: the question and the console do, and each erasure is logged. A sponsor can still revoke the ward.
+
+The narrowed judge of `stories.py` is right: a device must keep the only key that works.
+
+**Tests that were replaced** by the first mend, which need a check. Each expected the revocation before any peer had vouched for the store, a state that cannot be told from the restored admin's.
+
+| test | now |
+| --- | --- |
+| `test_moving.KilledWhileMoving` | The device must hold the revocation after one meeting, and its sponsor after two. That first meeting is killed at each sync too |
+| `test_a_rescue_can_be_shown_again_…` in `test_enrolling.py` | Two meetings, and the same assertions |
+| `library/device/retiring.rs` | A meeting comes first. The cases in which nothing may be revoked have one too, so that they do not pass by the wait alone |
+
+**It costs** a device that moves with a welcome one more meeting before others hear that its old key is revoked. If it is wiped before that, the key is only erased.
+
+**What is left:** if the whole folder is replaced by a backup from before the promotion, and the first peer has not heard of the promotion either, the key still revokes itself. An app needs only its store put back for that. Nothing on either device can tell, so only never revoking would close it.
+`test_neither_her_folder_nor_her_first_meeting_knows_of_it` is expected to fail.

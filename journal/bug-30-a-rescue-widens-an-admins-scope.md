@@ -19,3 +19,7 @@ An admin's default scope must lie within every scope that the old key is known t
 ## What it cost
 
 One more option to type in those cases. A rescued device that is no admin still gets the sponsor's scope if its own is not known. An app's `enroll` is not told that it is a rescue, so the bindings' guide says to give the scope.
+
+## The independent check
+
+The reproductions pass. The console's prompt had no test, and holds: "a rescued admin is not given the sponsor's scope" in `showing.test.js`.

@@ -20,3 +20,8 @@ Only a key that is new here inherits a nickname or a place, even with `--yes`. F
 
 If `enroll` is killed right after it signs a rescue, running it again does not move the nickname. It says so, and `name` does it.
 A thief can still call a newcomer's request, not yet enrolled, its own rescue. The admin is then shown whose key it claims to replace, and which nickname would move.
+
+## The independent check
+
+The reproductions pass. What is left was reproduced: with `--yes`, a newcomer's request that a thief has wrapped takes the thief's nickname, and `revoke tablet` revokes the newcomer. `a_thief_cannot_call_a_newcomers_request_its_own_rescue` in `cli/fresh_keys.rs` is expected to fail.
+Not yet tried: having the new key sign that it succeeds the old one, which needs a new version of the request.

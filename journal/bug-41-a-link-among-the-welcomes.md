@@ -19,3 +19,7 @@ The name is removed, and a new file is made. That fails if anything has taken th
 ## What it cost
 
 Nothing that was noticed.
+
+## The independent check
+
+The reproduction passes. `export`, `export --urgent`, `snapshot` and `--qr-file` were each given a link to the secret key, to nothing and to the device's folder. All refused, and wrote nothing.

@@ -19,3 +19,7 @@ With a daemon running, no command held a lock between reading a file and replaci
 ## What it cost
 
 Two empty files. A second `join` waits ten seconds for the first, and then says that the folder is in use.
+
+## The independent check
+
+The reproductions pass. Three `join`s at once, to three sponsors, beside a running daemon, lost no key in six rounds.

@@ -19,3 +19,7 @@ A root, and any device that has the members' secret, counts as joined. It refuse
 ## What it cost
 
 Nothing that was noticed.
+
+## The independent check
+
+The reproduction passes, and the change was read. No new attack was run.

@@ -19,3 +19,7 @@ Staged files do not make a folder count as used. A key with no settings and no c
 ## What it cost
 
 A store that was moved aside stays until someone deletes it. This does not touch an interrupted `import`, `provision` or `export`.
+
+## The independent check
+
+The reproduction passes, and the change was read. No new attack was run.

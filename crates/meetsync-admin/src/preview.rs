@@ -124,7 +124,26 @@ pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
 
 pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {
     let (trust, stale) = device.trust_and_staleness_below(leaver)?;
-    Ok(look(&trust, stale, leaver, HANDOVER_READS_TIMES)?)
+    let mut progress = look(&trust, stale, leaver, HANDOVER_READS_TIMES)?;
+    // A key that outlives the leaver only by an ordinary second sponsor signs nothing again, whomever it meets. It
+    // waits for the takeover of the key above it that the leaver enrolled, which may be itself.
+    for key in std::mem::take(&mut progress.to_sign_again) {
+        let (mut to_take_over, mut will_follow) = (Vec::new(), false);
+        for grant in trust.live_grants(&key)? {
+            let chain = grant.subtree();
+            let mut below = chain.iter().skip_while(|above| *above != leaver).skip(1).peekable();
+            to_take_over.extend(below.peek().map(|first| **first));
+            for one in below {
+                will_follow = will_follow || device.is_handed_over(one, leaver)?;
+            }
+        }
+        if will_follow || to_take_over.is_empty() {
+            progress.to_sign_again.insert(key);
+        } else {
+            progress.to_take_over.extend(to_take_over);
+        }
+    }
+    Ok(progress)
 }
 
 fn look(trust: &Trust, stale: Option<Staleness>, key: &Key, reads_times: usize) -> Result<HandoverProgress> {

@@ -69,6 +69,7 @@ fn was_dropped(
     let (view, fall) = (trust.view(), fall_of(trust, key)?);
     let (mut first_listed, mut last_left_out, mut is_listed_live, mut last_since_fall) =
         (None, None, false, None);
+    let mut was_held_before_fall = false;
     let (mut rosters, mut read) = (view.rosters(team)?, 0);
     while let Some(chain) = rosters.next_chain()? {
         let is_live = trust.is_live(&chain)?;
@@ -86,6 +87,7 @@ fn was_dropped(
             if fact.as_roster().is_some_and(|roster| roster.members.contains(key)) {
                 first_listed = Some(version.min(first_listed.unwrap_or(version)));
                 is_listed_live |= is_live;
+                was_held_before_fall |= fall.as_ref().is_some_and(|fall| at < fall.at);
             } else if fact.author() == own && fall.as_ref().is_some_and(is_after) {
                 last_since_fall = last_since_fall.max(Some(version));
             } else {
@@ -94,7 +96,9 @@ fn was_dropped(
         }
     }
     // What this device has signed since the fall, such as the rescue of a teammate, did not build on a fallen roster.
-    let last_left_out = last_left_out.max(last_since_fall.filter(|_| is_listed_live));
+    // But a wiped store gets the revocation back before any roster, and then cannot tell what was signed since.
+    let last_left_out =
+        last_left_out.max(last_since_fall.filter(|_| is_listed_live || !was_held_before_fall));
     Ok(first_listed.is_some() && first_listed <= last_left_out)
 }
 

@@ -15,6 +15,7 @@ use super::{AtPath, DeviceFolder, FolderError, Result, SECRET_KEY, STAGED};
 use crate::keys::{AgentKey, KeyFile, passphrase};
 
 const RETIRED: &str = "retired-";
+const ADMIN: &str = "admin-";
 
 /// The keys that are ready to sign, so that a command asks for each passphrase once.
 #[derive(Clone, Default)]
@@ -59,6 +60,15 @@ impl DeviceFolder {
         self.replace(SECRET_KEY, file.to_text().as_bytes())
     }
 
+    /// Notes that `key` is an admin's. Putting a backup back takes that from the store, but leaves this file.
+    pub fn mark_admin(&self, key: &Key) -> Result<()> {
+        if self.was_admin(key) { Ok(()) } else { self.replace(&format!("{ADMIN}{key}"), b"") }
+    }
+
+    fn was_admin(&self, key: &Key) -> bool {
+        self.path.join(format!("{ADMIN}{key}")).exists()
+    }
+
     /// [Ends](Device::retire) the keys that were put aside, and erases them. Call it once the credentials are those
     /// of the new key. Each step is durable before the next, so after a kill it is enough to call it again.
     pub fn end_retired_keys(&self, device: &Device) -> Result<()> {
@@ -77,12 +87,17 @@ impl DeviceFolder {
         }
         for name in &names {
             let is_over = match key_in(name) {
+                Some(key) if self.was_admin(&key) => device.retire(&key, None)?,
                 Some(key) => device.retire(&key, self.signer_without_asking(name).as_deref())?,
                 // A `join` that was killed may have left a copy of a key.
                 None => name.starts_with(STAGED) && matches!(self.key_file(name), Ok(Some(_))),
             };
             if is_over {
                 fs::remove_file(self.path.join(name)).at(&self.path)?;
+            }
+            if let Some(key) = key_in(name).filter(|_| is_over) {
+                self.unlocked.0.lock().remove(&key);
+                tracing::info!("erased {key:.8}, an earlier key of this device");
             }
         }
         self.sync_names()
@@ -91,6 +106,9 @@ impl DeviceFolder {
     /// A daemon has nobody to ask for a passphrase.
     fn signer_without_asking(&self, name: &str) -> Option<Arc<dyn Signer>> {
         let file = self.key_file(name).ok()??;
+        if let Some(signer) = self.unlocked.0.lock().get(&file.key()) {
+            return Some(signer.clone());
+        }
         match file.open_with(passphrase::from_file().and_then(|given| given.ok()).as_ref()) {
             Some(secret) => Some(Arc::new(secret)),
             None => Some(Arc::new(AgentKey::find(file.key()).ok()?)),
@@ -126,8 +144,20 @@ impl DeviceFolder {
 
     fn unlock(&self, name: &str, file: &KeyFile) -> Result<Arc<dyn Signer>> {
         let mut unlocked = self.unlocked.0.lock();
-        let signer =
-            unlocked.get(&file.key()).cloned().map_or_else(|| file.signer(&self.path.join(name)), Ok)?;
+        if let Some(signer) = unlocked.get(&file.key()) {
+            return Ok(signer.clone());
+        }
+        let (signer, passphrase) = file.signer_and_passphrase(&self.path.join(name))?;
+        // They are to revoke themselves later, when there may be nobody to ask.
+        if passphrase.is_some() {
+            for name in self.file_names()?.iter().filter(|name| name.starts_with(RETIRED)) {
+                if let Ok(Some(retired)) = self.key_file(name)
+                    && let Some(secret) = retired.open_with(passphrase.as_ref())
+                {
+                    unlocked.insert(secret.key(), Arc::new(secret));
+                }
+            }
+        }
         unlocked.insert(file.key(), signer.clone());
         Ok(signer)
     }

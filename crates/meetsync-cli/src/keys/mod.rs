@@ -103,13 +103,19 @@ impl KeyFile {
         }
     }
 
-    /// It may ask for the passphrase of the file at `path`.
-    pub fn signer(&self, path: &Path) -> Result<Arc<dyn Signer>, KeyError> {
-        match self {
-            Self::Public(key) => Ok(Arc::new(AgentKey::find(*key)?)),
-            Self::Encrypted(key, _) if let Ok(in_agent) = AgentKey::find(*key) => Ok(Arc::new(in_agent)),
-            _ => Ok(Arc::new(self.open(path)?.0)),
-        }
+    /// It may ask for the passphrase of the file at `path`, and then gives that too.
+    pub fn signer_and_passphrase(
+        &self,
+        path: &Path,
+    ) -> Result<(Arc<dyn Signer>, Option<passphrase::Passphrase>), KeyError> {
+        Ok(match self {
+            Self::Public(key) => (Arc::new(AgentKey::find(*key)?), None),
+            Self::Encrypted(key, _) if let Ok(in_agent) = AgentKey::find(*key) => (Arc::new(in_agent), None),
+            _ => {
+                let (secret, passphrase) = self.open(path)?;
+                (Arc::new(secret), passphrase)
+            }
+        })
     }
 
     /// The secret key itself, with the passphrase if one had to be asked for.

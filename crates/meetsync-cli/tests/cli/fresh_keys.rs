@@ -153,6 +153,22 @@ fn a_key_that_is_enrolled_inherits_nothing_even_from_an_admin_who_says_yes_to_al
     assert_eq!(root.ok(&["name", "tablet"])["names"]["tablet"], thief.key());
 }
 
+// Known issue: bug 35. Only the old key signs that a request is a rescue, so a thief can say that of a newcomer's.
+#[test]
+#[should_panic(expected = "the newcomer is revoked in the thief's place")]
+fn a_thief_cannot_call_a_newcomers_request_its_own_rescue() {
+    let root = Device::founder();
+    let (thief, newcomer) = (root.sponsor(&["--name", "tablet"], &[]), Device::new());
+    let mut forged =
+        Request::parse(&text(&newcomer.ok(&["join", &invitation_of(&root)])["request"])).unwrap();
+    let stolen = thief.folder().secret().unwrap();
+    forged.rescue = Some(RescueProof::sign(&stolen, forged.network, forged.consent.key).unwrap());
+    root.plain(&["enroll", &forged.to_text(), "--even-if-stale", "--yes"]);
+    root.ok(&["revoke", "tablet", "--yes"]);
+    let standing = &root.expect(STALE, &["explain", &newcomer.key()])["standing"];
+    assert!(standing != "revoked", "the newcomer is revoked in the thief's place");
+}
+
 #[test]
 fn revoking_a_device_that_never_heard_of_its_new_key_names_the_old_one() {
     let root = Device::founder();

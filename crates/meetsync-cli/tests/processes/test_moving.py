@@ -1,9 +1,11 @@
-"""A device that moves is killed at each `fsync` in turn. It needs strace."""
+"""A device moves: killed at each `fsync` in turn, which needs strace; after a restore; and under a passphrase."""
 
 import itertools
+import shutil
 import subprocess
 import unittest
 
+from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -28,9 +30,12 @@ class KilledWhileMoving(ProcessTest):
 
             request = run("join", invitation, "--yes")["request"]
             run("accept", root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
-            tablet.meet(root)
+            run("meet", root.address)
             secrets = [file.name for file in tablet.dir.iterdir() if file.is_file() and b"PRIVATE" in file.read_bytes()]
             self.assertEqual(secrets, ["secret.key"], point)
+            # The old key revokes itself as the first meeting ends, and the second passes that on.
+            self.assertEqual(tablet.standing(old), "revoked", point)
+            tablet.meet(root)
             self.assertEqual([root.standing(key) for key in (old, tablet.key)], ["revoked", "trusted"], point)
             if not was_killed:
                 return self.assertGreater(point, 2)
@@ -40,6 +45,73 @@ class KilledWhileMoving(ProcessTest):
 
     def test_while_it_ends_its_old_key(self):
         self.move_with_kills_in("accept")
+
+    def test_while_its_old_keys_revocation_takes_effect(self):
+        self.move_with_kills_in("meet")
+
+
+class RestoredAdmin(ProcessTest):
+    """Alma's store is put back to before her key was made an admin's. Ben's enrollment hangs from that key."""
+
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+        self.cora = self.root.sponsor("cora", "--role", "admin")
+        self.alma = alma = self.cora.sponsor("alma")
+        self.cora.meet(self.root)
+        alma.meet(self.root)
+        shutil.copytree(alma.dir, self.home / "backup")
+        request = alma.ok("join", self.root.ok("invite")["invitation"], "--keep-key", "--even-if-stale", "--yes")["request"]
+        self.root.ok("enroll", request, "--role", "admin", "--even-if-known", "--even-if-stale", "--yes")
+        alma.meet(self.root)
+        self.ben = alma.sponsor("ben")
+        alma.meet(self.root)
+
+    def move_to(self, sponsor, lost):
+        shutil.rmtree(lost)
+        shutil.copytree(self.home / "backup", self.alma.dir, dirs_exist_ok=True)
+        request = self.alma.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+        self.alma.ok("accept", sponsor.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
+        self.assertEqual(list(self.alma.dir.glob("retired-*")), [])
+        for peer in (sponsor, self.root, self.root):
+            self.alma.meet(peer)
+        self.assertEqual(self.root.standing(self.ben.key), "trusted", "her team is cut off")
+
+    def test_her_folder_remembers_the_promotion(self):
+        self.move_to(self.cora.serve(), lost=self.alma.dir / "store")
+
+    def test_her_first_meeting_tells_her_of_it(self):
+        self.move_to(self.root, lost=self.alma.dir)
+
+    @known_issue(28, "her team is cut off")
+    def test_neither_her_folder_nor_her_first_meeting_knows_of_it(self):
+        self.move_to(self.cora.serve(), lost=self.alma.dir)
+
+
+class TypedPassphrase(ProcessTest):
+    def test_the_old_key_is_revoked_as_the_question_said(self):
+        root = self.founder().serve()
+        tablet = root.sponsor("tablet")
+        old = tablet.key
+
+        def typing(prompts, *arguments):
+            dialogue = tablet.asking(*arguments)
+            for prompt in prompts:
+                self.assertTrue(dialogue.wait_for(prompt), dialogue.said)
+                dialogue.said = ""
+                dialogue.answer("open sesame")
+            while dialogue.wait_for("Passphrase for"):
+                dialogue.said = ""
+                dialogue.answer("open sesame")
+            printed = dialogue.process.stdout.read()
+            self.assertEqual(dialogue.exit(), YES, dialogue.said)
+            return printed.strip()
+
+        typing(["New passphrase", "The same again"], "key", "--passphrase")
+        root.ok("enroll", typing([], "join", root.ok("invite")["invitation"], "--yes"), "--even-if-stale", "--yes")
+        for _ in range(2):
+            typing([], "meet", root.address)
+        self.assertEqual((root.standing(old), list(tablet.dir.glob("retired-*"))), ("revoked", []))
 
 
 if __name__ == "__main__":

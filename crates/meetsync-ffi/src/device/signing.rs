@@ -79,7 +79,7 @@ impl Device {
 
     /// Ends a key that this device had before, and says whether the app is now to erase its secret. Call it at each
     /// start and after each meeting until it says so. The key revokes itself, with its subkeys, unless it was or may
-    /// have been an admin's.
+    /// have been an admin's. That takes effect once a meeting has run to its end.
     pub fn retire(&self, old: Arc<Signer>) -> Result<bool> {
         Ok(self.inner()?.retire(&old.key(), Some(&*old.0))?)
     }

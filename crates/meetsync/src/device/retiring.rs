@@ -1,9 +1,24 @@
 //! Ends a key that this device had before it moved, was promoted or was rescued. If that key stayed trusted and its
 //! secret stayed here, revoking the device's present key would not keep its thief out.
 
+use parking_lot::Mutex;
+
 use super::{Device, Error};
-use crate::fact::{Author, Body, Key, Notice, Proof, Revocation, Role, Signer};
+use crate::fact::{Author, Body, Fact, Key, Notice, Proof, Revocation, Role, Signer};
+use crate::store::Store;
 use crate::trust::{Standing, Trust};
+
+const FILE: &str = "retiring";
+
+/// The revocations that old keys have signed of themselves, each with its notice, until a peer has vouched for the
+/// store. That may be an old copy, from before the key became an admin's.
+pub(super) struct HeldBack(Mutex<Vec<(Key, [Vec<u8>; 2])>>);
+
+impl HeldBack {
+    pub fn read(store: &Store) -> Self {
+        Self(Mutex::new(store.read_note(FILE).unwrap_or_default()))
+    }
+}
 
 impl Device {
     /// Ends `old`, an earlier key of this device, and says whether its secret is now to be erased. Call it after
@@ -13,6 +28,9 @@ impl Device {
     /// A device's or a subkey's old key revokes itself, if its `signer` is given, and its subkeys fall with it. An
     /// admin's is never revoked, since its teams would fall. Nor is a key of which the store may not know everything.
     /// Those stay trusted, but nobody can sign with them once the secret is gone.
+    ///
+    /// The revocation is signed at once, but takes effect only when a meeting since the start has run to its end,
+    /// and has not shown the key to be an admin's.
     pub fn retire(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
         let (trust, own) = (self.trust()?, self.key());
         if *old == own || trust.standing(&own)? != Standing::Trusted {
@@ -33,9 +51,38 @@ impl Device {
             let revocation = Author { signer, network, via: network }.sign(date, body)?;
             let author = Author { signer: &*self.0.identity.signer, network, via: grant.id };
             let notice = author.sign(date, Body::Notice(Notice { revocation: revocation.clone() }))?;
-            self.keep_all(&[revocation, notice])?;
+            let mut held = self.0.held_back.0.lock();
+            let kept = self.0.agreements.lock().kept.clone();
+            if kept.iter().any(|one| one.is_exhaustive && one.generation == trust.view().generation()) {
+                self.keep_if_no_admin(old, &[revocation, notice])?;
+            } else {
+                held.retain(|(key, _)| key != old);
+                held.push((*old, [revocation, notice].map(|fact| fact.bytes().to_vec())));
+                self.store().write_note(FILE, &*held)?;
+            }
         }
         Ok(true)
+    }
+
+    /// Call it when a peer has vouched for the whole store.
+    pub(super) fn release_held_back(&self) -> Result<(), Error> {
+        let mut held = self.0.held_back.0.lock();
+        while let Some((old, facts)) = held.last() {
+            let facts: Vec<_> = facts.iter().filter_map(|bytes| Fact::decode(bytes).ok()).collect();
+            self.keep_if_no_admin(old, &facts)?;
+            held.pop();
+            self.store().write_note(FILE, &*held)?;
+        }
+        Ok(())
+    }
+
+    /// It looks afresh, since the meeting that vouched for the store may have brought a promotion.
+    fn keep_if_no_admin(&self, old: &Key, facts: &[Fact]) -> Result<(), Error> {
+        let trust = self.trust()?;
+        if !trust.is_revoked(old)? && self.was_no_admin(&trust, old)? {
+            self.keep_all(facts)?;
+        }
+        Ok(())
     }
 
     /// Enrollments that are cut off count too, since a handover's copies may be on their way.

@@ -133,7 +133,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         if is_enrolled && !args.yes {
             context.output.confirm(&format!(
                 "As far as this device knows, its key is {}. It will use a new one, which is good for nothing \
-                 until it is enrolled.\n{} Go on?",
+                 until it is enrolled.\n{}\nIf the old key is anyone's guardian, the new one is not, so cosign first. Go on?",
                 if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) },
                 what_becomes_of(context, status.key)?
             ))?;

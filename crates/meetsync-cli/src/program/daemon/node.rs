@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use meetsync::fact::Signer;
+use meetsync::fact::{Role, Signer};
 use meetsync::{Device, Identity, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::Progress;
@@ -123,6 +123,12 @@ impl Node {
         if current != *written {
             self.folder.write_credentials(&current)?;
             *written = current;
+        }
+        let own = written.chain.last().and_then(|fact| fact.as_enrollment());
+        if let Some(own) = own.filter(|own| own.role == Role::Admin)
+            && let Err(error) = self.folder.mark_admin(&own.key)
+        {
+            tracing::warn!(%error, "could not note that this device's key is an admin's");
         }
         if standing == Standing::Trusted
             && let Err(error) = self.folder.end_retired_keys(&self.device)

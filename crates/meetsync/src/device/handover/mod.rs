@@ -148,6 +148,12 @@ impl Device {
             .collect()
     }
 
+    /// Whether a handover has given `key` a chain without `leaver`, so that it signs its facts again by itself.
+    #[doc(hidden)]
+    pub fn is_handed_over(&self, key: &Key, leaver: &Key) -> Result<bool, Error> {
+        Ok(handed_chains(&self.trust()?, key)?.iter().any(|grants| !grants[0].chain.contains(leaver)))
+    }
+
     /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,
     /// and is then lost in a compaction or a wipe.
     fn renew_consent(&self, trust: &Trust, grants: &[Grant]) -> Result<(), Error> {

@@ -569,3 +569,17 @@ fn the_plan_names_the_teams_in_which_the_leaver_has_added_to_another_admins_rost
         assert_eq!(plan.widened, Vec::from_iter(is_widened.then(|| scope(TEAM))), "{planted:?}");
     }
 }
+
+#[test]
+fn a_key_with_only_an_ordinary_second_sponsor_is_not_waited_for_to_sign_again() {
+    for is_directly_below in [true, false] {
+        let region = Region::new();
+        let (key, role) =
+            if is_directly_below { (&region.admin, Role::Admin) } else { (&region.tablet, Role::Device) };
+        let again = region.root.enroll_on(0, key.secret.clone(), role, scope(TEAM), Guardians::default());
+        let root = region.phone(&region.root).holding(&[again.enrollment()]);
+        let progress = root.handover_progress(&region.leaver.key()).unwrap();
+        let waits_for = (Vec::from_iter(progress.to_take_over), Vec::from_iter(progress.to_sign_again));
+        assert_eq!(waits_for, (vec![region.admin.key()], vec![]));
+    }
+}

@@ -60,6 +60,19 @@ fn the_rescue_of_a_teammate_drops_nobody_but_a_removal_does() {
 }
 
 #[test]
+fn a_wipe_does_not_make_this_devices_own_removal_pass_for_a_teammates_rescue() {
+    let [root, ..] = roots();
+    let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let [ana, ben] = ["ana", "ben"].map(|name| stolen.enroll(name, Role::Device, "n"));
+    // He dropped Ben before he heard of the revocation, which is the first thing that a wiped store gets back.
+    let phone = Phone::of(&standby).holding(&[stolen.enrollment(), root.revoke(&stolen)]);
+    let phone = phone.holding(&[ana.enrollment(), ben.enrollment(), stolen.roster("n", 1, &[&ana, &ben])]);
+    let phone = phone.holding(&[standby.roster("n", 2, &[&ana])]);
+    let successor = phone.successor_roster(scope("n"), ben.key(), key("fresh")).unwrap();
+    assert_eq!((successor.was_listed, successor.was_dropped), (false, true));
+}
+
+#[test]
 fn a_handover_is_good_for_one_key_in_one_network() {
     let network = roots()[0].charter.id();
     let rescue = RescueProof::sign(&secret("old"), network, key("new")).unwrap();

@@ -2,6 +2,7 @@
 
 use meetsync::Standing;
 use meetsync::fact::{Guardians, Role};
+use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots, scope};
 
 use crate::support::Phone;
@@ -15,12 +16,28 @@ fn a_devices_old_key_revokes_itself_with_a_notice_that_the_new_key_signs() {
     let [root, ..] = roots();
     let [old, new] = ["old", "new"].map(|name| root.enroll(name, Role::Device, "n"));
     let phone = Phone::caught_up(&new).holding(&[old.enrollment()]);
+    meet(&phone, &Phone::caught_up(&root));
     assert!(retire(&phone, &old));
     assert_eq!([old.key(), new.key()].map(|key| phone.standing(key)), [Standing::Revoked, Standing::Trusted]);
 
     // The charter, two enrollments, the revocation and its notice, however often it is asked.
     assert!(retire(&phone, &old));
     assert_eq!(phone.status().unwrap().facts, 5);
+}
+
+#[test]
+fn a_store_that_may_be_an_old_copy_revokes_only_once_a_peer_has_vouched_for_it() {
+    let [root, ..] = roots();
+    let [old, new] = ["old", "new"].map(|name| root.enroll(name, Role::Device, "n"));
+    let promoted = root.enroll_on(0, old.secret.clone(), Role::Admin, scope("n"), Guardians::default());
+    for (news, standing) in [(vec![], Standing::Revoked), (vec![promoted.enrollment()], Standing::Trusted)] {
+        let phone = Phone::caught_up(&new).holding(&[old.enrollment()]);
+        assert!(retire(&phone, &old));
+        let phone = phone.restart();
+        assert_eq!(phone.standing(old.key()), Standing::Trusted);
+        meet(&phone, &Phone::caught_up(&root).holding(&news));
+        assert_eq!(phone.standing(old.key()), standing);
+    }
 }
 
 #[test]
@@ -51,6 +68,7 @@ fn a_key_that_is_or_may_have_been_an_admins_is_only_erased() {
         Phone::caught_up(&new),
     ] {
         assert!(retire(&phone, &old));
+        meet(&phone, &Phone::caught_up(&root));
         assert_ne!(phone.standing(old.key()), Standing::Revoked);
     }
 }
@@ -62,6 +80,7 @@ fn a_key_above_the_new_one_is_not_revoked() {
     let new = old.enroll("new", Role::Subkey, "n");
     let phone = Phone::caught_up(&new);
     assert!(retire(&phone, &old));
+    meet(&phone, &Phone::caught_up(&root));
     assert_eq!(phone.standing(new.key()), Standing::Trusted);
 }
 

@@ -53,6 +53,16 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name:
     };
     const newTeam = Object.assign(checkbox("Start a new team of this name"), { hidden: true });
 
+    const putBack = Object.assign(checkbox("It belongs in this team all the same"), { hidden: true });
+    // The team may be another than the one that was looked at, or a removal may have come since.
+    let warnedOf = place?.was_dropped && scope;
+    async function checkPlace(team) {
+      if (!old || (team === warnedOf && (putBack.hidden || putBack.control.checked))) return;
+      if (!(await get("successor-roster", { team, old, new: key })).was_dropped) return;
+      [warnedOf, putBack.hidden, putBack.control.checked] = [team, false, false];
+      throw new Error(`it may have been dropped from ${team}: a later roster left its old key out. If it belongs, tick that`);
+    }
+
     async function work({ even_if_stale }) {
       const terms = {
         label: label.value.trim() || null,
@@ -61,6 +71,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name:
       };
       if (new TextEncoder().encode(terms.label ?? "").length > MAX_LABEL_BYTES) throw new Error("the name is too long");
       const new_team = await checkTeam(terms.team, own, was, newTeam);
+      await checkPlace(terms.team);
       const even_if_revoked = was?.standing === "revoked";
       showEnrolled(
         key,
@@ -80,6 +91,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name:
         banner("warn", `It may have been dropped from ${scope}`, "A later roster left its old key out."),
       field("Team", team),
       newTeam,
+      putBack,
       field("Role", role),
       guardians.keys.length > 0 && [
         el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),

@@ -54,6 +54,7 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
       status.standing === "trusted" && standing === "trusted" && (await offerHandover(status.key, sponsor, ticket)),
       el("p", "In a rescue, this device takes a new key and keeps its facts. It can do nothing until the admin has added that key."),
       el("p", "Then its old key is erased for good, and unless that was an admin's, revoked with its subkeys."),
+      el("p", "If the old key is anyone's guardian, the new one is not. So first agree to any revocation that waits for it."),
       guardians.keys.length > 0 && [
         el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
         keyList(guardians.keys),
