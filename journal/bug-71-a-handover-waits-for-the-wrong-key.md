@@ -14,7 +14,7 @@ A key is waited for to sign again only if it, or a key between it and the leaver
 
 ## Test
 
-`a_key_with_only_an_ordinary_second_sponsor_is_not_waited_for_to_sign_again`, in `library/device/handover.rs`.
+`a_key_with_only_an_ordinary_second_sponsor_is_not_waited_for_to_sign_again`, in `library/device/handover.rs`. Each of the two stories showed the bug in one run of four before, and in none of eight afterwards.
 
 ## What it cost
 

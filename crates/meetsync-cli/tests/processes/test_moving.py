@@ -88,6 +88,16 @@ class RestoredAdmin(ProcessTest):
         self.move_to(self.cora.serve(), lost=self.alma.dir)
 
 
+class AnotherTeam(ProcessTest):
+    def test_an_admin_is_not_offered_a_roster_that_she_may_not_sign(self):
+        root = self.founder().serve()
+        tablet = root.sponsor("tablet", "--scope", "one", "--team", "one", "--new-team")
+        sol = root.sponsor("sol", "--role", "admin", "--scope", "two")
+        sol.meet(root)
+        request = tablet.ok("join", sol.ok("invite")["invitation"], "--yes")["request"]
+        self.assertIsNone(sol.ok("enroll", request, "--even-if-stale", "--yes")["successor"])
+
+
 class TypedPassphrase(ProcessTest):
     def test_the_old_key_is_revoked_as_the_question_said(self):
         root = self.founder().serve()

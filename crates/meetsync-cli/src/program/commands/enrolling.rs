@@ -29,10 +29,9 @@ struct OldKey {
 impl OldKey {
     /// The team in which the new key may have this one's place. A device that is given another scope has left it, and
     /// a revoked one that is given a wider scope may have a new owner.
-    fn team(&self, new_scope: Option<&Scope>) -> Option<&Scope> {
+    fn team(&self, new: &Scope) -> Option<&Scope> {
         let team = &self.enrolled.as_ref()?.scope;
-        let stays = |new: &Scope| new == team || (new.holds(team) && self.standing != Standing::Revoked);
-        new_scope.is_none_or(stays).then_some(team)
+        (new == team || (new.holds(team) && self.standing != Standing::Revoked)).then_some(team)
     }
 }
 
@@ -119,7 +118,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         (Some(_), None) if !is_new => (None, None),
         (Some(old), _) => rosters::again_if_changed(|was_shown| {
             *was_shown = !args.yes && args.team.is_none();
-            offer_successor(context, args, old, key)
+            offer_successor(context, args, old, key, request.scope.as_ref())
         })?,
         (None, Some(team)) => {
             let roster = rosters::again_if_changed(|_| {
@@ -382,9 +381,10 @@ fn offer_successor(
     args: &Enroll,
     old: &OldKey,
     new: Key,
+    scope: Option<&Scope>,
 ) -> Result<(Option<SuccessorRoster>, Option<FactView>)> {
     let (output, names, mut client) = (context.output, context.names(), context.client()?);
-    let team = args.team.as_ref().or_else(|| old.team(args.scope.as_ref())).cloned();
+    let team = args.team.as_ref().or_else(|| old.team(scope?)).cloned();
     let successor = team.map(|team| client.successor_roster(&SuccessorQuery { team, old: old.key, new }));
     let successor = successor.transpose()?;
     if let Some(SuccessorRoster { team, was_dropped: true, .. }) = &successor {
