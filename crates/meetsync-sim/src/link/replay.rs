@@ -1,6 +1,6 @@
 //! Playing back to a device what it was once sent, by someone who has no key at all.
 
-use meetsync::fact::Key;
+use meetsync::fact::{Fact, Key};
 use meetsync::{Outcome, Side};
 
 use crate::checks::{Checked, ensure};
@@ -26,24 +26,38 @@ impl Recording {
             node.may_keep_announcement(&self.announced);
         }
         let played = node.call(|device| {
+            let facts = || device.ledger().store().view().map_or(0, |view| view.len() as usize);
+            let before = facts();
             let mut session = device.meet(self.side).ok()?;
+            let from_spare = facts().saturating_sub(before);
             let mut was_admitted = false;
             for piece in self.bytes.chunks(100) {
                 while session.transmit().is_some() {}
                 session.receive(piece);
                 was_admitted |= session.is_admitted();
             }
-            Some((was_admitted, session.finish()))
+            Some((was_admitted, from_spare, session.finish()))
         })?;
-        if let Some((was_admitted, report)) = played.flatten() {
+        if let Some((was_admitted, from_spare, report)) = played.flatten() {
+            // What waits in the spare is stored before the first byte is read.
+            let (waited, heard) = node.arrived.split_at(from_spare.min(node.arrived.len()));
+            let has_waited = |fact: &Fact| {
+                fact.revoked_key().is_some_and(|key| node.observer.maybe_declined.contains(&key))
+            };
+            ensure!(
+                Admission,
+                waited.iter().all(has_waited),
+                "{} began a meeting by storing {waited:?}",
+                node.name()
+            );
             let is_fooled = was_admitted
                 || report.peer.is_some()
                 || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
             // An announcement is read before anyone can tell that it is old, and its revocations are as good as any.
-            let is_harmless = node.arrived.len() <= MOST_ANNOUNCED
+            let is_harmless = heard.len() <= MOST_ANNOUNCED
                 && node.arrived.iter().all(|fact| fact.as_revocation().is_some());
             ensure!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
-            node.blame(node.observer.check_taken(&node.arrived, None))?;
+            node.blame(node.observer.check_taken(heard, None))?;
         }
         Ok(())
     }
