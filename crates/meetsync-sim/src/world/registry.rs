@@ -17,9 +17,9 @@ pub struct Registry(Arc<Mutex<HashMap<[u8; 8], Fact>>>);
 #[derive(Default)]
 pub struct Destroyed {
     pub facts: BTreeSet<FactId>,
-    /// The positions by which other records refer to theirs.
     /// Those of the facts whose own bytes are intact.
     pub orphans: BTreeSet<FactId>,
+    /// The positions by which other records refer to theirs.
     pub anchors: BTreeSet<Position>,
 }
 

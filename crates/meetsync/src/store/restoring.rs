@@ -7,10 +7,12 @@
 //! so is mended too.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use itertools::Itertools;
 
 use super::error::{Result, unless_damaged};
+use super::head::Head;
 use super::health::Health;
 use super::index::{Index, ReadContext, SortedTable, schema};
 use super::log::{Extent, Log, MAX_RECORD_BYTES, Position, SEGMENTS};
@@ -18,7 +20,8 @@ use super::manifest::Manifest;
 use crate::platform::Disk;
 
 /// What follows lasting damage may lie inside a thief's fact, which could ask for hundreds of long searches for a
-/// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record.
+/// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record,
+/// and the slower search of earlier formats is given up.
 const FREE_SEARCHES: usize = 8;
 
 struct Restoring<'a> {
@@ -61,7 +64,9 @@ impl Restoring<'_> {
         let (mut from, mut search_from, mut failures) = (segment.start, 0, 0);
         while let Some(damage) = log.records(from, segment.end).first_damage()? {
             if damage >= search_from && self.extents.iter().any(|it| (it.start..it.end).contains(&damage)) {
-                if let Some(correction) = log.correction(damage)?.filter(|it| it.at < segment.end) {
+                let may_be_old = self.manifest.indexing.has_unconverted_records && failures < FREE_SEARCHES;
+                if let Some(correction) = log.correction(damage, may_be_old)?.filter(|it| it.at < segment.end)
+                {
                     self.write(segment.segment, &[(correction.at, vec![correction.byte])])?;
                     tracing::warn!(position = correction.at, "a flipped bit in the log is corrected");
                     (from, search_from) = (damage, damage + 1);
@@ -109,9 +114,8 @@ impl Restoring<'_> {
     /// Those that lie wholly in `range`, from as much of the index as is intact.
     fn spare_cards(&self, range: Range<Position>) -> Result<Vec<(Position, Vec<u8>)>> {
         let mut cards = Vec::new();
-        let mut read_table = |number: u64| -> Result<()> {
-            let table = SortedTable::open(self.disk, number, ReadContext::new(Health::silent()))?;
-            let index = Index::of([table.into()]);
+        let mut read_table = |table: Arc<SortedTable>| -> Result<()> {
+            let index = Index::of([table]);
             let mut scan = index.scan(&schema::spare_cards())?;
             scan.skip_to(&schema::spare_cards().with(range.start))?;
             while let Some((fields, at)) = scan.rest().filter(|(_, at)| range.contains(at)) {
@@ -121,10 +125,26 @@ impl Restoring<'_> {
             }
             Ok(())
         };
-        for number in &self.manifest.indexing.tables {
-            unless_damaged(read_table(*number))?;
+        for table in self.tables_of_this_log()? {
+            unless_damaged(read_table(table))?;
         }
         Ok(cards)
+    }
+
+    /// Files of another log, as from before a wipe, would have cards written over the last copies of the true ones.
+    fn tables_of_this_log(&self) -> Result<Vec<Arc<SortedTable>>> {
+        let Self { disk, manifest, .. } = *self;
+        let open = |number: &u64| SortedTable::open(disk, *number, ReadContext::new(Health::silent()));
+        let opened = manifest.indexing.tables.iter().map(|number| unless_damaged(open(number).map(Arc::new)));
+        let tables: Vec<_> = opened.flatten_ok().try_collect()?;
+        let are_others = tables.len() == manifest.indexing.tables.len()
+            && SortedTable::fingerprint(&tables) != manifest.indexing.fingerprint;
+        // If the ids differ, the head may be the file that does not belong.
+        let is_of_another_store = unless_damaged(Head::read(disk))?
+            .is_some_and(|head| head.store != manifest.id)
+            && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
+                != Some(manifest.log_checksum);
+        Ok(if are_others || is_of_another_store { Vec::new() } else { tables })
     }
 
     fn write(&self, segment: Position, pieces: &[(Position, Vec<u8>)]) -> Result<()> {

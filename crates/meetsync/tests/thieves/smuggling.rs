@@ -14,8 +14,7 @@ use meetsync_testkit::{Member, Network};
 use crate::bulk::{dock, says_yes, work_of};
 
 /// A whole record's flags, nonce, checksum of the fact, form and length, and then the fields of its fact before the body.
-const HEADER_BYTES: u64 = FORM_OFFSET + 3 + 77;
-const FORM_OFFSET: u64 = 1 + 4 + 4;
+const HEADER_BYTES: u64 = 1 + 4 + 4 + 3 + 77;
 
 /// `packed` with the checksum that makes it a record of `fact` at `at`, in format 13, which is still read.
 fn checksummed(at: u64, packed: &[u8], fact: &[u8]) -> Vec<u8> {
@@ -168,7 +167,8 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
         let (head, mut old_head) = (victim.disk.open("head").unwrap(), vec![0; 8192]);
         let len = head.read_at(&mut old_head, 0).unwrap();
         give(&victim.device, &[wrapper(thief, bytes.split_off(HEADER_BYTES as usize))]);
-        victim.flip(at + FORM_OFFSET, 2);
+        // As that bit leaves a record of format 13, which an upgraded store may still have.
+        victim.log.write_at(&bytes, at - victim.log_start).unwrap();
         // A start takes bad bytes beyond the head for a torn write, and makes no repair.
         if !is_acknowledged {
             head.write_at(&old_head[..len], 0).unwrap();

@@ -1,9 +1,14 @@
 //! Finds the one bit that has flipped in a record, by trying each against the record's own checksum.
 
+use super::packing::PackedRecord;
 use super::record::{MAX_RECORD_BYTES, UncheckedRecord};
-use super::{Log, Position};
-use crate::fact::verify;
+use super::{Log, Position, format_12};
 use crate::store::error::Result;
+
+/// The flags, the form and the length lie within so many bytes, in every format.
+const START_BYTES: usize = 16;
+/// Only a record that holds its fact whole is longer. What a thief plants can be, and would be slow to parse.
+const MAX_PACKED_BYTES: usize = 3 << 10;
 
 /// The byte that makes a record intact again.
 pub struct Correction {
@@ -12,20 +17,16 @@ pub struct Correction {
 }
 
 impl Log {
-    /// For a damaged record that begins at `at`. `None` if one bit does not explain the damage.
-    pub(in crate::store) fn correction(&self, at: Position) -> Result<Option<Correction>> {
+    /// For a damaged record that begins at `at`. `None` if one bit does not explain the damage. The search is
+    /// slower if the record `may_be_old`, of format 12 or 13.
+    pub(in crate::store) fn correction(&self, at: Position, may_be_old: bool) -> Result<Option<Correction>> {
         let mut bytes = self.bytes_at(at, &mut vec![0; MAX_RECORD_BYTES])?.to_vec();
-        // If the bytes still have the shape of a record, the bit lies within that, even if its length is wrong.
-        let suspects = match UncheckedRecord::parse(at, &bytes) {
-            Ok(record) if record.is_sound() => 0,
-            Ok(record) => record.len(),
-            Err(_) => bytes.len(),
-        };
+        let suspects = suspects(at, &bytes, may_be_old);
         for (offset, bit) in itertools::iproduct!(0..suspects, 0..u8::BITS) {
+            let longest =
+                if offset < START_BYTES { MAX_RECORD_BYTES } else { suspects.max(MAX_PACKED_BYTES) };
             bytes[offset] ^= 1 << bit;
-            if UncheckedRecord::parse(at, &bytes).is_ok_and(|record| record.is_sound())
-                && self.is_well_signed(at, &bytes)?
-            {
+            if self.is_intact(at, &bytes[..longest.min(bytes.len())], may_be_old)? {
                 return Ok(Some(Correction { at: at + offset as u64, byte: bytes[offset] }));
             }
             bytes[offset] ^= 1 << bit;
@@ -33,9 +34,40 @@ impl Log {
         Ok(None)
     }
 
-    /// Among so many tries, wider damage would now and then meet the checksum by chance.
-    fn is_well_signed(&self, at: Position, bytes: &[u8]) -> Result<bool> {
-        let Ok(found) = self.parse(at, bytes)? else { return Ok(false) };
-        Ok(verify(self.network, &[found.record.fact]).iter().all(|checked| checked.is_ok()))
+    fn is_intact(&self, at: Position, bytes: &[u8], may_be_old: bool) -> Result<bool> {
+        let is_likely = UncheckedRecord::parse(at, bytes)
+            .is_ok_and(|record| record.is_sound() || (may_be_old && record.may_be_sound_in_format_13()))
+            || (may_be_old && format_12::parse(at, bytes).is_ok());
+        // Among so many tries, wider damage would now and then meet the checksum by chance.
+        Ok(is_likely && self.parse(at, bytes)?.is_ok_and(|found| self.is_well_signed(&found.record)))
+    }
+}
+
+/// Within how many bytes the bit must lie. If they still have the shape of a record, it lies within that, even if the
+/// length is wrong.
+fn suspects(at: Position, bytes: &[u8], may_be_old: bool) -> usize {
+    let suspects = match UncheckedRecord::parse(at, bytes) {
+        Ok(record) if record.is_sound() => 0,
+        Ok(record) if matches!(record.packed, PackedRecord::Whole(_)) => record.len(),
+        Ok(record) => record.len().min(MAX_PACKED_BYTES),
+        Err(_) => MAX_PACKED_BYTES,
+    };
+    let in_format_12 = format_12::shape(bytes).filter(|_| may_be_old).map_or(0, |(len, _)| len);
+    suspects.max(in_format_12).min(bytes.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Trying every bit of it took 24 seconds, and a thief can plant many.
+    #[test]
+    fn what_looks_like_a_roster_of_32_000_members_is_searched_only_as_far_as_a_true_one_could_reach() {
+        let roster =
+            [&[0xb0][..], &[0; 8], &[3, 68], &[0; 70], &[0x80, 0xfa, 1], &[1; 32_000], &[0; 10]].concat();
+        assert!(UncheckedRecord::parse(0, &roster).is_ok());
+        for bytes in [&roster[..], &roster[..30_000]] {
+            assert_eq!(suspects(0, bytes, false), MAX_PACKED_BYTES);
+        }
     }
 }

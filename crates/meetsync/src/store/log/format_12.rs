@@ -10,9 +10,14 @@ use crate::store::files::{self, CHECKSUM_BYTES};
 
 const HEADER_BYTES: usize = 3 + CHECKSUM_BYTES;
 
+/// The length and the flags of the record that `bytes` seem to begin with.
+pub fn shape(bytes: &[u8]) -> Option<(usize, u8)> {
+    let &[low, high, flags @ ..16] = bytes.first_chunk()? else { return None };
+    Some((HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])) + CHECKSUM_BYTES, flags))
+}
+
 pub fn parse(at: Position, bytes: &[u8]) -> Result<Record, BadRecord> {
-    let Some(&[low, high, flags @ ..16]) = bytes.first_chunk() else { return Err(BadRecord::Wrong) };
-    let len = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high])) + CHECKSUM_BYTES;
+    let (len, flags) = shape(bytes).ok_or(BadRecord::Wrong)?;
     let intact = files::strip_checksum(at, bytes.get(..len).ok_or(BadRecord::TooShort)?);
     let fact =
         intact.and_then(|intact| Fact::decode(&intact[HEADER_BYTES..]).ok()).ok_or(BadRecord::Wrong)?;

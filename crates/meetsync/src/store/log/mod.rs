@@ -21,7 +21,7 @@ use super::cache;
 use super::error::{Result, damaged, unless_damaged};
 use super::files::{self, CHECKSUM_BYTES, Series};
 use super::health::Health;
-use crate::fact::{Key, NetworkId};
+use crate::fact::{Key, NetworkId, verify};
 use crate::platform::{Disk, File};
 pub(super) use packing::{Card, EarlierRecords, PackedRecord};
 use record::{BadRecord, UncheckedRecord};
@@ -206,6 +206,10 @@ impl Log {
             Err(BadRecord::TooShort) => Err(BadRecord::TooShort),
             _ => Err(unchecked.err().unwrap_or(BadRecord::Wrong)),
         })
+    }
+
+    fn is_well_signed(&self, record: &Record) -> bool {
+        verify(self.network, std::slice::from_ref(&record.fact)).iter().all(|checked| checked.is_ok())
     }
 
     /// The positions of the cards that an intact record refers to.

@@ -185,10 +185,21 @@ impl<'a> UncheckedRecord<'a> {
         !self.is_of_format_13() && files::checksum(self.at, self.bytes) == *self.checksum
     }
 
+    /// Whether it is of format 13, and only unpacking it could show damage.
+    pub fn may_be_sound_in_format_13(&self) -> bool {
+        self.is_of_format_13()
+            && match self.packed {
+                PackedRecord::Whole(fact) | PackedRecord::Signer { fact, .. } => {
+                    checksum_of_format_13(self.at, self.bytes, fact) == *self.checksum
+                }
+                _ => true,
+            }
+    }
+
     /// The record, if `fact` is the one that was written.
     pub fn confirm(&self, fact: Fact) -> Option<Record> {
         let is_intact = if self.is_of_format_13() {
-            checksum_of_format_13(self.at, self.bytes, &fact) == *self.checksum
+            checksum_of_format_13(self.at, self.bytes, fact.bytes()) == *self.checksum
         } else {
             self.is_sound() && self.bytes[1 + NONCE_BYTES..HEADER_BYTES] == fact_checksum(&fact)
         };
@@ -208,9 +219,9 @@ fn fact_checksum(fact: &Fact) -> [u8; CHECKSUM_BYTES] {
     crc32fast::hash(fact.bytes()).to_le_bytes()
 }
 
-fn checksum_of_format_13(at: Position, bytes: &[u8], fact: &Fact) -> [u8; CHECKSUM_BYTES] {
+fn checksum_of_format_13(at: Position, bytes: &[u8], fact: &[u8]) -> [u8; CHECKSUM_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
-    for part in [&at.to_le_bytes(), bytes, fact.bytes()] {
+    for part in [&at.to_le_bytes(), bytes, fact] {
         hasher.update(part);
     }
     hasher.finalize().to_le_bytes()

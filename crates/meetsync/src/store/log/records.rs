@@ -11,11 +11,13 @@ pub struct Records {
     end: Position,
     buffer: Vec<u8>,
     buffer_start: Position,
+    /// What begins before this may lie inside a damaged fact.
+    doubtful_until: Position,
 }
 
 impl Records {
     pub(super) fn new(log: Log, start: Position, end: Position) -> Self {
-        Self { log, position: start, end, buffer: Vec::new(), buffer_start: start }
+        Self { log, position: start, end, buffer: Vec::new(), buffer_start: start, doubtful_until: start }
     }
 
     /// Where the next record is looked for.
@@ -24,11 +26,17 @@ impl Records {
     }
 
     /// The next intact record. It skips only bytes that were read successfully and are not a record.
+    ///
+    /// What a thief has planted in a fact may reach over true records, and even have the right checksum: a record
+    /// adds the same to that whatever its nonce is. But it cannot be well signed, so near damage that is required.
     pub(in crate::store) fn salvage(&mut self) -> Result<Option<Record>> {
         while self.skip_gap() {
+            let at = self.position;
             match self.parse_here()? {
-                Some(record) => return Ok(Some(record)),
-                None => self.position += 1,
+                Some(record) if at >= self.doubtful_until || self.log.is_well_signed(&record) => {
+                    return Ok(Some(record));
+                }
+                _ => (self.position, self.doubtful_until) = (at + 1, at + MAX_RECORD_BYTES as u64),
             }
         }
         Ok(None)

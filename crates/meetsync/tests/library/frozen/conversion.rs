@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Fact, FactId, Role};
+use meetsync::fact::{Body, Fact, FactId, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, DiskError, Error, Platform, Provenance, STORE_FORMAT, Settings, Standing, provision};
 use meetsync_admin::DeviceExt;
@@ -16,6 +16,7 @@ use crate::support::Phone;
 use crate::support::tamper::{self, Image};
 
 const LAST_SEGMENT: u64 = 0x1000_133f;
+const LAST_SEGMENT_OF_13: u64 = 0x1000_15bc;
 
 /// Even the story's few facts then take several runs, and a merge.
 fn settings() -> Settings {
@@ -178,7 +179,7 @@ fn damage_to_any_old_file_is_mended_and_no_loss_is_hidden() {
         for flip in flips.chain([None]) {
             let disk = old_store();
             match flip {
-                Some(offset) => tamper::flip_bit(&*disk, &name, offset),
+                Some(offset) => tamper::spoil_byte(&*disk, &name, offset),
                 None => disk.remove(&name).unwrap(),
             }
             let phone = Phone::with_copy(disk, frozen_copy(FIRST_FORMAT), &roots()[0], settings());
@@ -299,4 +300,87 @@ fn a_revocation_that_an_old_index_left_out_is_listed() {
     let phone = open(tamper::disk_with(image_in("store-13-revoked-before-enrolled")));
     assert_eq!(phone.export_urgent(&Default::default()).unwrap().revoked, [key("tablet")]);
     assert_eq!(phone.trust().unwrap().view().recently_revoked().unwrap(), [key("tablet")]);
+}
+
+/// The conversion is often the first to read an old record again.
+#[test]
+fn a_bit_that_flipped_in_a_record_of_an_earlier_format_costs_nothing() {
+    let facts = story().0;
+    let files = (FIRST_FORMAT..STORE_FORMAT)
+        .flat_map(|format| frozen(format).into_iter().map(move |file| (format, file)));
+    for (format, (name, bytes)) in files.filter(|(_, (name, _))| name.starts_with("facts-")) {
+        for offset in (0..16).chain((16..bytes.len()).step_by(13)) {
+            let disk = tamper::disk_with(frozen(format));
+            tamper::flip_bit(&*disk, &name, offset);
+            let phone = open(disk);
+            phone.tidy();
+            assert_eq!(phone.arrivals(0, usize::MAX).unwrap().facts, facts, "{format}: {offset} of {name}");
+            assert!(phone.status().unwrap().caught_up, "{format}: {offset} of {name}");
+        }
+    }
+}
+
+/// Opens a store with too little room to rewrite its log, has two bits flip in the first place where that has `part`,
+/// and repairs it.
+fn unconverted_and_damaged(image: Image, part: &[u8]) -> Phone {
+    let disk_reserve_bytes = MemoryDisk::default().free_bytes().unwrap() - 3000;
+    let phone =
+        Phone::on(tamper::disk_with(image), &roots()[0], Settings { disk_reserve_bytes, ..settings() });
+    assert!(!is_rewritten(&*phone.disk, 13));
+    let find =
+        |(name, bytes): (String, Vec<u8>)| Some((name, bytes.windows(part.len()).position(|it| it == part)?));
+    let (name, offset) = tamper::contents(&*phone.disk).into_iter().find_map(find).unwrap();
+    tamper::spoil_byte(&*phone.disk, &name, offset);
+    let phone = phone.restart();
+    phone.audit(&mut |_, _| {}).unwrap_err();
+    phone.tidy();
+    phone
+}
+
+/// Appends a record of format 13 that ends a commit, and returns the log's last file.
+fn append_in_format_13<'a>(image: &'a mut Image, packed: &[u8], fact: &Fact) -> &'a [u8] {
+    let log = image.get_mut(&format!("facts-{LAST_SEGMENT_OF_13:012x}")).unwrap();
+    let record = [&[0xa2][..], packed, &log[log.len() - 4..]].concat();
+    let at = LAST_SEGMENT_OF_13 + log.len() as u64;
+    let checksum = crc32fast::hash(&[&at.to_le_bytes(), &record[..], fact.bytes()].concat());
+    log.extend([record, checksum.to_le_bytes().into()].concat());
+    log
+}
+
+fn whole_in_format_13(fact: &Fact) -> Vec<u8> {
+    [vec![0], postcard::to_stdvec(fact.bytes()).unwrap()].concat()
+}
+
+/// The thief can predict records of format 13, and so can sign a fact that has one of them inside.
+#[test]
+#[should_panic(expected = "the planted record hid it")] // Known issue: bug 8.
+fn a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten() {
+    /// The fields of a fact of an unknown kind before its body.
+    const HEADER_BYTES: usize = 77;
+    /// The flags, the form and a length of two bytes.
+    const RECORD_HEADER_BYTES: usize = 4;
+    let root = &roots()[0];
+    let (thief, honest) = (root.enroll("admin", Role::Admin, "n"), root.roster("n", 9, &[]));
+    let wrapper = |bytes: &[u8]| thief.sign(Body::Unknown { kind: 200, bytes: bytes.into() });
+    let store_with = |first: &[u8], last: &[u8]| {
+        let mut image = frozen(13);
+        let mut log = Vec::new();
+        for fact in [wrapper(first), honest.clone(), wrapper(last)] {
+            log = append_in_format_13(&mut image, &whole_in_format_13(&fact), &fact).to_vec();
+        }
+        (image, log)
+    };
+    let (blank, end_of_cover) = ([1; RECORD_HEADER_BYTES + HEADER_BYTES], [2; 64 + 4]);
+    let draft = store_with(&blank, &end_of_cover).1;
+    let [start, end] =
+        [&blank[..], &end_of_cover].map(|part| draft.windows(part.len()).position(|it| it == part).unwrap());
+    let record_of = |cover: &Fact| [vec![0xa0], whole_in_format_13(cover)].concat();
+    let first = &record_of(&wrapper(&draft[start + blank.len()..end]))[..blank.len()];
+    let cover = wrapper(&store_with(first, &end_of_cover).1[start + blank.len()..end]);
+    let at = LAST_SEGMENT_OF_13 + start as u64;
+    let checksum = crc32fast::hash(&[&at.to_le_bytes(), &record_of(&cover)[..], cover.bytes()].concat());
+    let image = store_with(first, &[&cover.signature().0[..], &checksum.to_le_bytes()].concat()).0;
+
+    let phone = unconverted_and_damaged(image, &[&draft[start - 4..start], first].concat());
+    assert!(phone.fact(&honest.id()).unwrap().is_some(), "the planted record hid it");
 }

@@ -190,7 +190,7 @@ fn the_store_of_a_later_release_is_refused_and_left_alone() {
 fn an_old_store_with_a_damaged_fact_is_repaired_and_has_not_caught_up() {
     let (facts, disk) = (story().0, tamper::disk_with(frozen(FIRST_FORMAT)));
     let (segment, offset) = tamper::locate(&*disk, &facts[11]);
-    tamper::flip_bit(&*disk, &segment, offset);
+    tamper::spoil_byte(&*disk, &segment, offset);
     let phone = Phone::on(disk, &roots()[0], settings());
     assert!(matches!(phone.audit(&mut |_, _| {}), Err(Error::Disk(DiskError::Damaged(_)))));
     phone.tidy();

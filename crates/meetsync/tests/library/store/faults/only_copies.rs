@@ -197,3 +197,67 @@ fn a_kill_a_power_loss_or_an_error_at_any_step_of_the_repair_costs_nothing_more(
         }
     }
 }
+
+#[test]
+fn nor_does_a_disk_that_fills_up_or_loses_power_at_any_write_while_a_lost_file_is_made_again() {
+    let net = Network::new();
+    let (mut tablet, facts) = depot(&net, true);
+    tablet.store.remove(LOG).unwrap();
+    let damaged = tablet.store.image();
+    for is_full in [true, false] {
+        for step in 0.. {
+            tablet.store.restore(damaged.clone());
+            tablet = tablet.restart();
+            if is_full {
+                tablet.store.fail_writes_after(step, std::io::ErrorKind::StorageFull);
+            } else {
+                tablet.store.fail_after(step, DiskFault::PowerLoss);
+            }
+            let is_done = Device::maintain(&tablet.device).is_ok();
+            tablet.store.stop_failing();
+            tablet.store.recover_from(DiskFault::PowerLoss);
+            tablet = tablet.mended();
+            assert!(!tablet.device.status().unwrap().caught_up);
+            let (mended, held) = held_after_repair(tablet, &facts);
+            assert_eq!(held, facts.len(), "full: {is_full}, step {step}");
+            tablet = mended;
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
+/// The files are from before a wipe, when the enrollments came in another order. Their spares belong to another log.
+#[test]
+fn an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card() {
+    let net = Network::new();
+    let earlier = Tablet::empty(&net, &net.teams[20][4], settings());
+    let (members, above): (Vec<Fact>, Vec<Fact>) =
+        net.enrollments().into_iter().partition(|fact| fact.as_enrollment().unwrap().role == Role::Device);
+    give(&earlier.device, &[above, members.into_iter().rev().collect()].concat());
+    give(&earlier.device, &net.filler_in(10..20, 100));
+    maintain(&earlier.device);
+    for with_manifest in [false, true] {
+        let (tablet, facts) = depot(&net, false);
+        let mut image = tablet.store.image();
+        let is_put_back = |name: &String| name.starts_with("index-") || (with_manifest && name == "manifest");
+        let old: Vec<_> = earlier.store.image().into_iter().filter(|(name, _)| is_put_back(name)).collect();
+        image.extend(old);
+        tablet.store.restore(image);
+        for member in &net.teams[1] {
+            tablet.flip(find(&tablet.log(), member.enrollment().bytes()) + 100, BEYOND_CORRECTION);
+        }
+        assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "with the manifest: {with_manifest}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "once the enrollments are back")] // Known issue: bug 4.
+fn a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, false);
+    lose_sector_with(&tablet, &net.teams[1][0].enrollment());
+    tablet.files("index-").iter().for_each(|name| tablet.store.remove(name).unwrap());
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
+}

@@ -8,7 +8,7 @@ use meetsync::fact::{Body, Fact, Role};
 use meetsync_testkit::network::{count_held, maintain};
 use meetsync_testkit::{Member, Network};
 
-use super::support::{BEYOND_CORRECTION, Tablet, dock, find, says_yes};
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find, says_yes};
 
 /// The fields of a fact of an unknown kind before its body, and those after it.
 const HEADER_BYTES: usize = 77;
@@ -204,4 +204,43 @@ fn a_flipped_bit_that_the_thief_did_not_plan_for_forges_nothing() {
 #[test]
 fn nor_does_the_one_that_it_planned_for() {
     assert!(!trusts_a_forged_admin(2));
+}
+
+/// A record that is covered whole adds the same to a checksum whatever its nonce is, since it ends in its own. So a
+/// thief can predict a cover if the damage takes the end of its first fact, and the cover ends where its second does.
+#[test]
+fn nor_does_a_lost_sector_that_ends_with_the_thiefs_fact_cost_the_records_behind_it() {
+    const SECTOR: usize = 512;
+    /// The length, the flags and a checksum that is not looked at.
+    const FORMAT_12_HEADER_BYTES: usize = 7;
+    /// The flags, the nonce, the fact's checksum, the form and the length.
+    const TRUE_HEADER_BYTES: usize = 12;
+    let net = Network::new();
+    let (thief, team) = (&net.teams[0][4], &net.teams[1]);
+    let honest: Vec<Fact> = (1..=50).map(|version| net.roster(&team[0], version, team)).collect();
+    let between = |planted: &[u8]| {
+        let first = wrapper(thief, [planted, &[0; 2 * SECTOR]].concat());
+        [vec![first], honest.clone(), vec![wrapper(thief, Vec::new())]].concat()
+    };
+    let blank = vec![1; FORMAT_12_HEADER_BYTES + HEADER_BYTES + size_of::<u64>()];
+    let mut twin = log_of_twin(&net, &[], &between(&blank));
+    let (start, end) = (find(&twin, &blank), twin.len() - 4);
+    let lost_end = find(&twin, honest[0].bytes()) - TRUE_HEADER_BYTES;
+    let lose_sector = |log: &mut Vec<u8>| log[lost_end - SECTOR..lost_end].fill(0);
+    lose_sector(&mut twin);
+    let len = end - start - FORMAT_12_HEADER_BYTES;
+    let cover = wrapper(thief, vec![0; len - HEADER_BYTES - SIGNATURE_BYTES]);
+    let planted = |free: u64| {
+        [&(len as u16).to_le_bytes()[..], &[0; 5], &cover.bytes()[..HEADER_BYTES], &free.to_le_bytes()]
+            .concat()
+    };
+    let free = root_of(|free| {
+        let of_cover = checksum(start, &planted(free), &twin[start + blank.len()..end]);
+        u32::from_le_bytes(of_cover) ^ u32::from_le_bytes(twin[end..].try_into().unwrap())
+    });
+
+    let victim = tablet(&net, &[]);
+    victim.take_from_peer(&between(&planted(free)));
+    victim.store.corrupt(LOG, lose_sector);
+    assert_eq!(count_held(&victim.mended().device, &honest), honest.len());
 }

@@ -31,11 +31,16 @@ fn platform(net: &Network, store: &FaultyDisk, copy: &FaultyDisk) -> Platform {
 impl<'a> Tablet<'a> {
     /// It has caught up, and holds every enrollment of the network and `history`.
     pub fn new(net: &'a Network, owner: &'a Member, history: &[Fact], settings: Settings) -> Self {
+        let tablet = Self::empty(net, owner, settings);
+        give(&tablet.device, &net.enrollments());
+        give(&tablet.device, history);
+        tablet
+    }
+
+    pub fn empty(net: &'a Network, owner: &'a Member, settings: Settings) -> Self {
         let (store, copy) = (FaultyDisk::default(), FaultyDisk::default());
         let device =
             open_caught_up(platform(net, &store, &copy), &net.root, owner.identity(), settings.clone());
-        give(&device, &net.enrollments());
-        give(&device, history);
         Self { net, owner, store, copy, settings, device }
     }
 
