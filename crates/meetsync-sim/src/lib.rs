@@ -28,6 +28,7 @@ pub mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use checks::{Check, Violation};
+use fleet::Damage;
 use recorder::{Counts, Recorder};
 
 /// What one seed came to.
@@ -41,11 +42,16 @@ pub struct Run {
 
 /// Runs one seed. With `trace`, it prints each event as it happens.
 pub fn run(seed: u64, trace: bool) -> Run {
+    run_with(seed, Damage::AsDrawn, trace)
+}
+
+pub fn run_with(seed: u64, damage: Damage, trace: bool) -> Run {
     let recorder = Recorder::new(trace);
-    let verdict = catch_unwind(AssertUnwindSafe(|| fleet::run(seed, &recorder))).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        Err(Violation { check: Check::NoPanic, detail: text.unwrap_or_default().to_owned() })
-    });
+    let verdict =
+        catch_unwind(AssertUnwindSafe(|| fleet::run(seed, damage, &recorder))).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(Violation { check: Check::NoPanic, detail: text.unwrap_or_default().to_owned() })
+        });
     let (counts, fingerprint) = recorder.finish();
     Run { verdict, counts, fingerprint }
 }

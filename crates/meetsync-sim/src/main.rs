@@ -2,6 +2,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use indicatif::{ParallelProgressIterator, ProgressBar};
+use meetsync_sim::fleet::Damage;
 use meetsync_sim::recorder::Counts;
 use meetsync_sim::search;
 use rayon::prelude::*;
@@ -21,6 +22,9 @@ struct Options {
     /// The first of them.
     #[arg(long, default_value_t = 0)]
     from: u64,
+    /// Spoil a byte or zero a sector in place of two flipped bits in three, so that records are lost.
+    #[arg(long)]
+    wide_damage: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -49,9 +53,10 @@ fn run_seeds(options: &Options) -> ExitCode {
         None => (options.from..options.from.saturating_add(options.seeds)).collect(),
     };
     let trace = options.seed.is_some();
+    let damage = if options.wide_damage { Damage::Widened } else { Damage::AsDrawn };
     let progress = if trace { ProgressBar::hidden() } else { ProgressBar::new(seeds.len() as u64) };
     let each = seeds.par_iter().with_max_len(1).progress_with(progress);
-    let runs: Vec<_> = each.map(|seed| meetsync_sim::run(*seed, trace)).collect();
+    let runs: Vec<_> = each.map(|seed| meetsync_sim::run_with(*seed, damage, trace)).collect();
 
     let mut counts = Counts::new();
     for (what, count) in runs.iter().flat_map(|run| &run.counts) {
@@ -69,7 +74,10 @@ fn run_seeds(options: &Options) -> ExitCode {
     println!("fingerprint {:016x}", runs.iter().fold(0, |sum, run| run.fingerprint.wrapping_add(sum)));
     println!("{failed} of {} seeds failed", seeds.len());
     if failed > 0 && !trace {
-        println!("replay one with: meetsync-sim --seed N");
+        println!(
+            "replay one with: meetsync-sim --seed N{}",
+            if options.wide_damage { " --wide-damage" } else { "" }
+        );
     }
     ExitCode::from(u8::from(failed > 0))
 }

@@ -8,7 +8,7 @@ use meetsync::{Intake, WhenStale};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::scope;
 
-use super::Fleet;
+use super::{Damage, Fleet};
 use crate::checks::Checked;
 use crate::machine::{Corruption, one_in, pick, up_to_bits};
 use crate::world::genesis::TEAMS;
@@ -169,11 +169,12 @@ impl Fleet {
 
     fn corrupt(&mut self, corruption: Corruption) -> Checked {
         let needs_backup = matches!(corruption, Corruption::OldFile | Corruption::OldDisk) && self.rng.bool();
+        let damage = self.damage;
         let node = self.any_node();
-        if needs_backup {
-            node.back_up()
-        } else {
-            node.corrupt(corruption.widened(node.observer.calls))
+        match damage {
+            _ if needs_backup => node.back_up(),
+            Damage::AsDrawn => node.corrupt(corruption),
+            Damage::Widened => node.corrupt(corruption.widened(node.observer.calls)),
         }
         Ok(())
     }

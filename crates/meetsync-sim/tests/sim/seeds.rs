@@ -1,8 +1,9 @@
 use meetsync::fact;
+use meetsync_sim::fleet::Damage;
 use meetsync_sim::link::liar::Lie;
-use meetsync_sim::run;
 use meetsync_sim::world::genesis::GENESIS;
 use meetsync_sim::world::pools::COLLIDING;
+use meetsync_sim::{run, run_with};
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
@@ -46,6 +47,16 @@ fn no_promise_is_broken_in_500_seeds() {
     for what in MUST_BE_REACHED.into_iter().chain(Lie::ALL.map(Lie::name)) {
         assert!(runs.iter().any(|run| run.counts.contains_key(what)), "no seed reached: {what}");
     }
+}
+
+/// A flipped bit cost a record when these seeds were chosen. With the saved seeds, for the same reason.
+#[test]
+fn nor_in_the_same_seeds_with_wider_damage() {
+    let saved = [7_012_900, 7_178_261, 7_131_820, 61_163_054, 61_010_636, 61_181_286];
+    (0..500).into_par_iter().chain(saved).for_each(|seed| {
+        let replay = format!("cargo run -p meetsync-sim -- --seed {seed} --wide-damage");
+        assert_eq!(run_with(seed, Damage::Widened, false).verdict, Ok(()), "replay it with: {replay}");
+    });
 }
 
 /// In the first two a chain releases many pending facts. In the third a failing disk declines a repeated revocation.

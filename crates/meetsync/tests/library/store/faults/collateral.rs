@@ -17,7 +17,10 @@ fn after(damage: impl FnOnce(&Tablet, &Member, &[Member])) -> (usize, usize) {
     let subkeys: Vec<Member> = (0..100).map(|_| net.enroll(sponsor, Role::Subkey)).collect();
     let history = [subkeys.iter().map(Member::enrollment).collect(), net.filler_in(10..20, 100)].concat();
     let revocations: Vec<Fact> = subkeys.iter().map(|subkey| net.revoke(sponsor, subkey)).collect();
-    let tablet = Tablet::new(&net, &net.teams[20][4], &history, Settings::default());
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    // Until the index is flushed, the subkeys would be stored whole.
+    tablet.device.release_memory().unwrap();
+    give(&tablet.device, &history);
     give(&tablet.device, &revocations);
 
     damage(&tablet, sponsor, &subkeys);
