@@ -33,3 +33,13 @@ The nonce and the second checksum are 8 of the 25, and most of the rest is whole
 
 **Left:** if the index and a sector of the log are lost before one repair, what refers to that sector is lost as before, revocations aside. So it is if a file of the log is replaced by one from another history.
 A store that has no room to be rewritten keeps its packed revocations until it has.
+
+## The independent check
+
+Each part was taken out in turn (the spares, their sync, packing only against flushed cards, whole revocations), and tests failed each time. For whole revocations those were in `packing.rs`: `collateral.rs` had stopped packing its subkeys, and now flushes the index first.
+A full disk and a power loss at each write of the repair of a lost file cost nothing more, and that is now a test.
+
+Broken and mended, with no check of the mend by anyone else: the repair took spares from any index file. With one from before a wipe, and two bits spoilt in each enrollment of a team, it wrote false cards over the true ones and destroyed 50 rosters that it could have read.
+It now uses no tables whose fingerprint is not the manifest's, nor those of a manifest that fits neither the head nor the log (`an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card`). A manifest and all its tables from a diverged copy of the same store still pass.
+
+The loss of the index together with a sector is an expected failure: `a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector`.

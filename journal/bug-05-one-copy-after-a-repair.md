@@ -21,3 +21,7 @@ The scene `flip-after-repair` lost 50 facts with the old program, and none with 
 ## What it cost
 
 A repair reads each packed record once more, to see which cards it refers to.
+
+## The independent check
+
+The test fails without the spares, and without those for stranded cards. Nothing else was found than what [bug 4](bug-04-collateral-damage.md#the-independent-check) says.

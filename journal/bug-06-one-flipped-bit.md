@@ -43,5 +43,19 @@ These are for bugs 4, 5, 6 and 8.
 
 Four bytes a record, and one more pass over the log in a repair. A repair may now write to a file that a snapshot shares, but only to bytes that are damaged in both.
 
-**Left:** the records of formats 12 and 13 cannot be corrected, so a bit that flipped before the upgrade still costs its record. Nor can a record that directly follows one with fresh, wider damage.
+**Left:** a record that directly follows one with fresh, wider damage cannot be corrected.
 No fuzzer edits records of format 13 any more.
+
+## The independent check
+
+Tried with the real program: a bit in a roster just signed (its checksum, the log's checksum, its signature), seen at a start; a bit in a file that a snapshot shares; a store of the earlier release with a flipped bit. A search in a fact of 33 KB takes under half a second. Without the correction, four tests of `only_copies.rs` fail.
+
+Broken and mended, with no check of the mends by anyone else:
+- A bit that flipped before the upgrade, or in a store with no room to be rewritten, still cost its record. Records of formats 12 and 13 are now corrected too (`frozen/conversion.rs::a_bit_that_flipped_in_a_record_of_an_earlier_format_costs_nothing`, which passed once for every byte and now takes each 13th).
+  So two tests that flipped a bit in format 12 in order to lose a record now spoil two, and assert the same: `damage_to_any_old_file_is_mended_and_no_loss_is_hidden` and `an_old_store_with_a_damaged_fact_is_repaired_and_has_not_caught_up`.
+- A false roster of 32,000 members, planted in a thief's fact, made one search take 24 seconds, and a segment allows nine. Only a whole fact is now searched beyond 3 KB, and that repair takes 0.4 seconds.
+
+The replaced tests are as strict as the old, but for two, which were put right:
+- The simulator's workload had changed: two flips in three became wider damage, also in saved seeds. A seed now has its flips as drawn again. `--wide-damage` gives the other story, and the tests and `scripts/plant-bugs` run both. Seed 71004889 above was found with wide damage.
+  The four planted bugs about damage and failed reads are each caught within 500 seeds.
+- `smuggling.rs::nor_is_one_taken_that_comes_before_any_sign_of_damage` had become empty, since its bit is corrected. It now leaves the bytes of format 13, and fails if a repair or a start does not verify.

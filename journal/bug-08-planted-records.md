@@ -10,7 +10,7 @@ A thief could predict every byte of the log around its facts, and so every check
 
 ## Fix
 
-Each record of format 14 begins with a nonce of four bytes, made from a secret that is drawn at each start and never stored. A record that begins where a true one does covers that nonce, so damage always shows. A planted record cannot cover the next nonce, so it cannot hide another record.
+Each record of format 14 begins with a nonce of four bytes, made from a secret that is drawn at each start and never stored. A record that begins where a true one does covers that nonce, so damage always shows. A planted record that covers a nonce cannot be well signed, so it cannot hide another record.
 One flipped bit is [corrected](bug-06-one-flipped-bit.md), so the inside of the fact is not even searched. After wider damage it is, and what is found there is verified as before.
 
 ## Test
@@ -23,3 +23,10 @@ The cases that hide revocations now also wipe the second copy, which would bring
 Four bytes a record, and the conversion from format 13 writes the whole log again.
 
 **Left:** a store that has no room for that keeps its old records, and what a thief planted in them before the upgrade, until a start finds the room.
+
+## The independent check
+
+Broken: a record ends in its own CRC, so it adds the same to any CRC that covers it, whatever its nonce is. When a lost sector took the end of a thief's fact, a record planted in that fact passed, and hid 50 of 50 sound rosters behind it.
+Mended, with no check by anyone else: within one record's length of damage, a repair steps over a record only if its fact is well signed (`Records::salvage`). The test is `nor_does_a_lost_sector_that_ends_with_the_thiefs_fact_cost_the_records_behind_it`.
+
+In format 13 a thief can sign such a cover. What is left is an expected failure: `frozen/conversion.rs::a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten`. Such a store says so only in the log, and not in its status.

@@ -22,3 +22,7 @@ In the same file, the stores of formats 12 and 13 are converted with a kill, a p
 ## What it cost
 
 The first start after the upgrade converts the store, and an earlier release refuses it from then on.
+
+## The independent check
+
+Without the fix, both tests of `late_enrollments.rs` and that of the old index fail. The earlier release refuses a converted store with a clear error, and changes no file. Nothing broke.

@@ -19,3 +19,7 @@ Once there are 16 segments, a snapshot closes the current one only if that is ha
 ## What it cost
 
 After the sixteenth, a snapshot may copy up to a third of the log instead of sharing it.
+
+## The independent check
+
+The library's test fails without the fix. A daemon took 60 snapshots while it signed 400 rosters, and devices that were provisioned from 21 of them passed their audits. A store of the earlier release with 31 segments had two after its conversion, and its last snapshot was unchanged. Nothing broke.

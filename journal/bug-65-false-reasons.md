@@ -31,6 +31,7 @@ Nothing.
 
 A snapshot begins a new segment. If writing the manifest for that failed at its last step, the new manifest was on disk while commits went on in the old segment, and the next start reported lost facts.
 The old manifest is now put back, as after a failed compaction. If that fails too, the store takes no commit until it is repaired. `library/store/faults/failed_snapshots.rs` fails each step in turn.
+An independent check saw that test fail if the manifest is not put back, and found nothing else in this part.
 
 ## The independent check
 The four changes above were read, and their tests were run again. Nothing broke.

@@ -125,6 +125,20 @@ fn a_restart_does_not_end_that_refusal_but_a_meeting_that_brings_a_new_enrollmen
 }
 
 #[test]
+#[should_panic(expected = "it still answers")] // Known issue: bug 19.
+fn nor_does_one_whose_own_revocation_is_declined_in_a_crowd() {
+    let net = Network::new();
+    let ((device, disk), team) = (fresh_tablet(&net), &net.teams[2]);
+    let crowd: Vec<Member> = (0..300).map(|_| net.enroll(&team[0], Role::Device)).collect();
+    give(&device, &crowd.iter().map(Member::enrollment).collect::<Vec<_>>());
+    disk.fill_up();
+    for member in crowd.iter().chain([&team[3]]) {
+        device.add_facts(&[net.revoke(&team[0], member)]).ok();
+    }
+    assert!(device.is_trusted(&net.teams[20][0].key()).is_err(), "it still answers");
+}
+
+#[test]
 fn a_device_that_nobody_will_meet_is_not_told_to_meet_somebody() {
     let net = Network::new();
     let device = net.device(&net.teams[2][3], &[net.depose(2)]);
