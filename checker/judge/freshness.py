@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 
 from .history import DAMAGE, TIGHT_DISK_BYTES, Run
-from .readiness import branch
+from .readiness import doubted, lineage
 from .rules import within
 
 STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up first", "only stale devices refuse"
@@ -54,7 +54,10 @@ def check_recruit(history, findings, run):
             if call.op == "status" and call.body and (call.body["caught_up"] or is_after and must_catch_up):
                 findings.require(call.body["confirmed"], FRESH_KEY, call, f"is not confirmed after {meeting}")
             elif call.staleness:
-                findings.require(not must_catch_up and call.staleness["reason"] != "unconfirmed", FRESH_KEY, call, f"refused as {call.staleness}")
+                is_about_witness = call.staleness["reason"] == "unconfirmed" and any(
+                    call.staleness["branch"] in lineage(history.catalog, history.keys[peer.device]) for peer in history.far_ends(meeting)
+                )
+                findings.require(is_about_witness or not must_catch_up and call.staleness["reason"] != "unconfirmed", FRESH_KEY, call, f"refused as {call.staleness}")
 
 
 def check_answers(history, findings, run):
@@ -90,7 +93,7 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 (before, after), reason = trusts, call.staleness["reason"]
                 is_plain_no = call.op in ("trusted", "allowed") and before.finished(call.args["key"]) and before.standing(call.args["key"]) != "unknown"
                 has_lost_witness = not after.trusted(history.keys[witness.device])
-                may_be_unconfirmed = reason == "unconfirmed" and call.start < confirmed_at and may_concern_first_branch(history, call)
+                may_be_unconfirmed = reason == "unconfirmed" and (call.start < confirmed_at and may_concern_first_branch(history, call) or may_lack_second_word(history, call))
                 may_be_unsettled = (reason == "not_agreed" or names_fallen_witness(history, call, after)) and may_rest_on_unsettled(history, meeting, call, before, after)
                 may_be_new = reason == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], meeting) or may_rest_on_unsettled(history, meeting, call, before, after))
                 is_due = not is_plain_no and (may_be_new or has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
@@ -128,7 +131,23 @@ def may_concern_first_branch(history, call):
     if call.op != "trusted":
         return True
     above = {call.args["key"]}.union(*history.catalog.lineages(call.args["key"]))
-    return any(first in above for _, first in call.run.readiness.first_branches)
+    own = lineage(history.catalog, history.keys[call.run.device])
+    return any(first in above for _, first in call.run.readiness.first_branches) or call.staleness["branch"] in above.intersection(own[1:-1])
+
+
+def may_lack_second_word(history, call):
+    """After a boot, the refusal names a key outside the device's own chain, which each witness that it must have agreed with has on its chain."""
+    run, key, catalog = call.run, call.staleness["branch"], history.catalog
+    is_of_key = lambda peer: key in lineage(catalog, history.keys[peer.device])
+    concerns_it = call.op != "trusted" or key in {call.args["key"]}.union(*catalog.lineages(call.args["key"]))
+    trust = run.trust(len(run.arrivals))
+    others = (
+        meeting for meeting, witness in meetings_with_witnesses(history, run)
+        if meeting.body["outcome"] == "complete" and meeting.end < call.start and not is_of_key(witness) and trust.trusted(history.keys[witness.device])
+        and (key in catalog.roots or not may_be_enrolled_since(history, run, key, meeting))
+    )
+    is_own = key in lineage(catalog, history.keys[run.device])
+    return concerns_it and not is_own and any(is_of_key(visit.peer) for visit in run.visits if visit.start <= call.end) and not any(others)
 
 
 def meetings_with_witnesses(history, run):
@@ -158,12 +177,12 @@ def may_owe_revocation(history, run, meeting):
 
 
 def must_be_confirmed_at(history, run, binding):
-    """Once it has said so, or has met a key on its own chain, or witnesses of two branches."""
-    times, branches, trust = [call.end for call in run.statuses() if call.body["confirmed"]], set(), run.trust(len(run.arrivals))
+    """Once it has said so, or its witnesses have no key in common that it may doubt."""
+    times, met, trust = [call.end for call in run.statuses() if call.body["confirmed"]], [], run.trust(len(run.arrivals))
     for meeting, witness in binding:
         if meeting.body["outcome"] == "complete" and trust.trusted(history.keys[witness.device]):
-            branches.add(branch(history, run, witness))
-            if None in branches or len(branches) > 1:
+            met.append(witness)
+            if not doubted(history, run, met):
                 times.append(meeting.end)
     return min(times, default=math.inf)
 

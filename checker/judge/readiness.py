@@ -79,5 +79,28 @@ def branch(history, run, peer):
     return next((key for key in theirs if key not in own), None)
 
 
+def doubted(history, run, peers):
+    """The keys that a device which has lost its past may still doubt, once it has met all of `peers`."""
+    own = lineage(history.catalog, history.keys[run.device])
+    exempt = own if surely_remembers(history, run) else [own[0], own[-1]]
+    chains = [set(lineage(history.catalog, history.keys[peer.device])) for peer in peers]
+    return set.intersection(*chains) - set(exempt)
+
+
+def surely_remembers(history, run):
+    """Whether its second copy must be whole, and sealed as that of a confirmed device."""
+    remembers = False
+    for item in history.timelines[run.device]:
+        if item is run:
+            return remembers
+        if not isinstance(item, Run):
+            remembers &= item.get("kind") not in ("new disk", "restore", "second copy")
+        elif item.is_old or item.tight_since < math.inf:
+            remembers = False
+        else:  # it is sealed at the start, and written in full by maintenance
+            statuses = [call.body for call in item.statuses()]
+            remembers |= bool(statuses) and statuses[0]["confirmed"] and any(not status.get("maintaining") for status in statuses)
+
+
 def lineage(catalog, key):
     return [key] if key in catalog.roots else [*reversed(catalog.chain(catalog.enrollments[key][0])), key]

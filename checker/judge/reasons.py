@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -54,7 +54,7 @@ def may_be_true(history, call, said, before, after):
             has_met = any(history.keys[visit.peer.device] == staleness["witness"] and visit.start <= call.end for visit in run.visits)
             return has_met and not after.trusted(staleness["witness"])
         case "unconfirmed":
-            return call.start < said["confirmed"]
+            return call.start < said["confirmed"] or may_lack_second_word(history, call)
         case "revocation_declined":
             # An answer also rests on its witness, whose word no longer counts if a key on its chain may be revoked.
             witnesses = (history.keys[visit.peer.device] for visit in run.visits if visit.start <= call.end and call.start <= visit.end + period)

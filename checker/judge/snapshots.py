@@ -6,7 +6,7 @@ import math
 
 from .freshness import meetings_with_witnesses
 from .history import Run
-from .readiness import branch
+from .readiness import doubted
 
 BY_MEETINGS = "meetings confirm whoever they can"
 
@@ -23,7 +23,7 @@ def check(history, findings, honest):
 
 
 def check_unconfirmed(history, findings, device, time, witnesses, honest):
-    """It must have lost its past, and all the witnesses that it has met since or could meet now must lie in one branch, off its own chain."""
+    """It must have lost its past, and all the witnesses that it has met since or could meet now must have a key in common that it may doubt."""
     runs = runs_since_loss(history, device, time)
     statuses = statuses_until(runs, time)
     if not runs or any(status["confirmed"] for status in statuses):
@@ -32,11 +32,13 @@ def check_unconfirmed(history, findings, device, time, witnesses, honest):
     compacted_at = max((run.compacted_at for run in runs if run.compacted_at < math.inf), default=0)
     runs = [run for run in runs if run.start > compacted_at]
     met = [peer for run in runs for meeting, peer in meetings_with_witnesses(history, run) if meeting.body["outcome"] == "complete" and meeting.end < time]
-    branches = {branch(history, runs[-1], peer) for peer in [*witnesses.values(), *met] if peer.device in honest}
-    # Only the device knows who its first witness was if that one called. Its word can count against it.
-    if (doubt := statuses[-1]["partly_stale"]) and doubt["reason"] == "unconfirmed":
-        branches.add(doubt["branch"])
-    findings.require(None not in branches and len(branches) <= 1, BY_MEETINGS, device, f"stays unconfirmed, with witnesses in the branches {branches}")
+    peers = [peer for peer in [*witnesses.values(), *met] if peer.device in honest]
+    if peers:
+        common = doubted(history, runs[-1], peers)
+        # Only the device knows who its first witness was if that one called. Its word can count against it.
+        if (doubt := statuses[-1]["partly_stale"]) and doubt["reason"] == "unconfirmed":
+            common &= {doubt["branch"]}
+        findings.require(common, BY_MEETINGS, device, f"stays unconfirmed, after {sorted(peer.device for peer in peers)}")
 
 
 def runs_since_loss(history, device, time):

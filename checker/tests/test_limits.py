@@ -14,7 +14,7 @@ from ..judge.verdicts import FINAL
 from .limits import ALL_CLEAR, FIRST, DeclinedWitness, FloodAfterRepair, Limits, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
-from .witnesses import TRUSTED, UNCONFIRMED, UNTRUSTED
+from .witnesses import TRUSTED, UNTRUSTED
 
 GIVEN = {"key": "D"}
 
@@ -39,7 +39,7 @@ LIES = (
     (CATCH_UP, "a recruit calls", CUT),
     (FRESH_KEY, "a recruit after its meeting", status(confirmed=False)),
     (FRESH_KEY, "a recruit after its meeting", status(caught_up=False)),
-    (FRESH_KEY, "a recruit asks about its witness", UNCONFIRMED),
+    (FRESH_KEY, "a recruit asks about its witness", stale("unconfirmed", branch="B")),
     (FRESH_KEY, "a recruit asks about its witness", NOT_CAUGHT_UP),
     (RESERVE, "room on the disk", 2 << 20),
     (DECLINED, "the declined key", TRUSTED),

@@ -170,9 +170,12 @@ fn a_wipe_leaves_no_copy_of_the_revocations_and_a_restore_brings_back_the_whole_
     let same = json!({"do": "same", "nodes": ["d0", "d1"]});
     let meet = json!({"do": "meet", "a": "d0", "b": "d1", "seconds": 30, "expect": "complete"});
     let revoke = json!({"do": "revoke", "by": "d4", "key": "d5", "to": "d1"});
-    let ask = json!({"do": "ask", "node": "d0", "key": "d5", "expect": "trusted"});
+    // It doubts its own admin, and so refuses about the key. With the revocation it would deny that.
+    let [ask, of_root] = [("d5", "stale"), ("root0", "trusted")]
+        .map(|(key, expect)| json!({"do": "ask", "node": "d1", "key": key, "expect": expect}));
     let [backup, restore, wipe] = ["backup", "restore", "wipe"].map(|verb| json!({"do": verb, "node": "d1"}));
-    let events = [backup, revoke.clone(), restore, same.clone(), revoke, wipe, meet.clone(), meet, same, ask];
+    let events =
+        [backup, revoke.clone(), restore, same.clone(), revoke, wipe, meet.clone(), meet, same, ask, of_root];
     assert_eq!(lab.run(&lab.scenario(&events)), [0; 0]);
 }
 

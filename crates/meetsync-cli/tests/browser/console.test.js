@@ -133,7 +133,7 @@ test("a partial meeting names its subtree, and a team says when it is not settle
   await withConsole(phone, async (page) => {
     await sees(page, "This device is not confirmed yet");
     await page.evaluate(() => (location.hash = "#/team/camp/store"));
-    await sees(page, `It has caught up only from the branch of ${admin.short}`);
+    await sees(page, `It has only the word of ${admin.short}`);
 
     for (let version = 1; version <= 30; version++) await admin.post("rosters", { team: "camp/store", members: [] });
     admin.run("meet", root.address);

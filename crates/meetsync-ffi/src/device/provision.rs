@@ -49,6 +49,12 @@ pub fn provision(
 
 #[uniffi::export]
 impl Device {
+    /// Takes the operator's word that this device has forgotten no revocation. It is for one that can meet no witness
+    /// that would do. **After a restore from a backup that word is false**, and revoked keys are trusted again.
+    pub fn declare_current(&self) -> Result<()> {
+        Ok(self.inner()?.declare_current()?)
+    }
+
     /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key. A device that has
     /// caught up signs it, so the `KeyStore` is called.
     pub fn snapshot(&self, folder: String) -> Result<()> {

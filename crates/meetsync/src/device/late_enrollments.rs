@@ -3,8 +3,6 @@
 //! A witness tells of a key's revocation only once one of the two has a live enrollment of that key. So it may have
 //! held the revocation all along, if the enrollment came afterwards: in a request, in a file or from another peer.
 
-use itertools::Itertools;
-
 use super::answers::{AnswerContext, Support};
 use super::{Error, Staleness};
 use crate::fact::{FactId, Scope};
@@ -100,27 +98,35 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// The newest valid agreement on the slot of `link` whose meeting has shown it. One on the key's first slot does as
-    /// well, so that a raise or a handover stops no answer.
+    /// The newest valid agreement that speaks for `link`.
     fn first_to_speak_for(&self, link: &EnrollmentLink, is_shown: &[bool]) -> StoreResult<Option<usize>> {
-        let view = self.trust.view();
-        let first = view.first_enrollment(&link.enrollment().key)?;
-        let revoked_at = first.iter().flat_map(|first| first.chain.iter()).map(|key| view.revoking(key));
-        let cut_off_at =
-            revoked_at.flatten_ok().map_ok(|record| record.at).process_results(|all| all.min())?;
         for (index, agreement) in self.agreements.iter().enumerate() {
-            let by_first = |first: &EnrollmentLink| {
-                agreement.shown.contains(&first.at)
-                    && cut_off_at.is_none_or(|at| at >= agreement.log_end)
-                    && agreement.covers_slot(first)
-            };
-            let speaks =
-                (is_shown[index] && agreement.covers_slot(link)) || first.as_deref().is_some_and(by_first);
-            if speaks && self.is_valid(agreement)? {
+            if self.speaks_for(agreement, link, is_shown[index])? && self.is_valid(agreement)? {
                 return Ok(Some(index));
             }
         }
         Ok(None)
+    }
+
+    /// Whether it covers the slot of `link`, which its meeting has shown. One on the key's first slot does as well, so
+    /// that a raise or a handover stops no answer.
+    pub(super) fn speaks_for(
+        &self,
+        agreement: &Agreement,
+        link: &EnrollmentLink,
+        is_shown: bool,
+    ) -> StoreResult<bool> {
+        if is_shown && agreement.covers_slot(link) {
+            return Ok(true);
+        }
+        let view = self.trust.view();
+        let Some(first) = view.first_enrollment(&link.enrollment().key)? else { return Ok(false) };
+        for key in first.chain.iter() {
+            if view.revoking(key)?.is_some_and(|record| record.at < agreement.log_end) {
+                return Ok(false);
+            }
+        }
+        Ok(agreement.shown.contains(&first.at) && agreement.covers_slot(&first))
     }
 }
 

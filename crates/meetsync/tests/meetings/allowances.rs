@@ -212,7 +212,7 @@ fn a_new_device_catches_up_beside_a_full_subtree() {
         let net = Network::new();
         let admin =
             net.device(&net.teams[21][0], &[net.filler(1000), sybils(&net, &net.teams[0][0], 3000)].concat());
-        let new = net.restart(Arc::new(MemoryDisk::default()), &net.teams[21][4], small());
+        let new = Device::join(net.platform(), net.teams[21][4].identity(), small()).unwrap();
         let [dialer, listener] = order([&admin, &new]);
         net.meet(dialer, listener, 60.0).assert_both(Outcome::Partial);
         assert!(new.is_allowed(&net.teams[3][3].key(), &net.teams[3][0].scope).unwrap());
@@ -252,7 +252,7 @@ fn a_revocation_that_is_stranded_by_a_full_subtree_silences_only_its_own_key() {
             net.revoke(&net.root, &puppet),
         ];
         let admin = net.device(&net.teams[21][0], &[&net.filler(500)[..], &filling, &stranded].concat());
-        let new = net.restart(Arc::new(MemoryDisk::default()), &net.teams[21][4], small());
+        let new = Device::join(net.platform(), net.teams[21][4].identity(), small()).unwrap();
         give(&new, &[&[net.coordinators[0].enrollment(), thief.enrollment()], &filling[..]].concat());
         let [dialer, listener] = order([&admin, &new]);
         assert!(net.meet(dialer, listener, 10.0).round_trips < 100.0);

@@ -187,7 +187,7 @@ fn a_first_witness_is_not_believed_about_its_branch_under_a_second_sponsor() {
     let thief = net.device(&net.teams[3][2], &[again.enrollment(), puppet.enrollment()]);
     net.meet(&new, &thief, 10.0).assert_both(Outcome::Complete);
     for key in [admin.key(), puppet.key()] {
-        assert_eq!(why(new.is_trusted(&key)), Staleness::Unconfirmed { branch: admin.key() });
+        assert_eq!(why(new.is_trusted(&key)), Staleness::Unconfirmed { branch: net.coordinators[0].key() });
     }
 }
 
@@ -195,14 +195,14 @@ fn a_first_witness_is_not_believed_about_its_branch_under_a_second_sponsor() {
 #[test]
 fn a_first_witness_is_not_believed_about_its_own_branch_until_another_confirms_it() {
     let net = Network::new();
-    let (own, other) = (&net.teams[0], &net.teams[3]);
+    let (own, other) = (&net.teams[1], &net.teams[3]);
     let history = net.filler(300);
     let disk = Arc::new(MemoryDisk::default());
     let new = net.restart(disk.clone(), &own[4], settings());
     let thief = net.device(&other[2], &history);
     net.meet(&new, &thief, 10.0).assert_both(Outcome::Complete);
-    let unconfirmed = Staleness::Unconfirmed { branch: other[0].key() };
-    assert!(allowed(&new, own).unwrap() && allowed(&new, &net.teams[6]).unwrap());
+    let unconfirmed = Staleness::Unconfirmed { branch: net.coordinators[0].key() };
+    assert!(allowed(&new, own).unwrap() && allowed(&new, &net.teams[5]).unwrap());
     assert_eq!(
         [why(new.is_trusted(&thief.key())), why(new.is_trusted(&other[0].key()))],
         [&unconfirmed; 2].map(Clone::clone)
@@ -217,15 +217,15 @@ fn a_first_witness_is_not_believed_about_its_own_branch_until_another_confirms_i
     net.meet(&newcomer, &new, 10.0).assert_both(Outcome::Complete);
     assert_eq!(why(newcomer.is_trusted(&new.key())), Staleness::NotCaughtUp);
 
-    net.meet(&new, &net.device(&net.teams[6][1], &history), 10.0).assert_both(Outcome::Complete);
+    net.meet(&new, &net.device(&net.teams[5][1], &history), 10.0).assert_both(Outcome::Complete);
     assert!(new.status().unwrap().confirmed && allowed(&new, other).unwrap());
 }
 
 #[test]
-fn a_key_on_its_own_chain_confirms_a_new_device_at_once_but_only_by_a_whole_meeting() {
+fn its_own_root_confirms_a_new_device_at_once_but_only_by_a_whole_meeting() {
     let net = Network::new();
     let new = net.new_device(&net.teams[0][4]);
-    let admin = net.device(&net.teams[0][0], &enrollments(&net, &net.teams[1][2], 2000));
+    let admin = net.device(&net.root, &enrollments(&net, &net.teams[1][2], 2000));
     net.meet(&new, &admin, 1.0).assert_both(Outcome::Partial);
     assert_eq!(why(new.is_trusted(&admin.key())), Staleness::NotCaughtUp);
     net.meet(&new, &admin, 10.0).assert_both(Outcome::Complete);

@@ -22,7 +22,7 @@ enum Staleness {
     WitnessUntrusted {
         witness: Key,
     },
-    /// The device has caught up only from this branch, and the question is about it.
+    /// The answer rests on this key, and only that key or keys below it have vouched for it.
     Unconfirmed {
         branch: Key,
     },

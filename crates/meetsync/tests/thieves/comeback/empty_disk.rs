@@ -11,7 +11,6 @@ use meetsync_testkit::{Network, roots};
 use super::support::{assert_no_yes, meet, meet_thief};
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_fresh_key_does_not_take_its_first_witnesss_word_about_itself() {
     let net = Network::new();
     let new = Device::join(net.platform(), net.teams[0][4].identity(), settings()).unwrap();
@@ -20,7 +19,6 @@ fn a_fresh_key_does_not_take_its_first_witnesss_word_about_itself() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_wiped_device_is_not_confirmed_by_the_thief_of_its_own_admin() {
     let net = Network::new();
     let (wiped, stolen) = (net.new_device(&net.teams[0][4]), &net.teams[0][0]);
@@ -30,7 +28,6 @@ fn a_wiped_device_is_not_confirmed_by_the_thief_of_its_own_admin() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_by_a_former_sponsor_who_promotes_it_under_the_old_consent() {
     let net = Network::new();
     let (leaver, tablet) = (&net.teams[0][0], &net.teams[0][4]);
@@ -41,7 +38,6 @@ fn nor_by_a_former_sponsor_who_promotes_it_under_the_old_consent() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_by_one_who_is_a_root() {
     let (net, [first, stolen, _]) = (Network::new(), roots());
     let wiped = net.new_device(&first.enroll("tablet", Role::Device, "north"));
@@ -62,7 +58,6 @@ fn a_first_witness_does_not_clear_its_sponsor_by_showing_a_second_one() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_thiefs_snapshot_does_not_let_it_vouch_for_itself() {
     let net = Network::new();
     let (stolen, snapshot, platform) = (&net.teams[1][4], Arc::new(MemoryDisk::default()), net.platform());

@@ -1,4 +1,4 @@
-//! Wrong answers that are left. `--ignored` shows each of them.
+//! Wrong answers that are left. `journal/bug-17-coming-back.md` says which of them are forced.
 
 use std::sync::Arc;
 
@@ -75,7 +75,6 @@ fn a_snapshot_by_the_thief_of_its_own_admin() {
 
 /// The honest witness holds the revocation, but no live enrollment of the key.
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_thief_that_brings_its_own_enrollment_after_an_honest_witness() {
     let net = Network::new();
     let stolen = net.enroll(&net.teams[2][0], Role::Device);

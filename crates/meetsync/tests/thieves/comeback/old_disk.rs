@@ -7,7 +7,6 @@ use meetsync_testkit::Network;
 use super::support::{Restore, assert_no_yes, from_a_backup, from_an_image, meet, meet_thief};
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_stolen_tablet_does_not_vouch_for_itself() {
     let net = Network::new();
     let team = &net.teams[0];
@@ -17,7 +16,6 @@ fn a_stolen_tablet_does_not_vouch_for_itself() {
 }
 
 #[test]
-#[should_panic(expected = "it goes by the thief's roster")] // Known issue: bug 17.
 fn nor_does_a_stolen_admin_through_keys_of_its_own_making() {
     let net = Network::new();
     let stolen = &net.teams[1][0];
@@ -33,7 +31,6 @@ fn nor_does_a_stolen_admin_through_keys_of_its_own_making() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_does_a_stolen_key_under_its_second_sponsor() {
     let net = Network::new();
     let stolen = &net.teams[1][4];
@@ -54,13 +51,11 @@ fn restored_with_its_own_admin_stolen(how: Restore) {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_restored_folder_does_not_believe_the_thief_of_its_own_admin() {
     restored_with_its_own_admin_stolen(Restore::NewFiles);
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_does_a_wiped_store_whose_second_copy_is_damaged() {
     restored_with_its_own_admin_stolen(Restore::WipeAndDamage);
 }
@@ -76,26 +71,22 @@ fn two_restored_devices_meet(how: Restore) {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn two_restored_folders_are_no_witnesses_for_each_other() {
     two_restored_devices_meet(Restore::NewFiles);
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_are_two_whose_files_were_overwritten() {
     two_restored_devices_meet(Restore::InPlace);
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_are_two_whose_backups_left_out_the_second_copy() {
     two_restored_devices_meet(Restore::StoreOnly);
 }
 
 /// That is not in the second copy.
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn nor_are_two_that_have_forgotten_only_the_revocation_of_a_subkey() {
     let net = Network::new();
     let (owner, subkey) = (&net.teams[2][5], net.enroll(&net.teams[2][5], Role::Subkey));

@@ -25,7 +25,6 @@ fn control_a_former_sponsor_that_signs_nothing_does_not_confirm_a_wiped_device()
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 17.
 fn a_revoked_former_sponsor_does_not_confirm_a_wiped_device_by_promoting_it() {
     let net = Network::new();
     let leaver = &net.coordinators[0];
@@ -35,7 +34,6 @@ fn a_revoked_former_sponsor_does_not_confirm_a_wiped_device_by_promoting_it() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 17.
 fn nor_does_that_device_then_vouch_for_the_thief_to_a_newcomer() {
     let net = Network::new();
     let leaver = &net.coordinators[0];
@@ -49,7 +47,6 @@ fn nor_does_that_device_then_vouch_for_the_thief_to_a_newcomer() {
 
 /// It takes no handover and no forgery: a key on the device's own chain confirms it, and so itself.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 17.
 fn a_revoked_sponsor_does_not_confirm_itself_to_a_wiped_device() {
     let net = Network::new();
     let (thief, wiped) = (&net.teams[0][0], net.new_device(&net.teams[0][4]));

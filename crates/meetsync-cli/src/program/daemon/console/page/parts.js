@@ -97,7 +97,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         ` came after its last meeting, so nobody has said whether that key is revoked. Bring it near ${WITNESS}.`,
       ];
     case "unconfirmed":
-      return ["It has caught up only from the branch of ", keyLink(branch), `. ${HOW_TO_CONFIRM}`];
+      return ["It has only the word of ", keyLink(branch), `, or of keys below it, that this key is not revoked. ${HOW_TO_CONFIRM}`];
     default:
       return [
         "No recent meeting has settled ",
@@ -107,7 +107,8 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
   }
 }
 
-export const HOW_TO_CONFIRM = "Let it meet a confirmed device outside that branch, or provision it from a snapshot.";
+export const HOW_TO_CONFIRM =
+  "Let it meet a confirmed device outside that branch. If there is none, and it was not restored from a backup, stop it and run “meetsync declare-current”.";
 
 export const staleNote = ({ stale }) =>
   stale && banner("warn", "This may be out of date", "This device would not answer for it. ", whyStale(stale));

@@ -1,0 +1,206 @@
+//! A witness does not vouch for a key on its own chain, whenever the device may have forgotten a revocation.
+//!
+//! The thief of a key can be that key, or any that it enrolls. A store that has lost its past **doubts** such keys, on
+//! disk, and is no witness meanwhile. One that only may be an old image holds them as **suspects**, until a second word.
+
+use itertools::Itertools;
+
+use super::answers::{AnswerContext, Support};
+use super::{Device, Error, Staleness};
+use crate::fact::{Key, Role, Scope};
+use crate::meeting::Agreement;
+use crate::store::address::{self, Tier};
+use crate::store::{EnrollmentFilter, Subtree};
+use crate::trust::{Grant, Trust};
+
+impl Device {
+    /// Takes the operator's word that this store has forgotten no revocation, and makes it a witness again.
+    ///
+    /// It is for a device that can meet no witness that would do: the founder was moved to another disk, every
+    /// device was copied at once, or two devices are alone. **After a restore from a backup that word is false**, and
+    /// the device and its peers then trust the keys that were revoked since.
+    pub fn declare_current(&self) -> Result<(), Error> {
+        self.check_process()?;
+        let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
+        self.0.ledger.release_overdue()?;
+        self.store().mark_caught_up(trust.view())?;
+        self.0.ledger.mark_vouched_for();
+        self.store().notify();
+        Ok(())
+    }
+
+    /// Marks the store as caught up. If it may have forgotten a revocation, it doubts every key that has been on
+    /// the chains of all its witnesses so far, since one thief could have been them all. It is confirmed when
+    /// none is left. Its own key and root are exempt, and all its own chain if its second copy is whole.
+    pub(super) fn catch_up(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
+        let _turn = self.0.catching_up.lock();
+        if self.store().is_confirmed() {
+            return Ok(());
+        }
+        let (is_new, remembers) =
+            (self.store().is_made_with(&self.key()), self.0.ledger.remembers_revocations());
+        let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
+        // A second copy that failed to take a revocation may not show it, so it clears no other keys.
+        let is_exempt = |key: &Key| {
+            is_new || *key == self.key() || Some(key) == own.first() || (remembers && own.contains(key))
+        };
+        // A doubted key that comes back under a second sponsor does not clear those above its first.
+        let so_far = before.as_ref().unwrap_or(witness);
+        let shared = so_far.iter().rposition(|key| witness.contains(key)).map_or(0, |last| last + 1);
+        let doubted: Subtree = so_far[..shared].iter().copied().filter(|key| !is_exempt(key)).collect();
+        if before.as_ref() == Some(&doubted) {
+            return Ok(());
+        }
+        // Nothing looks for overdue pending facts again once the device has caught up.
+        self.0.ledger.release_overdue()?;
+        Ok(self
+            .store()
+            .mark_caught_up_doubting(trust.view(), Some(doubted).filter(|keys| !keys.is_empty()))?)
+    }
+
+    /// Ends the waiting for this mount, once complete meetings have vouched for every key.
+    pub(super) fn note_second_word(&self) {
+        let has_every_word = |context: AnswerContext| {
+            context.suspects.is_empty() && context.complete_agreement().is_ok_and(|support| support.is_ok())
+        };
+        if !self.0.ledger.is_vouched_for() && self.answer_context().is_ok_and(has_every_word) {
+            self.0.ledger.mark_vouched_for();
+        }
+    }
+
+    /// The keys that are no suspects: its own chain, or a team that is alone could answer nothing after a boot.
+    pub(super) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
+        Ok(self.own_chain(trust)?.iter().copied().chain(self.only_neighbour(trust)?).collect())
+    }
+
+    /// The key below which all other members lie, if this is a root and there is such a key. No witness is known
+    /// that could ever vouch for it. Revoked keys count, or a stolen root could revoke its way to being that key.
+    fn only_neighbour(&self, trust: &Trust) -> Result<Option<Key>, Error> {
+        const MAX_ENROLLMENTS: usize = 64;
+        let (view, own) = (trust.view(), self.key());
+        if !view.roots().contains(&own) {
+            return Ok(None);
+        }
+        let mut keys = view.roots().to_vec();
+        for (count, record) in view.members_enrolled_by(&own, 0)?.enumerate() {
+            if count == MAX_ENROLLMENTS {
+                return Ok(None);
+            }
+            keys.extend(record?.fact.as_enrollment().map(|enrollment| enrollment.key));
+        }
+        Ok(keys.into_iter().filter(|key| *key != own).all_equal_value().ok())
+    }
+
+    /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling
+    /// this key again in a higher role.
+    fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
+        match trust.view().first_subtree(&self.key())? {
+            Some(first) if trust.is_live(&first)? => Ok(first),
+            _ => Ok(trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default()),
+        }
+    }
+}
+
+impl AnswerContext<'_> {
+    /// The trusted keys on its witnesses' chains for which no complete meeting with another witness has vouched.
+    pub(super) fn find_suspects(&self, exempt: &[Key]) -> Result<Vec<Key>, Error> {
+        let keys = self.agreements.iter().flat_map(|agreement| agreement.witness.iter().copied());
+        let mut suspects = Vec::new();
+        'keys: for key in keys.unique().filter(|key| !exempt.contains(key)) {
+            for other in self.others_than(&key).filter(|other| other.is_complete()) {
+                if self.has_shown_key(other, &key)? && self.stands(other)? {
+                    continue 'keys;
+                }
+            }
+            suspects.extend(self.trust.looks_trusted(&key)?.then_some(key));
+        }
+        Ok(suspects)
+    }
+
+    /// Takes `support` away if a key down to `grant` is doubted, or is a suspect on whose slot no other witness has
+    /// agreed. One since the start is enough, however long ago: the device has forgotten nothing since.
+    pub(super) fn with_second_word(&self, grant: &Grant, support: Support) -> Result<Support, Error> {
+        self.unless_unconfirmed(grant, true, support)
+    }
+
+    fn unless_unconfirmed(
+        &self,
+        grant: &Grant,
+        must_be_shown: bool,
+        support: Support,
+    ) -> Result<Support, Error> {
+        if support.is_ok() && !(self.doubted.is_empty() && self.suspects.is_empty()) {
+            for key in grant.subtree().iter() {
+                if self.doubted.contains(key)
+                    || (self.suspects.contains(key) && !self.has_other_word(grant, key, must_be_shown)?)
+                {
+                    return Ok(Err(Staleness::Unconfirmed { branch: *key }));
+                }
+            }
+        }
+        Ok(support)
+    }
+
+    /// The same for the keys that could sign for `team`. All who are above such a key could too.
+    pub(super) fn with_second_word_on_admins(
+        &self,
+        team: &Scope,
+        lowest: u64,
+        mut support: Support,
+    ) -> Result<Support, Error> {
+        for key in self.doubted.iter().chain(&self.suspects) {
+            if !self.trust.is_revoked(key)? {
+                for grant in self.trust.grants_as_admin(key, team)? {
+                    let has_signed = self.has_signed_below(&grant.subtree(), team, lowest)?;
+                    support = self.unless_unconfirmed(&grant, has_signed, support)?;
+                }
+            }
+        }
+        Ok(support)
+    }
+
+    /// Whether `subtree` may hold a roster of `team` from version `lowest` up. If not, a late enrollment there changes nothing.
+    fn has_signed_below(&self, subtree: &Subtree, team: &Scope, lowest: u64) -> Result<bool, Error> {
+        let view = self.trust.view();
+        let Some(admins) = self.trust.admins_of(team, view.caps().team_admins)? else { return Ok(true) };
+        for admin in admins.iter().filter(|admin| subtree.holds(admin)) {
+            if !view.items(&address::rosters(admin, team, lowest), 1)?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_other_word(&self, grant: &Grant, key: &Key, must_be_shown: bool) -> Result<bool, Error> {
+        let leaf = self.trust.view().named_link(&grant.id)?;
+        let link =
+            std::iter::successors(leaf, |link| link.above.clone()).find(|link| link.enrollment().key == *key);
+        let of_root = Tier::RevokedMembers.slot(&Subtree::default(), Role::Admin, key);
+        for other in self.others_than(key) {
+            let speaks = match &link {
+                Some(link) => {
+                    self.speaks_for(other, link, !must_be_shown || other.shown.contains(&link.at))?
+                }
+                None => other.spans.gaps(&of_root).next().is_none(),
+            };
+            if speaks && self.stands(other)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The agreements with witnesses that the thief of `key` could not be.
+    fn others_than<'s>(&'s self, key: &'s Key) -> impl Iterator<Item = &'s Agreement> {
+        self.agreements
+            .iter()
+            .map(|agreement| &**agreement)
+            .filter(|agreement| !agreement.witness.contains(key))
+    }
+
+    fn has_shown_key(&self, agreement: &Agreement, key: &Key) -> Result<bool, Error> {
+        let view = self.trust.view();
+        let links = view.live_enrollments(key, EnrollmentFilter::ANY, view.caps().further_enrollments)?;
+        Ok(view.roots().contains(key) || links.iter().any(|link| agreement.shown.contains(&link.at)))
+    }
+}

@@ -1,0 +1,145 @@
+//! Kills, full disks and bad sectors.
+
+use meetsync::Outcome;
+use meetsync::fact::Role;
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{give, is_revoked, maintain};
+
+use super::support::{Home, assert_no_yes, is_confirmed};
+
+/// Calls `check` after a kill at each change that a revocation makes, with a backup from before it.
+fn after_each_kill(check: impl Fn(&Home, bool, usize)) {
+    let net = Network::new();
+    let (stolen, revocation) = (&net.teams[2][5], net.revoke(&net.teams[2][0], &net.teams[2][5]));
+    for changes in 0.. {
+        let home = Home::of(&net, &net.teams[0][4]);
+        let device = home.first_start();
+        home.copy("home", "backup");
+        home.faults.lock().killed_after = Some(changes);
+        let _ = device.add_facts(&[&revocation]);
+        drop(device);
+        let has_survived = home.faults.lock().killed_after != Some(0);
+        home.heal();
+        home.copy("home", "probe");
+        check(&home, is_revoked(&home.start_in("probe"), stolen), changes);
+        if has_survived {
+            break;
+        }
+    }
+}
+
+#[test]
+fn no_kill_raises_a_false_alarm() {
+    after_each_kill(|home, _, changes| assert!(is_confirmed(&home.start()), "after {changes} changes"));
+}
+
+#[test]
+fn no_kill_hides_that_a_revocation_was_written_over() {
+    after_each_kill(|home, was_held, changes| {
+        home.copy("backup", "home");
+        assert!(!was_held || !is_confirmed(&home.start()), "a witness again, after {changes} changes");
+    });
+}
+
+#[test]
+fn no_kill_in_the_first_start_of_a_copy_hides_that_it_is_one() {
+    let net = Network::new();
+    for changes in 0..30 {
+        let home = Home::of(&net, &net.teams[0][4]);
+        drop(home.first_start());
+        home.move_by_copying();
+        home.faults.lock().killed_after = Some(changes);
+        let _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| home.start()));
+        home.heal();
+        assert!(!is_confirmed(&home.start()), "after {changes} changes");
+    }
+}
+
+#[test]
+fn with_no_room_for_a_seal_a_device_starts_and_takes_a_revocation() {
+    let net = Network::new();
+    let home = Home::of(&net, &net.teams[0][4]);
+    drop(home.first_start());
+    home.faults.lock().no_room_for = Some("/seal");
+    give(&home.start(), &[net.depose(2)]);
+    let device = home.start();
+    assert!(is_confirmed(&device) && is_revoked(&device, &net.teams[2][0]));
+}
+
+#[test]
+fn no_room_for_a_seal_does_not_hide_a_restore() {
+    let net = Network::new();
+    let homes = [0, 1].map(|team| Home::of(&net, &net.teams[team][4]));
+    let [a, b] = homes.each_ref().map(|home| {
+        let device = home.first_start();
+        home.copy("home", "backup");
+        home.faults.lock().no_room_for = Some("/seal");
+        give(&device, &[net.depose(2)]);
+        drop(device);
+        home.heal();
+        home.copy("backup", "home");
+        home.start()
+    });
+    net.meet(&a, &b, 30.0);
+    assert_no_yes(&a, &net.teams[2][0]);
+}
+
+#[test]
+fn a_copy_on_a_disk_that_has_only_its_reserve_still_hears_of_a_revocation() {
+    let net = Network::new();
+    let home = Home::of(&net, &net.teams[0][4]);
+    drop(home.first_start());
+    home.move_by_copying();
+    home.faults.lock().no_room_for = Some("/manifest");
+    let device = home.start();
+    let _ = device.maintain();
+    assert!(device.status().is_ok() && device.is_trusted(&net.root.key()).is_err(), "{:?}", device.status());
+    net.meet(&device, &net.device(&net.teams[1][4], &[net.depose(2)]), 30.0);
+    assert!(is_revoked(&device, &net.teams[2][0]));
+}
+
+#[test]
+fn a_bad_sector_in_a_seal_does_not_stop_a_device() {
+    let net = Network::new();
+    let home = Home::of(&net, &net.teams[0][4]);
+    drop(home.first_start());
+    home.faults.lock().unreadable = Some("store/seal");
+    let device = home.start();
+    maintain(&device);
+    net.meet(&device, &net.device(&net.teams[1][4], &[]), 30.0).assert_both(Outcome::Complete);
+    assert!(device.is_trusted(&net.teams[2][4].key()).unwrap());
+}
+
+#[test]
+fn a_second_copy_that_missed_a_revocation_does_not_let_the_thief_confirm_a_wiped_device() {
+    let net = Network::new();
+    let (home, stolen) = (Home::of(&net, &net.teams[0][4]), &net.teams[1][4]);
+    let device = home.first_start();
+    home.faults.lock().no_room_for = Some("store.revocations");
+    device.add_facts(&[net.revoke(&net.teams[1][0], stolen)]).unwrap();
+    assert!(is_revoked(&device, stolen));
+    drop(device);
+    home.heal();
+    home.remove("home/store");
+    let wiped = home.start();
+    net.meet(&wiped, &net.device(stolen, &[]), 30.0);
+    assert_no_yes(&wiped, stolen);
+    assert!(!is_confirmed(&wiped));
+}
+
+#[test]
+fn nor_does_one_that_was_trimmed() {
+    let net = Network::new();
+    let mut home = Home::of(&net, &net.teams[0][4]);
+    home.settings.max_second_copy_bytes = 8 << 10;
+    let (device, sponsor) = (home.first_start(), &net.teams[1][0]);
+    let revoked: Vec<_> = (0..100).map(|_| net.enroll(sponsor, Role::Device)).collect();
+    revoked.iter().for_each(|member| give(&device, &[member.enrollment(), net.revoke(sponsor, member)]));
+    drop(device);
+    home.remove("home/store");
+    let wiped = home.start();
+    let stolen = revoked.iter().find(|member| !is_revoked(&wiped, member)).expect("some were dropped");
+    net.meet(&wiped, &net.device(stolen, &stolen.chain), 30.0);
+    assert_no_yes(&wiped, stolen);
+    assert!(!is_confirmed(&wiped));
+}

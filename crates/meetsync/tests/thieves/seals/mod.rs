@@ -1,0 +1,6 @@
+//! The seal under faults: it must notice what it can, raise no false alarm, and keep no revocation out.
+
+mod alarms;
+mod boots;
+mod faults;
+mod support;

@@ -1,0 +1,64 @@
+# Bug 17: a restored, wiped or new device took the thief's word
+
+## How it showed
+
+A device was put back from a backup that lacked a revocation, met the thief, and trusted it. Two restored devices vouched for each other. A revoked sponsor confirmed itself to a wiped device, and a new device believed its first witness about that witness.
+
+## Cause
+
+A restore looked like a restart, after which any one witness was believed. And any key on a wiped device's own chain confirmed it.
+
+## Fix
+
+**A witness does not vouch for a key on its own chain, whenever the device may have forgotten** (`device/second_word.rs`). Each of the two folders has a **seal**, a file that holds its own inode number and time of birth (`store/seal.rs`, `ingest/seals.rs`).
+It is made anew at each start and before each commit with a revocation, so every backup that lacks a revocation holds a seal that no longer fits.
+
+| at the start | the device | until |
+| --- | --- | --- |
+| the seal is intact, and names this boot and mount | answers as before | |
+| another boot or mount, no seal, or a new store | gives no yes about a key for which only its own branch has vouched. Its own chain is exempt | complete meetings have vouched for every key. Such a meeting must have [shown](bug-14-late-enrollments.md) the key |
+| the seal is another file's, or the store was wiped | has lost its past: it doubts the keys common to all its witnesses' chains, and is no witness. Its own key and root are exempt, and all its own chain if its second copy is whole and sealed | none is left, or a vouched bundle or snapshot |
+
+`declare-current` is the operator's word that nothing was forgotten. It is the way out where no witness would do, and both refusals name it.
+
+## Test
+
+`thieves/comeback/`, `thieves/wrong_yes/wiped.rs` and `processes/test_comeback.py`, which showed it; `thieves/seals/`, for false alarms, boots and failing disks.
+The simulator's disks get a new mount at each power loss and restore, and `CatchingUp` allows no yes on one possible thief's word. The planted bug is `no-second-word`. Its disks have no inode numbers, so only the tests on real folders see a copy.
+
+## What it cost
+
+- After a boot a device refuses about its first witness, and the teams that witness can sign for, until it meets a second. Two devices that are alone may need `declare-current` after each boot.
+- Only Android, and Linux from 6.8, name their mounts, and only ext4, F2FS, XFS, Btrfs, tmpfs and overlayfs are taken to keep inode numbers. Elsewhere every start counts as a boot. Nothing was run on Android or Apple's systems.
+- A folder that is moved to another disk must catch up again.
+- The lab lays its nodes out with `DeviceFolder::create`, which declares them current, and the checker's kit has no seals. So the lab's scenarios do not show the refusals after a boot.
+- Four more syncs for a commit with a revocation, and for a start. That was not timed.
+
+### What is left
+
+Suppose that a restore puts back all that a device can read, and that no clock is trusted. Take an honest run in which a device boots, meets some peers and says yes for a key. Now let it store that key's revocation, be put back, and meet peers that send the same bytes: thieves, devices that were put back too, or devices that have not heard. It says yes again.
+So **each honest set-up that must get a yes by itself has a twin that gets a wrong one.** `comeback/limits.rs` has these, as expected failures:
+
+- two devices from images, whose twin is two devices that boot;
+- an image and the thief of its own admin, whose twin is a team that is alone;
+- two stolen keys, whose twin is two honest witnesses;
+- a restored folder and an honest witness that has not heard.
+
+The strict check's scenes `old-folder-thief`, `new-disk-thief`, `former-sponsor-new-disk` and `fresh-key` no longer get a yes for the thief, and `two-restored` holds. The four still break B7 or B13, because the device meets the thief, and answers about *other* keys on its word. Their twin is an honest first witness.
+`one-branch` still ends in refusals, since the scene does not run `declare-current`.
+
+Two more in `limits.rs` are not forced, and were not fixed: a snapshot by the thief of the device's own admin, and a fresh key that repeats as a witness what the thief told it.
+Not tried: a rollback with no new mount, as of a virtual machine; two backups from before there were seals; a device with no second disk, whose copied folder counts only as a boot.
+
+## Tests that were replaced
+
+| test | why | now |
+| --- | --- | --- |
+| the simulator's `must_be_confirmed_by` | A key on the device's own chain had to confirm it | Only its own root must |
+| the simulator's `Progress`, after a complete meeting | It had to answer about its witness | It may refuse as `unconfirmed`, only after a new mount, a failed write or a failed read at a start, and only if the witness's chain leaves its own |
+| the simulator's healing | Every confirmed member had to answer | The same, after `declare_current` on one that says `unconfirmed` and for which no witness is left |
+| `library/store/damage.rs` | The seal is a new file | Damage to it need not be reported, as for the reserve |
+| `meetings/answers.rs`: two of `a_first_witness_is_not_believed_…`, and `a_key_on_its_own_chain_confirms_…` | They took a wiped device's own admin and coordinator for above doubt | The same steps, with the coordinator as the doubted key, the device in another region, and the root as the key that confirms |
+| `meetings/allowances.rs`: `a_new_device_catches_up_beside_…`, `a_revocation_that_is_stranded_…` | Their new device was a wiped one, confirmed by its own admin | It has a fresh key. The assertions are the same |
+| `checker/judge`: `freshness.py`, `reasons.py`, `snapshots.py`; one row of `checker/tests/test_limits.py` | Any key on the own chain had to confirm, and a confirmed or new device could never say `unconfirmed` | Only with a whole second copy. The refusal must name a key on a witness's chain, and ends with a complete meeting outside it. The judge does not know of mounts, so it allows that after every start |
+| the lab's `a_wipe_leaves_no_copy_…`, and line 55 of `scenarios/every-event.jsonl` | A node that had lost both copies was confirmed by its own admin, and a restored node was a witness | It must refuse, and say yes for its root once it has met a true witness |
