@@ -58,6 +58,7 @@ impl Node {
             self.event("corruption to the second copy", &format!("{corruption:?}, {place}"));
             (self.has_damaged_copy, self.copy_is_due) =
                 (true, self.env.time.now() + Duration::from_secs(3601));
+            self.was_copy_ever_damaged = true;
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
             self.observer.may_be_lost.extend(self.outside_store.drain(..));

@@ -2,6 +2,7 @@
 //! A node checks every promise after every call, so most need no assertion of their own.
 
 mod disks;
+mod forgetting;
 mod limits;
 mod meetings;
 
