@@ -127,12 +127,14 @@ class Rewrite:
                 count("facts that were signed just before a loss", event["signed"])
                 for cut in cuts:
                     count("power lost " + ("after it" if cut["was_done"] else f"midway, {cut['when']}"))
+                # What is signed after a conversion begins a file of its own.
+                has_tail = any(cut["when"] == "afterwards" for cut in cuts) and event["log_bytes"] < 1.1 * event["old_log_bytes"]
                 cuts, audit, status = [], event["audit"], event["status"]
                 is_whole = not event["missing"] and audit["revoked_keys"] == event["revoked_keys"] and status["caught_up"]
                 if not is_whole or audit["disagreements"] or status["mended"]:
                     yield f"lost or damaged: {event}"
                 if event.get("grows"):  # the records of format 13 are smaller than today's
-                    if len(event["segments"]) != 1 or event["segments"][0] in event["old_segments"]:
+                    if len(event["segments"]) not in (1, 1 + has_tail) or set(event["segments"]) & set(event["old_segments"]):
                         yield f"the log was not rewritten, or another is left: {event}"
                 elif event["log_bytes"] >= event["old_log_bytes"]:
                     yield f"the log has not shrunk, or the old one is left: {event}"

@@ -8,7 +8,7 @@ use super::{Error, Staleness};
 use crate::fact::{FactId, Scope};
 use crate::meeting::Agreement;
 use crate::store::address::{self, Tier};
-use crate::store::{EnrollmentLink, Result as StoreResult};
+use crate::store::{EnrollmentLink, Record, Result as StoreResult};
 use crate::trust::InForce;
 
 /// With more records than this since its last complete meeting, the status does not look for an enrollment among them.
@@ -53,20 +53,40 @@ impl AnswerContext<'_> {
         let mut rosters = Vec::from_iter(in_force.map(|roster| view.get(&roster.id)).transpose()?.flatten());
         let version = in_force.map(|roster| roster.version);
         if self.trust.highest_version(team)? != version {
-            // Only a thief gives a team more admins than this, and it can silence that team anyway.
-            let Some(admins) = self.trust.admins_of(team, view.caps().team_admins)? else {
+            let Some(above) = self.rosters_above(team, version)? else {
                 return Ok(self.any_enrolled_since()?.map_or(support, Err));
             };
-            for admin in admins {
-                for item in view.items(&address::rosters(&admin, team, version.unwrap_or(0)), 1)? {
-                    rosters.push(view.read(item.at)?);
-                }
-            }
+            rosters.extend(above);
         }
         for via in rosters.iter().filter_map(|roster| roster.fact.via()) {
             support = self.with_chain_shown(&via, support)?;
         }
         Ok(support)
+    }
+
+    /// The rosters that keep each version above `in_force` from being in force. `None` if they are too many to find.
+    fn rosters_above(&self, team: &Scope, in_force: Option<u64>) -> StoreResult<Option<Vec<Record>>> {
+        let (view, mut rosters) = (self.trust.view(), Vec::new());
+        let most = view.caps().team_admins;
+        if let Some(admins) = self.trust.admins_of(team, most)? {
+            for admin in admins {
+                for item in view.items(&address::rosters(&admin, team, in_force.unwrap_or(0)), 1)? {
+                    rosters.push(view.read(item.at)?);
+                }
+            }
+            return Ok(Some(rosters));
+        }
+        // Revoked admins count towards that cap, so an honest team can pass it. One roster for each list is enough
+        // to show that a conflict is real.
+        let mut conflicts = self.trust.conflicts(Some(team), None, most + 1)?;
+        conflicts.retain(|conflict| Some(conflict.version) > in_force);
+        if conflicts.len() > most {
+            return Ok(None);
+        }
+        for document in conflicts.iter().flat_map(|conflict| &conflict.documents) {
+            rosters.extend(view.get(&document.id)?);
+        }
+        Ok(Some(rosters))
     }
 
     /// Why some enrollment that has come since the last complete meeting gives no yes, if one does not.

@@ -145,3 +145,33 @@ fn a_handover_of_a_key_that_the_last_meeting_showed_stops_no_answer() {
     give(&depot, &[net.revoke(&net.root, &net.coordinators[0])]);
     assert!(depot.is_allowed(&admin.key(), &admin.scope).unwrap());
 }
+
+/// A team has had 300 admins, all revoked since, and its version 2 is in conflict. `late` comes after the last meeting.
+fn roster_after_many_admins(late: impl Fn(&Network) -> Vec<Fact>) -> Result<Option<u64>, Error> {
+    let net = Network::new();
+    let (coordinator, team) = (&net.coordinators[0], &net.teams[0]);
+    let former = (0..300).map(|_| net.enroll(coordinator, Role::Admin));
+    let mut history: Vec<Fact> =
+        former.flat_map(|admin| [admin.enrollment(), net.revoke(coordinator, &admin)]).collect();
+    history
+        .extend([(1, 6), (2, 5), (2, 4)].map(|(version, size)| net.roster(&team[0], version, &team[..size])));
+    let [witness, depot] = [20, 21].map(|number| device(&net, &net.teams[number][4], &history));
+    complete(&witness, &depot);
+    give(&depot, &late(&net));
+    Ok(depot.roster(&team[0].scope)?.map(|roster| roster.version))
+}
+
+#[test]
+fn a_late_enrollment_elsewhere_does_not_silence_a_team_that_has_had_many_admins() {
+    let elsewhere = |net: &Network| vec![net.enroll(&net.teams[1][4], Role::Subkey).enrollment()];
+    assert_eq!(roster_after_many_admins(elsewhere).unwrap(), Some(1));
+}
+
+#[test]
+fn but_a_late_admin_that_makes_a_conflict_there_does() {
+    let refusal = roster_after_many_admins(|net| {
+        let (team, late) = (&net.teams[0], net.enroll(&net.teams[0][0], Role::Admin));
+        vec![late.enrollment(), net.roster(&team[0], 3, &team[..3]), net.roster(&late, 3, team)]
+    });
+    assert!(matches!(refusal, Err(Error::Stale(Staleness::EnrolledSince { .. }))), "{refusal:?}");
+}
