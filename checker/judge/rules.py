@@ -160,12 +160,12 @@ class Trust:
         in_force = max(versions.keys() - conflicts, default=None)
         return in_force, set().union(*versions.get(in_force, ())), conflicts
 
-    def next_version(self, team):
-        """It follows the highest live version, and any cut-off ones up to 256 above that."""
+    def next_version(self, team, is_old=False):
+        """It follows the highest live version, and any cut-off ones up to 256 above that. The earlier release follows none of those."""
         rosters = self.catalog.rosters.get(team, ())
         live = max((self.catalog.body(id)["version"] for id in self.live(rosters)), default=0)
         held = (self.catalog.body(id)["version"] for id in rosters if self.holds(id))
-        return 1 + max((version for version in held if version <= live + 256), default=0)
+        return 1 + max((version for version in held if version <= live + (0 if is_old else 256)), default=0)
 
     def allowed(self, key, team):
         if not self.trusted(key):

@@ -24,6 +24,15 @@ class Rewrites(unittest.TestCase):
             with self.subTest(harm):
                 self.assertTrue(violations(rewrites.Rewrite.judge, [[self.CUT], [{**self.SOUND, **harm}]]))
 
+    def test_a_converted_log_has_a_second_file_only_for_what_was_signed_afterwards(self):
+        grown = {**self.SOUND, "grows": True, "log_bytes": 101, "old_log_bytes": 100, "segments": ["b", "c"], "old_segments": ["a"]}
+        late = {**self.CUT, "when": "afterwards"}
+        self.assertEqual(violations(rewrites.Rewrite.judge, [[late], [grown]]), [])
+        self.assertTrue(violations(rewrites.Rewrite.judge, [[self.CUT], [grown]]))
+        for harm in ({"segments": ["a", "b"]}, {"segments": ["b", "c", "d"]}, {"log_bytes": 150}):
+            with self.subTest(harm):
+                self.assertTrue(violations(rewrites.Rewrite.judge, [[late], [{**grown, **harm}]]))
+
 
 class Requests(unittest.TestCase):
     YES = {"answer": "allowed", "key": "P", "body": "b"}
