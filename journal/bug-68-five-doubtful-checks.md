@@ -45,3 +45,11 @@ The fault that each check should catch was planted, where that could be done. Tw
 | `checks/observer.rs` | A live roster, a live enrollment and a revocation were each hidden after an unseen compaction, in seed 61181286 | All three are caught. In 600 seeds, 52 of 60 that lost an enrollment so failed. Of the other eight, three were looked at, and that device's files had been damaged too |
 | `judge/freshness.py` | `test_witnesses.py` has a process of the new release answer when it is cut off | caught |
 | `search/shape.rs`, `record/device.py` | read, and the first one's tests were run | no wider than the table above says |
+
+## Two more, from the check at `cca8ac9`
+Neither change has had an independent check.
+
+| where | what was wrong | it now allows | it still refuses |
+| --- | --- | --- | --- |
+| `judge/rules.py`, `next_version` | It asked the earlier release to skip cut-off versions, which is new with bug 31. All five alarms were about processes of that release | of the earlier release, exactly the version that the judge asked for at `d65c0dc` | any other version, of either release |
+| `drills/rewrites.py` | It asked for one file of the log after a conversion. What is signed afterwards begins a second, just where the first ends | a second file if the drill signed after the conversion, and the log has grown by less than a tenth | an old file, a third, or a second in any other case. `test_drills.py` has each |

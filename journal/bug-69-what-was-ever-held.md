@@ -1,0 +1,27 @@
+# Bug 69: the judges look only at what a device holds now (partly)
+
+## How it showed
+
+The simulator and the history checker held each answer against the facts that the device held then, and excused the admitted limits. A trial check of whether it had *ever* held the key's revocation found a wrong yes in 923 of 82,000 seeds.
+
+## Cause
+
+A device that has forgotten a revocation is right by its own facts.
+
+## Fix
+
+With [bug 1](bug-01-every-revocation-is-kept-twice.md), `RevocationKept` and `judge/second_copy.py` came to ask for every revoked key. The simulator now also holds each yes against all that the device ever held (`node/forgetting.rs`).
+**That check counts, and fails no seed,** since such yeses are still given. In the 3,000 seeds from 72,000,000, at `cca8ac9`:
+
+- 923 answers, by chance the same figure, came from devices with no second copy, or with one that had been damaged. Half the simulator's devices have none. The program always keeps one.
+- One seed, 72000109, had such a yes beside a sound copy. A call had died after storing the revocation, the next start showed the key as revoked, and the store was wiped before maintenance had copied it. That is what is left of [bug 12](bug-12-the-copy-beside-a-failing-job.md). The way is to copy it before the start answers.
+
+A device that has lost every copy, and then meets only honest witnesses that have not heard, cannot be told from a new one. The first count was not divided into such cases and those in which a thief was the witness, which are bug 17.
+
+## Test
+
+`found/forgetting.rs` in the simulator's tests has both kinds as expected failures, and a control. `checker/strict_check.py` fails on any such yes, as B7.
+
+## What it cost
+
+Nothing in the program. Not reached: the simulator still drops a device that lacks its own chain from the final agreement, and does not mind one that stops being caught up for no reason.
