@@ -35,3 +35,4 @@ Two things broke, and were mended. The mends have had no check of their own. The
 What is left of a crowd is marked as expected to fail: `more_revocations_than_the_spare_holds_are_not_passed_over`.
 The old rule in `checker/judge/travel.py` was wrong. The new one is wider than the fix needs, since it takes an enrollment that is cut off too. It no longer applies to earlier releases.
 The simulator's check of a replayed meeting was wrong in seed 84011882: it counted what `Device::meet` stores from the spare, before any byte is read, as brought by the recording. It now asks that those are revocations which the device may have declined, and judges the rest as before. That change has had no check of its own.
+Expected failures in `thieves/wrong_yes/passed_over.rs` show the full subtree, and the meeting of a key that the spare has dropped.

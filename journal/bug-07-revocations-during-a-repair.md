@@ -41,3 +41,4 @@ Three things broke, and were mended. The mends have had no check of their own. T
 
 A thief's 256 junk announcements do end in a yes for a key that a carrier announced after them. That is marked as expected to fail: `a_carriers_announcement_…_after_a_thiefs_junk`.
 The replaced test pinned the bug, and the new one is as strict.
+`and_so_are_ten` in `thieves/wrong_yes/passed_over.rs` is expected to fail too: a carrier of ten revocations calls during a repair, and one of its keys later gets a yes.

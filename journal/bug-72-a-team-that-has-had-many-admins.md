@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The history checker's `only stale devices refuse` failed in each of its three runs at `cca8ac9`. After a complete meeting, a device refused to name a team's roster as soon as a subtree elsewhere was full, or any key at all was enrolled.
+The history checker's `only stale devices refuse` failed in each of its four runs at `cca8ac9`. After a complete meeting, a device refused to name a team's roster as soon as a subtree elsewhere was full, or any key at all was enrolled.
 It needed a conflict at the team's highest version, and over 256 admins whose scopes hold the team. Revoked ones count, so ordinary turnover is enough.
 
 ## Cause
