@@ -1,20 +1,37 @@
-# Bug 9: a notice that waits for its chain revokes nothing (open)
+# Bug 9: a notice that waits for its chain revoked nothing
 
 ## How it showed
-An operator hands in a notice without its author's enrollment, and without the bare revocation. It is acknowledged as pending, and the device goes on saying yes for the revoked key.
+An operator handed in a notice without its author's enrollment, and without the bare revocation. It was acknowledged as pending, and the device went on saying yes for the revoked key.
+A compaction could make that last for good, and a repair could make a notice wait again.
 
 ## Cause
-The rules count the revocation in a notice only once the notice is valid.
+The rules counted the revocation in a notice only once the notice was valid.
 
 ## Fix
-None yet. We tried keeping the revocation of a pending notice as a fact of its own, when the notice is handed in and after a repair. The four reproductions then passed.
-But which facts a device holds then depends on the order in which it got them, and an old store differs from a new one with the same facts. 27 tests of the library and all four of the proof's cases failed, many for that reason. So it was undone.
+A change of rule, which adds no fact: the proved revocation in any well-signed notice counts, whatever becomes of the notice's `via`.
 
-What is left to try is a change of rule, which adds no fact: the proved revocation in any notice that is held counts, valid or not. The index would list a pending notice as revoking, and compaction would keep its revocation.
-All [six copies of the rules](../docs/architecture.md#the-copies-of-the-rules) must follow. It must also say what a notice counts for whose `via` turns out to be another key's, since that is refused if it comes second.
+- The index lists a pending notice as revoking (`store/indexer.rs`). Commits, starts, repairs, conversions and compactions all index there, and meetings and the second copy read from it. Exports and events now look at such a record too.
+- A notice with a wrong `via` is kept if it comes before that `via`. So when it comes second it is still refused, but its record is kept if it revokes a key anew. Otherwise the order would decide the verdict.
+- Two caches and a meeting's leader took the number of facts for a sign of change. A pending notice does not move it, so they ask `View::changes`.
+- The cap on pending facts does not keep out a notice that revokes a key anew. `provision` carries over notices with a wrong `via` (`DeviceExt::stray_notices`).
+- All six copies of the rules follow, and so does `trust_model.py`. In the proof, "Compaction is safe" has lost its condition, and `one_notice_is_enough` is new.
+
+An earlier attempt stored the inner revocation as a fact of its own. Which facts a device held then depended on their order, so it was undone.
 
 ## Test
-`thieves/wrong_yes/notices.rs` and `library/store/faults/pending_notices.rs`, which are expected to fail.
+`thieves/wrong_yes/notices.rs` and `library/store/faults/pending_notices.rs` pass, and have lost their marks. The last three tests of `library/store/notices.rs` are new: a pending notice through the second copy, exports, a meeting, a compaction and a repair; a wrong `via` in both orders; and the cap.
+The simulator's `Durable` now demands the revocation of every notice that was acknowledged, and both history checkers forbid a yes after one.
+
+## Tests that were replaced
+- `store/pending.rs`, the waiting notice, and `store/notices.rs`, the lost `via`: they required `Unknown`, which is the bug, and now require `Revoked`.
+- `facts/bad_input.rs::unauthorised`: its notice with a wrong `via` now wraps a revocation that is held already, and must still change no byte. The other case is a new test.
+- `store/sums.rs` and `trust/laws.rs::one_fact_is_enough` count pending notices in what they expect. `compaction_is_safe` takes its model from the facts that it delivers, which are the same as before.
+- `proof/main.rs`: after a compaction it hands in the facts that are not valid too, since the whole set's verdicts now rest on such notices.
+- The simulator's model of a device counts the notices that it holds and that are not valid, in verdicts and in allowances. So does the lab's `worlds.rs`.
+- The cases of both models were made again, from the same seeds. The two counterexamples in `Limits.v` that were this bug became an example in `Uses.v` and one about a pending roster.
+- No listing shows a pending notice. So `checker/judge` accepts an answer or an event that rests on a notice which may be waiting, and `strict_check.py` does not match an answer against listings that were taken around the moment when one came.
 
 ## What it cost
-Nothing. The tools' own papers and bundles carry the chain or the bare revocation.
+The index changes, within format 14. A refusal can now have an effect, for a notice with a wrong `via` only.
+An app that follows only the arrivals does not see the revocation in a pending notice. It is an event, and `explain` shows it.
+An earlier release still ignores its own pending notices, until it is upgraded. It takes their revocations from a newer peer.

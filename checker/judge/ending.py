@@ -3,7 +3,8 @@ from collections import defaultdict
 
 from . import snapshots
 from .history import Run
-from .verdicts import AUDIT, check_counts
+from .travel import notices_that_may_wait
+from .verdicts import AUDIT, check_counts, possible_notices
 
 CONVERGENCE = "the fleet converges"
 
@@ -24,13 +25,13 @@ def check(history, findings):
         unaware = [each for each in honest if not trusts[each].finished(history.keys[device])]
         findings.require(not unaware, CONVERGENCE, device, f"is left out as revoked or cut off, but {unaware} do not know that")
     snapshots.check(history, findings, honest)
-    camps = defaultdict(list)
+    camps, may_wait = defaultdict(list), notices_that_may_wait(history)
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
         if device in honest:
             camps[accepted, audit.body["accepted_digest"], audit.body["verdicts_digest"]].append(device)
             findings.require(audit.body["facts"] == len(run.arrivals) + 1, AUDIT, audit, f"counts {audit.body['facts']} facts")
-            check_counts(history, findings, audit, trusts[device])
+            check_counts(history, findings, audit, [run.trust(len(run.arrivals), notices) for notices in possible_notices(audit, may_wait[run])])
             asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
             findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
             findings.require(run.answers("status")[-1].body["confirmed"], CONVERGENCE, device, "ends unconfirmed")

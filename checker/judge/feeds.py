@@ -3,11 +3,13 @@ import math
 from collections import Counter
 
 from .items import State
+from .travel import notices_that_may_wait
 
 CURSORS, EVENTS, EXPORT = "cursors outlive a restart", "no event is skipped", "an export is whole"
 
 
 def check(history, findings):
+    may_wait = notices_that_may_wait(history)
     for runs in history.runs_of.values():
         for earlier, run in zip([None, *runs], runs):
             for call in run.answers("resume"):
@@ -18,7 +20,7 @@ def check(history, findings):
                 findings.require(not skipped, CURSORS, call, f"skipped {len(skipped)} facts, such as {skipped[:3]}")
             for call in run.answers("events"):
                 # The clients go on from this run's cursors, and the recorder once from the last run's.
-                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call))
+                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call), may_wait[run])
             for call in run.answers("export"):
                 check_export(history, findings, call)
 
@@ -28,10 +30,12 @@ def since_cursor(giver, run, call):
     return run.arrivals[length:] if giver is run else [id for id in run.arrivals if giver.place.get(id, math.inf) >= length]
 
 
-def check_events(history, findings, call, arrivals):
+def check_events(history, findings, call, arrivals, may_wait):
     """Up to its last cursor or the last fact that it told of, the stream owes every revoked key and live roster, but for bursts."""
     run, events = call.run, call.body["events"]
-    told = {first_holder(history, run, event) for event in events if event["event"] in ("key_revoked", "roster_changed")}
+    # The revocation in a pending notice is told when that is stored, which is at no place among the arrivals.
+    early = {history.catalog.revocation_in(id) for id in may_wait}
+    told = {first_holder(history, run, event) for event in events if event["event"] in ("key_revoked", "roster_changed") and event["id"] not in early}
     if not (listing := run.listed_after(call.end)):
         return
     findings.count("events judged", len(told))
@@ -51,7 +55,7 @@ def check_events(history, findings, call, arrivals):
         if body["kind"] == "roster":
             return trust.live([id]) and (body["team"], body["version"]) not in in_conflict
         key = history.catalog.revoked_by.get(id)
-        return key and key not in revoked and not run.trust(run.place[id]).revoked(key)
+        return key and key not in revoked and not run.trust(run.place[id], may_wait).revoked(key)
 
     skipped = Counter(history.views[id]["author"] for id in untold if is_owed(id)) - bursts
     findings.require(not skipped, EVENTS, call, f"skipped facts of these authors, beyond their bursts: {dict(skipped)}")

@@ -128,6 +128,8 @@ class Run:
             else:
                 self.listings.append(Holding(call.start, mask, len(self.arrivals)))
         self.place = {id: place for place, id in enumerate(self.arrivals)}
+        self.noticed = [(call.end, each["id"]) for call in self.answers("facts") for each in call.body["results"]
+                        if each["result"] == "pending" and each["id"] in catalog.revoked_by]
         self.acks = [Holding(0, 0, 0)]
         for call in self.calls:
             if ids := [id for id in call.acknowledged() if id != catalog.charter]:
@@ -149,8 +151,13 @@ class Run:
             return self.trust(self.acknowledged_before(call.start).length), self.trust(listing.length)
         return None
 
-    def trust(self, length):
-        return Trust(self.catalog, lambda id: self.place.get(id, math.inf) < length)
+    def trust(self, length, notices=()):
+        """`notices` are pending ones. Their revocations count, though no listing has them."""
+        return Trust(self.catalog, lambda id: self.place.get(id, math.inf) < length, notices)
+
+    def pending_notices(self, before):
+        """Those that it had acknowledged by then. They revoked nothing in the old release."""
+        return {id for time, id in self.noticed if time < before and not self.is_old}
 
 
 class History:

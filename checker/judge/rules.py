@@ -119,11 +119,11 @@ class Catalog:
 
 
 class Trust:
-    """The verdicts of the facts for which `holds(id)` is true."""
+    """The verdicts of the facts for which `holds(id)` is true, and of the revocations in the pending `notices`."""
 
-    def __init__(self, catalog, holds):
+    def __init__(self, catalog, holds, notices=()):
         self.catalog, self.holds = catalog, holds
-        self.known_revoked = {}
+        self.known_revoked = {catalog.revoked_by[id]: True for id in notices}
 
     def revoked(self, key):
         if key not in self.known_revoked:

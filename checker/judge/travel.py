@@ -71,6 +71,12 @@ def runs_with_own_facts(history, timeline):
         presumed &= pending
 
 
+def notices_that_may_wait(history):
+    """For each run, the notices that may be pending at some time in it. They revoke, though no listing has them."""
+    runs = (each for timeline in history.timelines.values() for each in runs_with_own_facts(history, timeline))
+    return {run: set() if run.is_old else set(history.numbering.members(pending)) & history.catalog.revoked_by.keys() for run, _, pending, _ in runs}
+
+
 def taken_unseen(history, run):
     """What meetings may rightly have brought after the run's last listing."""
     last, taken = run.listings[-1].time if run.listings else 0, 0

@@ -6,11 +6,13 @@ request and the end of the first listing after it, and every length in between i
 import math
 
 from .rules import Trust
+from .travel import notices_that_may_wait
 
 VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wins", "revocation is final", "audits agree"
 
 
 def check(history, findings):
+    may_wait = notices_that_may_wait(history)
     for run in history.runs:
         unseen = min((run.place[id] for id in run.place.keys() - history.views.keys()), default=math.inf)
         for call in run.answers("trusted", "allowed", "roster", "explain", "conflicts", "status", "rosters"):
@@ -21,7 +23,8 @@ def check(history, findings):
             lengths = possible_lengths(history, call, listing)
             if call.op == "status":
                 findings.require(call.body["facts"] - 1 in lengths, VERDICT, call, f"counts {call.body['facts']} facts, with {lengths}")
-            right = all(any(part(run.trust(length)) for length in lengths) for part in claims(call))
+            states = [(length, notices) for notices in possible_notices(call, may_wait[run]) for length in lengths]
+            right = all(any(part(run.trust(*state)) for state in states) for part in claims(call))
             if not right and unseen < listing.length:
                 findings.count(f"{what} left undecided by a fact that nobody saw")
                 continue
@@ -34,21 +37,32 @@ def check(history, findings):
             length, listing = call.body["facts"] - 1, run.listed_after(call.end)
             if listing and listing.length <= unseen and not run.on_damage:
                 findings.require(length in possible_lengths(history, call, listing), AUDIT, call, f"counts {length + 1} facts")
-                check_counts(history, findings, call, run.trust(length))
+                trusts = [run.trust(length, notices) for notices in possible_notices(call, may_wait[run])]
+                check_counts(history, findings, call, trusts)
     check_finality(history, findings)
 
 
-def check_counts(history, findings, audit, trust):
-    catalog = history.catalog
+def possible_notices(call, may_wait):
+    """The pending notices that must have counted, and then those that may have: from an earlier run, or a request under way."""
+    certain = call.run.pending_notices(call.start)
+    more = may_wait - certain
+    return [certain, *(certain | {id} for id in more), *([certain | more] if len(more) > 1 else [])]
+
+
+def check_counts(history, findings, audit, trusts):
+    wrong = min((wrong_counts(history.catalog, audit, trust) for trust in trusts), key=len)
+    findings.count("audits whose counts were judged")
+    findings.require(not wrong, AUDIT, audit, f"(its count, the rules') differ: {wrong}")
+
+
+def wrong_counts(catalog, audit, trust):
     expected = {
         "live_facts": len(trust.all_live()) + 1,
         "trusted_keys": sum(map(trust.trusted, catalog.roots | catalog.enrollments.keys())),
         "revoked_keys": sum(map(trust.revoked, catalog.revocations)),
         "conflicts": sum(len(trust.roster(team)[2]) for team in catalog.rosters),
     }
-    wrong = {name: (audit.body[name], number) for name, number in expected.items() if audit.body[name] != number}
-    findings.count("audits whose counts were judged")
-    findings.require(not wrong, AUDIT, audit, f"(its count, the rules') differ: {wrong}")
+    return {name: (audit.body[name], number) for name, number in expected.items() if audit.body[name] != number}
 
 
 def possible_lengths(history, call, listing):
@@ -85,7 +99,7 @@ def check_finality(history, findings):
     for run in history.runs:
         for call in run.answers("trusted", "allowed"):
             mask, key, numbers = run.acknowledged_before(call.start).mask, call.args["key"], history.numbering.numbers
-            held = Trust(history.catalog, lambda id: id in numbers and mask >> numbers[id] & 1)
+            held = Trust(history.catalog, lambda id: id in numbers and mask >> numbers[id] & 1, run.pending_notices(call.start))
             if held.finished(key):
                 findings.count("answers about a key known to be revoked or cut off")
                 findings.require(call.body["answer"] in ("untrusted", "denied"), FINAL, call, f"answered {call.body}")

@@ -5,7 +5,7 @@
        │     └─ F ── G      F is the admin of a team, and fills its allowance
        └─ B ─── D
 """
-from .story import COMPLETE, CUT, KIT, NOT_AGREED, enrollment, error, export, notice, revocation, stale, status
+from .story import COMPLETE, CUT, KIT, NOT_AGREED, enrollment, error, export, notice, results, revocation, stale, status
 from .witnesses import TRUSTED, UNTRUSTED, Witnesses, partial, roster
 
 FIRST = "ea", "eb", "ec", "ed", "et", "ef", "eg"
@@ -26,7 +26,7 @@ class Limits(Witnesses):
         *KIT, enrollment("ed", "B", "eb", "D", "device"), enrollment("et", "A", "ea", "T", "admin"), enrollment("ek", "T", "et", "K", "device"),
         enrollment("ek2", "B", "eb", "K", "device"), enrollment("ef", "A", "ea", "F", "admin", "n/f"), enrollment("eg", "F", "ef", "G", "device", "n/f"),
         enrollment("en", "B", "eb", "N", "device"), enrollment("es", "T", "et", "S", "device"),
-        revocation("rk", "A", "K", "T"), notice("nk", "A", "rk"), revocation("rt", "A", "T"),
+        revocation("rk", "A", "K", "T"), notice("nk", "A", "rk"), notice("nc", "N", "rc"), revocation("rt", "A", "T"),
         revocation("rb", "B", "B"), revocation("rc", "A", "C"), revocation("rg", "F", "G"), revocation("rd", "B", "D"),
         *({**roster(f"j{version}", "F", "n/f", version), "bytes": f"#j{version}:600"} for version in (1, 2)),
     ]
@@ -122,6 +122,17 @@ class Limits(Witnesses):
         self.call("b", "meetings", CUT, address="a")
         self.follow("b", label="after a restart it brings")
         self.ask("b", "trusted", NOT_AGREED, "a stranger beside a full subtree", key="Z")
+
+
+class PendingNotice(Limits):
+    def chapters(self):
+        return (self.pending_notice,)
+
+    def pending_notice(self):
+        """N's enrollment is not held, so N's notice waits."""
+        self.start("a", *FIRST)
+        self.call("a", "facts", results("nc", "pending"), facts=["#nc"])
+        self.ask("a", "explain", {"standing": "revoked"}, "the key in the notice", key="C")
 
 
 class DeclinedWitness(Limits):

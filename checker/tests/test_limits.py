@@ -10,8 +10,8 @@ from ..judge.meetings import SAME
 from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
-from ..judge.verdicts import FINAL
-from .limits import ALL_CLEAR, FIRST, DeclinedWitness, FloodAfterRepair, Limits, declined, refusal
+from ..judge.verdicts import FINAL, VERDICT
+from .limits import ALL_CLEAR, FIRST, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
@@ -60,6 +60,10 @@ LIES = (
 class Doctored(unittest.TestCase):
     def test_the_honest_story_passes(self):
         self.assertEqual(violations({}, Limits), {})
+
+    def test_the_revocation_in_a_pending_notice_must_count(self):
+        self.assertEqual(violations({}, PendingNotice), {})
+        self.assertIn(VERDICT, violations({"the key in the notice": {"standing": "trusted"}}, PendingNotice))
 
     def test_a_device_is_a_witness_again_once_it_owes_no_revocation(self):
         owing = status(stale=None, partly_stale={"reason": "revocation_declined", "key": "B"})

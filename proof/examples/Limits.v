@@ -14,20 +14,10 @@ Example a_meeting_ends_without_it (A := Revocation phone_revoked :: after_theft)
   all_valid A /\ all_valid B /\ nothing_is_new A B /\ revoked (A ++ B) phone /\ ~ revoked B phone.
 Proof. split; [run | split; [run | split; [apply is_quiet |]; run]]. Qed.
 
-(** Compaction is not safe after *any* further facts. A notice comes alone, and the enrollment that it was signed
-    under is gone, so it stays pending. The device that compacted goes on trusting the key. *)
-Example a_notice_finds_its_chain_dropped
-  (more := [Tree (signs 11 phone (Id 5) (Notice (sponsor_revokes standby tablet)))]) (C := compacted after_theft) :
-  no_collision (after_theft ++ more) /\ compaction after_theft C /\
-  revoked (after_theft ++ more) tablet /\ trusted (C ++ more) tablet.
-Proof. split; [run | split; [apply compacted_is_right | run]]. Qed.
-
-(** Agreement is not enough for the union of *all* facts: one side's pending notice may be valid there. *)
-Example a_pending_notice_wakes_in_the_union
-  (both := map Tree [standby_by_root; tablet_by_standby])
-  (A := Tree (signs 11 admin (Id 1) (Notice (sponsor_revokes standby tablet))) :: both) (B := Tree admin_by_root :: both) :
-  no_collision (A ++ B) /\ trusted_ancestry A tablets_ancestry /\ agree_down A B tablets_ancestry /\
-  ~ trusted (A ++ B) tablet.
+(** Agreement is not enough for the union of *all* facts: one side's pending roster may be valid there. *)
+Example a_pending_roster_wakes_in_the_union
+  (A := [Tree (signs 11 admin (Id 1) (Roster (north_roster 1 [])))]) (B := [Tree admin_by_root]) :
+  no_collision (A ++ B) /\ no_roster A north /\ no_roster B north /\ ~ no_roster (A ++ B) north.
 Proof. run. Qed.
 
 (** Agreement is enough for a yes, but not for a no. The peer's enrollment is by an admin of another scope. *)

@@ -17,7 +17,13 @@ Defined.
 Proof. unfold all_valid. exact _. Defined.
 
 Lemma is_valid_union A B : valid_union A B (valid_part A ++ valid_part B).
-Proof. intros f. unfold valid_part. rewrite in_app_iff, !listed. intuition auto using valid_is_held. Qed.
+Proof.
+  assert (part : forall S `{!Evaluated S} f, In f (valid_part S) <-> counts S f).
+  { intros S ? [t | r]; unfold valid_part, counts;
+      [rewrite (proj1 (in_both_kinds _ _)) | rewrite (proj2 (in_both_kinds _ _))]; rewrite listed;
+      intuition auto using valid_is_held. }
+  intros f. now rewrite in_app_iff, !part.
+Qed.
 
 Lemma is_quiet A B : has_told A B -> has_told B A -> nothing_is_new A B.
 Proof.

@@ -63,16 +63,21 @@ Example compaction_keeps_the_phone_out
   length S = 12 /\ length (compacted S) = 9 /\ enrolled (compacted S ++ more) phone /\ revoked (compacted S ++ more) phone.
 Proof.
   do 3 (split; [run |]).
-  apply (compaction_is_safe_holds S (compacted S) more); [run | apply compacted_is_right | left; run | run].
+  apply (compaction_is_safe_holds S (compacted S) more); [run | apply compacted_is_right | run].
 Qed.
 
-(** The other condition: any facts at all, here one whose enrollment was dropped, so long as no notice is pending. *)
+(** Any facts at all may follow, here one whose enrollment was dropped. *)
 Example compaction_and_a_stray_fact (more := [Tree (signs 11 phone (Id 5) (enrolling 8 Subkey north))]) :
   ~ all_valid more /\ all_the_same_verdicts (after_theft ++ more) (compacted after_theft ++ more).
 Proof.
-  split; [run |]. apply compaction_is_safe_holds; [run | apply compacted_is_right | right].
-  intros t r held kind. exfalso. revert t held r kind. run.
+  split; [run |]. apply compaction_is_safe_holds; [run | apply compacted_is_right].
 Qed.
+
+(** A notice comes alone, and the enrollment that it was signed under is gone. It stays pending, and still revokes. *)
+Example a_notice_finds_its_chain_dropped
+  (more := [Tree (signs 11 phone (Id 5) (Notice (sponsor_revokes standby tablet)))]) (C := compacted after_theft) :
+  ~ all_valid (C ++ more) /\ trusted C tablet /\ revoked (C ++ more) tablet.
+Proof. run. Qed.
 
 (** The revocation cannot cross until the enrollment has crossed the other way. *)
 Example a_meeting (A := [admin_revoked]) (B := map Tree [admin_by_root; phone_by_admin]) :

@@ -15,7 +15,9 @@ Definition no_collision (S : facts) : Prop :=
 
 (** No fact is pending: each has its chain with it. *)
 Definition all_valid (S : facts) : Prop := forall f, In f S -> valid S f.
-Definition valid_union (A B U : facts) : Prop := forall f, In f U <-> valid A f \/ valid B f.
+(** A valid fact, or the revocation in any notice. *)
+Definition counts (S : facts) (f : fact) : Prop := match f with Tree _ => valid S f | Revocation r => holds S r end.
+Definition valid_union (A B U : facts) : Prop := forall f, In f U <-> counts A f \/ counts B f.
 
 (** Verdicts 2 to 5, and verdict 1 for the roots and the keys that have a live enrollment. *)
 Record same_verdicts (A B : facts) : Prop := {
@@ -34,7 +36,7 @@ Definition all_the_same_verdicts (A B : facts) : Prop :=
 
 Definition one_roster_is_in_force : law := forall S tm r r', in_force S tm r -> in_force S tm r' -> r = r'.
 
-Definition only_valid_facts_count : law := forall S V, (forall f, In f V <-> valid S f) -> all_the_same_verdicts S V.
+Definition only_valid_facts_count : law := forall S V, (forall f, In f V <-> counts S f) -> all_the_same_verdicts S V.
 
 (** * Order-free *)
 
@@ -52,6 +54,8 @@ Definition final : law := forall S more, incl S more ->
 
 Definition one_fact_is_enough : law := forall r S, proved r -> In (Revocation r) S -> revoked S (target r).
 
+Definition one_notice_is_enough : law := forall t r S, carries t r -> In (Tree t) S -> revoked S (target r).
+
 Definition live_notice_carries_its_revocation : law := forall S X t r,
   accepted_facts S X -> live S t -> says t = Notice r -> revoked X (target r).
 
@@ -68,12 +72,9 @@ Definition compaction (S C : facts) : Prop :=
   (forall r, valid C (Revocation r) -> holds S r) /\
   (forall k, revoked S k -> revoked C k).
 
-Definition no_pending_notice (S : facts) : Prop :=
-  forall t r, In (Tree t) S -> says t = Notice r -> valid S (Tree t).
-
-(** [more] may be empty. Without the last condition this is false: see examples/Limits.v. *)
+(** [more] may be empty, and need not bring its chains. *)
 Definition compaction_is_safe : law := forall S C more, no_collision (S ++ more) -> compaction S C ->
-  all_valid more \/ no_pending_notice (C ++ more) -> all_the_same_verdicts (S ++ more) (C ++ more).
+  all_the_same_verdicts (S ++ more) (C ++ more).
 
 (** * Meetings end *)
 

@@ -120,9 +120,10 @@ Definition valid (S : facts) (f : fact) : Prop :=
   | Revocation r => In f S /\ proved r
   end.
 
-(** Holding a valid notice is holding its revocation too. *)
+(** Holding a well-signed notice is holding its revocation too, whatever the notice's [via] is. *)
+Definition carries (t : tree_fact) (r : revocation) : Prop := says t = Notice r /\ signed t = true /\ proved r.
 Definition holds (S : facts) (r : revocation) : Prop :=
-  valid S (Revocation r) \/ exists t, valid S (Tree t) /\ says t = Notice r.
+  valid S (Revocation r) \/ exists t, In (Tree t) S /\ carries t r.
 
 (** * Verdicts *)
 

@@ -120,8 +120,7 @@ Class Evaluated (S : facts) := {
 Definition evaluate (S : facts) : Evaluated S.
 Proof.
   pose proof (list_ancestries S) as ancestries.
-  assert (valid_facts : Listed (fun t => valid S (Tree t))) by (unfold valid, under; exact _).
-  assert (held : Listed (holds S)) by (unfold holds; apply listed_or; [unfold valid |]; exact _).
+  assert (held : Listed (holds S)) by (unfold holds, carries; apply listed_or; [unfold valid |]; exact _).
   refine {| listed_ancestry := ancestries; listed_holds := held |}.
   unshelve eapply (listed_as (fun t => exists a, (ancestry S a /\ unrevoked S a) /\ In (Tree t) S /\ permitted a t)).
   - unfold unrevoked, revoked. exact _.
@@ -182,7 +181,8 @@ Definition accepted : facts :=
 Definition compacted : facts :=
   map Tree (listing (fun t => In (Tree t) S /\ ~ cut_off S t)) ++ map Revocation (listing (holds S)).
 
-Definition valid_part : facts := listing (fun f => In f S /\ valid S f).
+Definition valid_part : facts :=
+  map Tree (listing (fun t => In (Tree t) S /\ valid S (Tree t))) ++ map Revocation (listing (holds S)).
 End Verdicts.
 
 (** * Two devices *)

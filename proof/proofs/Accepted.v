@@ -9,7 +9,7 @@ Lemma accepted_revokes_no_more S X : accepted_facts S X -> forall k, revoked X k
 Proof.
   intros (lives & held & _) k (r & [[bare _] | (t & notice & ?)] & ?); exists r; split; auto.
   - now apply held.
-  - right. exists t. split; auto. apply valid_is_held, lives in notice as (a & ? & _). now exists a.
+  - right. exists t. split; auto. now apply live_is_held, lives.
 Qed.
 
 Lemma accepted_has_the_live S X : accepted_facts S X -> forall t, live S t <-> live X t.
@@ -31,7 +31,7 @@ Qed.
 Theorem live_notice_carries_its_revocation_holds : live_notice_carries_its_revocation.
 Proof.
   intros S X t r accepted (a & ? & _)%(accepted_has_the_live S X accepted) ?.
-  exists r. split; auto. right. exists t. split; auto. now exists a.
+  exists r. split; auto. right. exists t. split; [apply valid_is_held; now exists a | eauto using valid_notice_carries].
 Qed.
 
 Lemma in_both_kinds trees revocations (X := map Tree trees ++ map Revocation revocations) :

@@ -29,9 +29,22 @@ Lemma valid_is_held S f : valid S f -> In f S.
 Proof. destruct f; [intros (a & _ & ? & _) | intros []]; easy. Qed.
 
 Lemma held_is_proved S r : holds S r -> proved r.
+Proof. now intros [[] | (t & _ & _ & _ & ?)]. Qed.
+
+Lemma valid_notice_carries S t a r : under S t a -> says t = Notice r -> carries t r.
 Proof.
-  intros [[] | (t & ([| g a] & _ & _ & allowed) & kind)]; try easy. unfold permitted in allowed.
-  rewrite kind in allowed. tauto.
+  intros (_ & _ & allowed) kind. destruct a; [easy |]. unfold permitted in allowed. rewrite kind in allowed.
+  unfold carries. tauto.
+Qed.
+
+Lemma holds_grows A B r : incl A B -> holds A r -> holds B r.
+Proof. intros more [[] | (t & ? & ?)]; [left; split | right]; eauto. Qed.
+
+Lemma holds_app A B r : holds (A ++ B) r <-> holds A r \/ holds B r.
+Proof.
+  split; [| intros []; eauto using holds_grows, incl_appl, incl_appr, incl_refl].
+  intros [[[]%in_app_or ?] | (t & []%in_app_or & ?)]; [left; left | right; left | left; right | right; right];
+    try split; eauto.
 Qed.
 
 (** * From one set to another *)
@@ -45,18 +58,11 @@ Proof.
   split; [apply has; now exists a | apply below].
 Qed.
 
-Lemma revoked_moves A B : (forall f, valid A f -> In f B) -> forall k, revoked A k -> revoked B k.
-Proof.
-  intros has k (r & [bare | (t & (a & below) & ?)] & ?); exists r; split; auto.
-  - left. split; [auto | apply bare].
-  - right. exists t. split; auto. exists a. apply (under_moves A); auto.
-Qed.
-
 Lemma under_grows A B t a : incl A B -> under A t a -> under B t a.
 Proof. intros. apply (under_moves A); auto using valid_is_held. Qed.
 
 Lemma revoked_grows A B k : incl A B -> revoked A k -> revoked B k.
-Proof. intros. apply (revoked_moves A); auto using valid_is_held. Qed.
+Proof. intros ? (r & ? & ?). exists r. eauto using holds_grows. Qed.
 
 Lemma valid_grows A B f : incl A B -> valid A f -> valid B f.
 Proof. destruct f; [intros ? (a & ?); exists a; eauto using under_grows | intros ? []; split; auto]. Qed.

@@ -23,43 +23,16 @@ Proof. rewrite !in_app_iff. intros [old |]; [apply compacts in old |]; tauto. Qe
 
 Lemma revokes_no_more k : revoked (C ++ more) k -> revoked (S ++ more) k.
 Proof.
-  intros (r & [[[kept | new]%in_app_or proof] | (t & (a & ?) & ?)] & <-).
-  - apply (revoked_grows S); auto. exists r. split; auto. now apply compacts.
-  - exists r. split; auto. left. split; auto using in_or_app.
-  - exists r. split; auto. right. exists t. split; auto. exists a. now apply under_compacted.
+  intros (r & [[bare | (t & ? & ?)] | ?]%holds_app & <-); exists r; split; auto; apply holds_app; auto; left.
+  - now apply compacts.
+  - right. exists t. split; auto. now apply compacts.
 Qed.
 
-(** A fact that brings its chain needs no dropped one, and no fact below it does either. *)
-Lemma valid_before_or_after : all_valid more ->
-  forall a t, under (S ++ more) t a -> under S t a \/ under (C ++ more) t a.
+Lemma revokes_as_much k : revoked (S ++ more) k -> revoked (C ++ more) k.
 Proof.
-  intros whole. induction a as [| g a above]; intros t below; [now destruct below as (_ & _ & []) |].
-  assert (same : forall X b, incl X (S ++ more) -> under X t b -> b = g :: a).
-  { intros. apply (one_chain (S ++ more) t); eauto using under_grows. }
-  pose proof below as (parent & [old | new]%in_app_or & allowed).
-  - destruct (kept_or_dropped t) as [kept | (b & ? & _)]; auto; [| left; now rewrite <- (same S b)].
-    apply ancestry_above in parent as [(-> & root & ?) | (u & e & [before | after]%above & ? & ->)].
-    + left. repeat (split; auto). rewrite root. now constructor.
-    + left. split; auto using ancestry_below.
-    + right. split; auto using ancestry_below.
-  - right. destruct (whole _ new) as (b & ?). rewrite <- (same more b); auto using incl_appr, incl_refl.
-    apply (under_grows more); auto using incl_appr, incl_refl.
-Qed.
-
-Lemma revokes_as_much : all_valid more \/ no_pending_notice (C ++ more) ->
-  forall k, revoked (S ++ more) k -> revoked (C ++ more) k.
-Proof.
-  intros condition k (r & held & <-).
-  enough (holds S r \/ holds (C ++ more) r) as [].
-  { apply (revoked_grows C); auto using incl_appl, incl_refl. apply compacts. now exists r. }
-  { now exists r. }
-  destruct held as [[[old | new]%in_app_or ?] | (t & (a & below) & ?)].
-  - left. now left.
-  - right. left. split; auto using in_or_app.
-  - enough (valid S (Tree t) \/ valid (C ++ more) (Tree t)) as []; [left; right; eauto | right; right; eauto |].
-    destruct condition as [whole | settled].
-    + destruct (valid_before_or_after whole a t below); [left | right]; now exists a.
-    + destruct (kept_or_dropped t) as [| (b & ? & _)]; [apply below | right; eauto | left; now exists b].
+  intros (r & [old | new]%holds_app & <-).
+  - apply (revoked_grows C); auto using incl_appl, incl_refl. apply compacts. now exists r.
+  - exists r. split; auto. apply holds_app. now right.
 Qed.
 
 Lemma live_is_kept t : live (S ++ more) t -> In (Tree t) (C ++ more).
@@ -72,8 +45,8 @@ End OneCompaction.
 
 Theorem compaction_is_safe_holds : compaction_is_safe.
 Proof.
-  intros S C more distinct compacts condition.
-  pose proof (revokes_no_more S C more compacts). pose proof (revokes_as_much S C more distinct compacts condition).
+  intros S C more distinct compacts.
+  pose proof (revokes_no_more S C more compacts). pose proof (revokes_as_much S C more compacts).
   apply all_the_same_verdicts_from; split; auto; intros (a & ? & ?); exists a; split; eauto using unrevoked_less.
   - apply (live_under_moves (S ++ more)); auto. now apply live_is_kept.
   - eapply under_compacted; eauto.

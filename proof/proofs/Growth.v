@@ -21,11 +21,14 @@ Qed.
 
 Theorem only_valid_facts_count_holds : only_valid_facts_count.
 Proof.
-  intros S V part. assert (kept : forall f, valid S f -> In f V) by apply part.
-  assert (incl V S) by (intros f ?%part; now apply valid_is_held).
-  pose proof (revoked_moves S V kept). pose proof (under_moves S V (fun t => kept (Tree t))).
-  apply all_the_same_verdicts_from; split; eauto using revoked_grows;
-    intros (a & ? & ?); exists a; eauto 6 using under_grows, unrevoked_less, revoked_grows.
+  intros S V part. assert (kept : forall t, valid S (Tree t) -> In (Tree t) V) by (intros t; apply (part (Tree t))).
+  assert (only : forall t, In (Tree t) V -> In (Tree t) S) by (intros t ?%part; now apply valid_is_held).
+  assert (forall k, revoked S k -> revoked V k).
+  { intros k (r & ? & ?). exists r. split; auto. left. split; [now apply part | eauto using held_is_proved]. }
+  assert (forall k, revoked V k -> revoked S k).
+  { intros k (r & [[?%part _] | (t & ? & ?)] & ?); exists r; split; auto. right. eauto. }
+  pose proof (under_moves S V kept). pose proof (under_moves V S (fun t v => only t (valid_is_held _ _ v))).
+  apply all_the_same_verdicts_from; split; auto; intros (a & ? & ?); exists a; eauto 6 using unrevoked_less.
 Qed.
 
 Theorem order_free_holds : order_free.
@@ -45,5 +48,8 @@ Qed.
 
 Theorem one_fact_is_enough_holds : one_fact_is_enough.
 Proof. intros r S ? ?. exists r. split; [now left | easy]. Qed.
+
+Theorem one_notice_is_enough_holds : one_notice_is_enough.
+Proof. intros t r S ? ?. exists r. split; [right; eauto | easy]. Qed.
 
 End Growth.

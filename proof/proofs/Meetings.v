@@ -25,7 +25,7 @@ Qed.
 Lemma news_is_stocked stock A B f : stocks stock A -> is_news A B f -> In f stock /\ ~ In f B.
 Proof.
   intros [has unwraps]. destruct f as [t | r]; [intros [?%live_is_held ?]; auto |]. intros (held & _ & unknown). split.
-  - destruct held as [[] | (t & ?%valid_is_held & ?)]; eauto.
+  - destruct held as [[] | (t & ? & ? & _)]; eauto.
   - contradict unknown. exists r. split; auto. left. split; eauto using held_is_proved.
 Qed.
 
@@ -106,7 +106,7 @@ Proof. intros [part _]. apply under_moves. auto using valid_is_held. Qed.
 
 Lemma part_holds A U r : is_part A U -> holds A r -> holds U r.
 Proof.
-  intros part [| (t & (a & ?) & ?)]; [now apply part | right]. exists t. split; auto. exists a. eauto using part_under.
+  intros part [| (t & ? & ?)]; [now apply part | right]. exists t. split; auto. now apply part.
 Qed.
 
 Lemma news_is_part A B U f : is_part A U -> is_part B U -> is_news A B f -> is_part (f :: B) U.
@@ -128,7 +128,7 @@ Theorem meetings_reach_the_union_holds : meetings_reach_the_union.
 Proof.
   intros A B A' B' distinct valid_a valid_b (? & ? & ? & ?)%swaps_stay_between quiet. simpl in *.
   assert (joins A B (A ++ B)) as [facts keys].
-  { apply valid_union_joins; auto. intros f. rewrite in_app_iff. intuition auto using valid_is_held. }
+  { apply joins_from; auto using holds_app. intros t. rewrite in_app_iff. intuition auto using valid_is_held. }
   apply ended_verdicts; auto. split; split.
   - intros []%facts; eauto using under_grows.
   - intros []; eauto using part_under.

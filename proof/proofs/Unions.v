@@ -12,20 +12,29 @@ Record joins (A B U : facts) : Prop := {
 Lemma joins_either_way A B U : joins A B U -> joins B A U.
 Proof. intros [facts keys]. split; intros; rewrite ?facts, ?keys; tauto. Qed.
 
-Lemma valid_union_joins A B U : no_collision (A ++ B) -> valid_union A B U -> joins A B U.
+Lemma joins_from A B U : no_collision (A ++ B) ->
+  (forall t, In (Tree t) U <-> valid A (Tree t) \/ valid B (Tree t)) ->
+  (forall r, holds U r <-> holds A r \/ holds B r) -> joins A B U.
 Proof.
-  intros distinct union.
-  assert (from_a : forall f, valid A f -> In f U) by (intros; apply union; auto).
-  assert (from_b : forall f, valid B f -> In f U) by (intros; apply union; auto).
+  intros distinct union held.
+  assert (from_a : forall t, valid A (Tree t) -> In (Tree t) U) by (intros; apply union; auto).
+  assert (from_b : forall t, valid B (Tree t) -> In (Tree t) U) by (intros; apply union; auto).
   assert (no_collision U).
   { apply (no_collision_less U (A ++ B)); auto. intros t [?%valid_is_held | ?%valid_is_held]%union; auto using in_or_app. }
-  assert (facts : forall t a, under U t a <-> under A t a \/ under B t a).
-  { intros t a. split; [| intros []; [apply (under_moves A) | apply (under_moves B)]; auto].
+  split.
+  - intros t a. split; [| intros []; [apply (under_moves A) | apply (under_moves B)]; auto].
     intros below. pose proof below as (_ & [(b & side) | (b & side)]%union & _); [left | right];
-      rewrite (one_chain U t a b); auto; [apply (under_moves A) | apply (under_moves B)]; auto. }
-  split; auto. intros k. split; [| intros []; eauto using revoked_moves].
-  intros (r & [[[]%union _] | (t & (a & []%facts) & ?)] & ?); [left | right | left | right]; exists r; split; auto;
-    try (now left); right; exists t; split; auto; now exists a.
+      rewrite (one_chain U t a b); auto; [apply (under_moves A) | apply (under_moves B)]; auto.
+  - intros k. unfold revoked. setoid_rewrite held.
+    split; [intros (r & [] & ?) | intros [(r & ? & ?) | (r & ? & ?)]]; eauto.
+Qed.
+
+Lemma valid_union_joins A B U : no_collision (A ++ B) -> valid_union A B U -> joins A B U.
+Proof.
+  intros distinct union. apply joins_from; auto; [intros t; apply (union (Tree t)) |]. intros r. split.
+  - intros [[?%union _] | (t & [side | side]%union & ?)]; auto; [left | right]; right; exists t; split; auto;
+      now apply valid_is_held.
+  - intros held. left. split; [now apply union | destruct held; eauto using held_is_proved].
 Qed.
 
 Section Joined.

@@ -31,14 +31,18 @@ class Store:
             return False
         if not is_checked:
             self.check_alone(fact)
+            self._note_revocation(fact)  # it proves itself, so it counts even if its notice is refused below
         if fact.via and fact.via not in self.facts:
             raise Refused("pending", "its author's enrollment is not held; add that first")
         if fact.via and not self._is_authorised(fact):
             raise Refused("unauthorised", "its author has no right to say it")
         self.facts[fact.id] = fact
+        self._note_revocation(fact)
+        return True
+
+    def _note_revocation(self, fact):
         if fact.revocation:
             self.revocations.setdefault(fact.revocation.body.key, fact.revocation)
-        return True
 
     def check_alone(self, fact):
         """All that can be judged from the charter: the signatures, and a revocation's proof."""

@@ -15,7 +15,7 @@ class Verdicts:
     def __init__(self, store):
         self.store = store
         self.roots = set(store.charter.body.roots.keys)
-        self.revoked = {fact.revocation.body.key for fact in store.facts.values() if fact.revocation}
+        self.revoked = set(store.revocations)
         self.known = self.roots | {fact.body.key for fact in store.of_kind(Enrollment)}
         tree = [fact for fact in store.facts.values() if not isinstance(fact.body, Revocation)]
         self.live = {fact.id for fact in tree if self.revoked.isdisjoint(store.chain(fact))}

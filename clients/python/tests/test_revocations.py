@@ -8,6 +8,7 @@ from world import Role, signer
 
 from minisync.messages import CHANGED
 from minisync.packing import groups_of, pack
+from minisync.reader import Refused
 from minisync.store import MAX_CHAIN, Store
 from minisync.verdicts import Verdicts
 
@@ -71,6 +72,15 @@ def test_a_notice_carries_the_revocation_of_an_unenrolled_key(world, device, me,
     give_both(device, store, world.facts[-2:])
     for actor, expected in (alone, "trusted"), (carried, "revoked"):
         assert (Verdicts(store).standing(actor.key) if holder == "device" else standing(device, actor)) == expected
+
+
+def test_the_revocation_in_a_notice_counts_without_the_notices_chain(world):
+    a, _, _ = world.roots
+    courier, stolen = world.enroll(a, "courier"), world.enroll(a, "stolen")
+    store = Store(world.charter)
+    with pytest.raises(Refused):
+        store.add(world.notice(courier, world.revoke(a, stolen)))
+    assert Verdicts(store).standing(stolen.key) == "revoked"
 
 
 @HOLDERS

@@ -65,6 +65,11 @@ pub trait DeviceExt: Borrow<Device> {
         listing::pending_facts(self.borrow())
     }
 
+    /// The notices that are neither valid nor pending, such as those with a wrong `via`. Their revocations count.
+    fn stray_notices(&self) -> Result<Vec<Fact>, Error> {
+        listing::stray_notices(self.borrow())
+    }
+
     /// The next part of a bundle of all accepted facts. Zero is the start.
     fn export(&self, after: u64) -> Result<ExportPart, Error> {
         export::export(self.borrow(), after)

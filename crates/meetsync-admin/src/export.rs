@@ -69,10 +69,12 @@ pub fn export(device: &Device, after: Position) -> Result<ExportPart, Error> {
     while bytes < PART_BYTES
         && let Some(record) = records.next().transpose()?
     {
-        if !took_effect(&record)? {
-            continue;
-        }
-        for fact in accepted(&trust, record)? {
+        let facts = if took_effect(&record)? {
+            accepted(&trust, record)?
+        } else {
+            accepted_revocation(&trust, &record)?
+        };
+        for fact in facts {
             bytes += fact.bytes().len();
             part.push(fact);
         }
@@ -100,15 +102,21 @@ pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExp
 
 /// What is exported for a valid record: a live fact, with its key's revocation if it is an enrollment; or else the
 /// revocation that it is or carries, if that is accepted.
-fn accepted(trust: &Trust, Record { fact, at, .. }: Record) -> Result<Vec<Fact>, Error> {
-    let view = trust.view();
-    if fact.via().is_some() && trust.is_live(&view.chain_of(&fact)?)? {
+fn accepted(trust: &Trust, record: Record) -> Result<Vec<Fact>, Error> {
+    let (view, fact) = (trust.view(), &record.fact);
+    if fact.via().is_some() && trust.is_live(&view.chain_of(fact)?)? {
         let revocation =
             fact.as_enrollment().map_or(Ok(None), |enrollment| view.revocation(&enrollment.key))?;
-        return Ok([fact].into_iter().chain(revocation).collect());
+        return Ok([record.fact].into_iter().chain(revocation).collect());
     }
+    accepted_revocation(trust, &record)
+}
+
+/// The revocation in a record, which may be a notice that is not valid, if it is the first of an enrolled key.
+fn accepted_revocation(trust: &Trust, record: &Record) -> Result<Vec<Fact>, Error> {
+    let (view, fact) = (trust.view(), &record.fact);
     let Some(key) = fact.revoked_key() else { return Ok(Vec::new()) };
-    let is_accepted = view.revoking(&key)?.is_some_and(|first| first.at == at) && view.is_enrolled(&key)?;
+    let is_accepted = view.is_first_to_revoke(record)? && view.is_enrolled(&key)?;
     Ok(fact.revocation().filter(|_| is_accepted).into_iter().cloned().collect())
 }
 

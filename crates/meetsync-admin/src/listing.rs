@@ -46,3 +46,8 @@ pub fn pending_facts(device: &Device) -> Result<impl Iterator<Item = Result<Fact
     let view = device.ledger().store().view()?;
     Ok(view.pending()?.into_keys().map(move |at| Ok(view.read(at)?.fact)))
 }
+
+pub fn stray_notices(device: &Device) -> Result<Vec<Fact>, Error> {
+    let overdue = device.trust()?.view().overdue()?;
+    Ok(overdue.into_iter().filter(|fact| fact.revocation().is_some()).collect())
+}

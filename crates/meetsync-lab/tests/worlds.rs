@@ -67,8 +67,8 @@ fn the_catalog_gives_the_answers_of_the_plain_model() {
         let facts = bytes.iter().map(verified).collect_vec();
         for share in [1.0, 0.99, 0.9, 0.9, 0.7, 0.7, 0.5] {
             let model = Model::of(&charter, facts.iter().flatten().filter(|_| random.random_bool(share)));
-            let held: &FactSet =
-                &model.valid.keys().map(|id| catalog.find(id).unwrap()).chain([CHARTER]).collect();
+            let counted = model.valid.keys().chain(model.carried.keys());
+            let held: &FactSet = &counted.map(|id| catalog.find(id).unwrap()).chain([CHARTER]).collect();
             if share == 1.0 {
                 assert_eq!(set_of(0..catalog.end()) - held, *catalog.invalid());
             }

@@ -16,6 +16,8 @@ pub struct Model {
     pub valid: Facts,
     /// Those whose `via` is missing or not valid.
     pub pending: Facts,
+    /// The revocations that count although their notices are not valid.
+    pub carried: Facts,
     pub revoked: BTreeSet<Key>,
     /// By key and enrollment.
     grants: BTreeMap<(Key, FactId), Grant>,
@@ -49,8 +51,8 @@ impl Grant {
 impl Model {
     /// It checks no signature, so `facts` must all be well signed. Their order does not matter.
     pub fn of<'a>(charter: &Fact, facts: impl IntoIterator<Item = &'a Fact>) -> Self {
-        let (valid, pending, revoked, grants) = Default::default();
-        let mut model = Self { charter: charter.clone(), valid, pending, revoked, grants };
+        let (valid, pending, carried, revoked, grants) = Default::default();
+        let mut model = Self { charter: charter.clone(), valid, pending, carried, revoked, grants };
         for root in model.terms().roots.clone() {
             let grant = Grant { role: Role::Admin, scope: Scope::ALL, allowance_mb: 0, above: Vec::new() };
             model.grants.insert((root, charter.id()), grant);
@@ -63,14 +65,26 @@ impl Model {
                 break;
             }
         }
+        model = model.carrying(left.iter().copied());
         left.retain(|fact| fact.via().is_some_and(|id| id != charter.id() && !model.valid.contains_key(&id)));
         model.pending = left.into_iter().map(|fact| (fact.id(), fact.clone())).collect();
         model
     }
 
-    /// The model of its valid facts and `more`.
+    /// Counts the revocations that `facts` are or carry, and nothing else of them.
+    pub fn carrying<'a>(mut self, facts: impl IntoIterator<Item = &'a Fact>) -> Self {
+        for revocation in facts.into_iter().filter_map(revocation_in) {
+            if let Some(key) = self.proved_key(revocation) {
+                self.revoked.insert(key);
+                self.carried.insert(revocation.id(), revocation.clone());
+            }
+        }
+        self
+    }
+
+    /// The model of its valid facts, the revocations that it carries, and `more`.
     pub fn with<'a>(&'a self, more: impl IntoIterator<Item = &'a Fact>) -> Self {
-        Self::of(&self.charter, self.valid.values().chain(more))
+        Self::of(&self.charter, self.valid.values().chain(more)).carrying(self.carried.values())
     }
 
     fn terms(&self) -> &Charter {
@@ -131,9 +145,9 @@ impl Model {
         self.valid.values().filter(|fact| fact.via().is_some() && self.is_live(fact))
     }
 
-    /// The valid ones, those in valid notices included.
+    /// The valid ones, those in notices included.
     pub fn revocations(&self) -> impl Iterator<Item = &Fact> {
-        self.valid.values().filter_map(revocation_in)
+        self.valid.values().filter_map(revocation_in).chain(self.carried.values())
     }
 
     /// The revoked keys that are roots or have a live enrollment.

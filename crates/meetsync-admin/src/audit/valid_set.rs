@@ -19,6 +19,8 @@ pub struct ValidSet {
     pub teams: Numbering<Scope>,
     pub terms: Numbering<GrantTerms>,
     pub rosters: Vec<RosterRow>,
+    /// The keys that notices revoke, whether or not those are valid.
+    pub noticed: HashSet<Number>,
     /// Pending facts, by their `via`.
     waiting: HashMap<FactId, Vec<(FactId, Position)>>,
 }
@@ -37,7 +39,7 @@ pub enum Says {
     Charter,
     Enrollment { key: Number, terms: Number },
     Revocation { key: Number },
-    Notice { key: Number },
+    Notice,
     Roster,
     Unknown,
 }
@@ -73,12 +75,18 @@ impl ValidSet {
             teams: Numbering::new(),
             terms: Numbering::new(),
             rosters: Vec::new(),
+            noticed: HashSet::new(),
             waiting: HashMap::new(),
         })
     }
 
     /// Takes a well-signed record. `log` is only for reading again those that had to wait.
     pub fn offer(&mut self, record: Record, log: &View) -> Result<()> {
+        if let Body::Notice(notice) = record.fact.body()
+            && let Some(key) = self.revoked_by(&notice.revocation)
+        {
+            self.noticed.insert(self.keys.number(&key));
+        }
         let mut woken = self.consider(&record);
         while let Some((_, at)) = woken.pop() {
             woken.extend(self.consider(&log.read(at)?));
@@ -137,10 +145,7 @@ impl ValidSet {
                 let terms = GrantTerms { role: new.role, scope: new.scope.clone() };
                 Says::Enrollment { key: self.keys.number(&new.key), terms: self.terms.number(&terms) }
             }
-            Body::Notice(notice) => {
-                let key = self.revoked_by(&notice.revocation)?;
-                Says::Notice { key: self.keys.number(&key) }
-            }
+            Body::Notice(notice) => self.revoked_by(&notice.revocation).map(|_| Says::Notice)?,
             Body::Roster(roster) => {
                 (given.role == Role::Admin && given.scope.holds(&roster.team)).then_some(Says::Roster)?
             }

@@ -39,8 +39,9 @@ pub struct TeamVerdict {
 impl Verdicts {
     pub fn of(set: &ValidSet) -> Self {
         let mut revoked = vec![false; set.keys.values().len()];
+        set.noticed.iter().for_each(|key| revoked[*key as usize] = true);
         for row in &set.rows {
-            if let Says::Revocation { key } | Says::Notice { key } = row.says {
+            if let Says::Revocation { key } = row.says {
                 revoked[key as usize] = true;
             }
         }

@@ -200,7 +200,8 @@ pub enum Intake {
     /// It is valid, durable and in force.
     Stored,
     AlreadyHeld,
-    /// It is durable, but has no effect until its author's enrollment has come. A revocation is never pending.
+    /// It is durable, but has no effect until its author's enrollment has come. A revocation is never pending, and the
+    /// one in a pending notice is in force.
     Pending,
     /// It changed nothing. `code` is a name to match on, such as `badly_signed` or `unauthorised`.
     Refused {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AllowanceWarning, CallerError, Device, DiskError, Error, Staleness};
 use crate::fact::{Fact, FactId, Key, Roster, Scope};
-use crate::store::{Generation, Position};
+use crate::store::{Generation, Position, Record};
 use crate::trust::Trust;
 
 /// The most facts that one poll reads.
@@ -177,9 +177,11 @@ impl Watcher {
         let view = trust.view();
         let (mut events, cursor) = match self.place {
             Some((generation, cursor)) if generation == view.generation() => {
-                let (facts, next) =
-                    view.arrivals(cursor, FACTS_PER_POLL)?.ok_or(CallerError::UnknownCursor)?;
-                (events_of(&trust, &facts)?, next)
+                let took_effect = view.took_effect()?;
+                let is_news = |record: &Record| Ok(took_effect(record)? || view.is_first_to_revoke(record)?);
+                let (records, next) =
+                    view.page(cursor, FACTS_PER_POLL, is_news)?.ok_or(CallerError::UnknownCursor)?;
+                (events_of(&trust, &records)?, next)
             }
             _ => {
                 self.reported = Reported::default();
@@ -226,7 +228,7 @@ impl Reported {
 }
 
 /// Revocations first, then rosters, then what was left out.
-fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
+fn events_of(trust: &Trust, records: &[Record]) -> Result<Vec<Event>, Error> {
     let mut counts = HashMap::new();
     let mut fits = |fact: &Fact| {
         let count = counts.entry((fact.author(), fact.kind() as u8)).or_insert(0);
@@ -235,10 +237,10 @@ fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
     };
     let mut events = Vec::new();
     let mut revocations = Vec::new();
-    for fact in facts {
+    for record @ Record { fact, .. } in records {
         // Anyone can repeat another's revocations in notices, so a notice counts only if it is what revoked the key.
         if let Some((revocation, key)) = fact.revocation().zip(fact.revoked_key())
-            && (revocation == fact || trust.view().revoking(&key)?.is_some_and(|first| first.fact == *fact))
+            && (revocation == fact || trust.view().is_first_to_revoke(record)?)
         {
             revocations.push((revocation, key));
         }
@@ -247,7 +249,7 @@ fn events_of(trust: &Trust, facts: &[Fact]) -> Result<Vec<Event>, Error> {
     for (fact, key) in distinct.filter(|(fact, _)| fits(fact)).unique_by(|(_, key)| *key) {
         events.push(Event::KeyRevoked { key, by: fact.author(), id: fact.id() });
     }
-    let rosters = facts.iter().filter_map(|fact| Some((fact, fact.as_roster()?)));
+    let rosters = records.iter().filter_map(|Record { fact, .. }| Some((fact, fact.as_roster()?)));
     for (fact, roster) in rosters.filter(|(fact, _)| fits(fact)) {
         let event = roster_event(trust, fact, roster)?;
         events.extend(event.filter(|event| !events.contains(event)));

@@ -9,9 +9,10 @@ pub enum Intake {
     Stored,
     /// The store had it before.
     AlreadyHeld,
-    /// It is durable, but has no effect and is not passed on until its `via` has come.
+    /// It is durable, but has no effect and is not passed on until its `via` has come. But the revocation in a notice
+    /// is in force at once.
     Pending,
-    /// It changed nothing.
+    /// It changed nothing, unless it is a notice with a wrong `via`: the revocation in that is in force.
     Refused(Refusal),
 }
 

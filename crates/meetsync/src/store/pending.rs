@@ -62,6 +62,7 @@ impl View {
 
     /// Whether the fact that this entry waited for is now held.
     fn has_come(&self, fields: &[u8]) -> Result<bool> {
-        fields.first_chunk().map_or(Ok(false), |missing| Ok(self.get(&FactId(*missing))?.is_some()))
+        let Some(via) = fields.first_chunk().copied().map(FactId) else { return Ok(false) };
+        Ok(via == self.network || self.get(&via)?.is_some())
     }
 }

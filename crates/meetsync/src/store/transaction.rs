@@ -72,7 +72,7 @@ impl WriteTransaction<'_> {
         self.stage(Record { is_of_member: true, ..self.record_of(fact) })
     }
 
-    /// Keeps a fact whose `via` is missing. It has no effect until it is added again.
+    /// Keeps a fact that is not valid, or not yet. Until it is added again, only a revocation within it has any effect.
     pub fn add_pending(&mut self, fact: &Verified) -> Result<()> {
         self.stage(Record { pending: true, ..self.record_of(fact) })
     }

@@ -4,6 +4,7 @@ mod case;
 mod replay;
 mod world;
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 
 use rayon::prelude::*;
@@ -49,7 +50,9 @@ fn compaction_changes_no_verdict_after_facts_that_bring_their_chains() {
         let rest = &case.whole.valid - &case.part.holds;
         let with_chains =
             rest.into_iter().flat_map(|place| successors(Some(place), |place| case.via(*place)));
-        let replay = compacted(case, world, Order::Shuffled).given(&with_chains.collect(), Order::Shuffled);
+        // A notice that is not valid revokes too, so the facts that have no chain come as well.
+        let further = &with_chains.collect::<BTreeSet<_>>() | &(&case.whole.holds - &case.part.holds);
+        let replay = compacted(case, world, Order::Shuffled).given(&further, Order::Shuffled);
         assert_eq!(replay.verdicts(), case.whole.verdicts, "case {}", case.seed);
     });
 }

@@ -131,6 +131,7 @@ impl AddSummary {
             format!("{stored} stored, {held} held already, {pending} pending, {refused} refused.\n");
         if self.pending > 0 {
             text += "A pending fact is kept, and takes effect once its author's enrollment arrives.\n";
+            text += "The revocation in a pending notice is in force already.\n";
         }
         for refusal in &self.refusals {
             text += &format!("Fact {} was refused: {}\n", refusal.index + 1, refusal.message);

@@ -57,7 +57,7 @@ impl ConcurrentChanges {
 }
 
 fn facts_from_elsewhere(context: &ExchangeContext, view: &View) -> u64 {
-    view.len().wrapping_sub(context.inbox.facts)
+    view.changes().wrapping_sub(context.inbox.facts)
 }
 
 /// Whether a change follows from a revocation that the follower has sent.

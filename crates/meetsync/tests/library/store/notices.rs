@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Kind, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{Event, Standing};
+use meetsync::{Event, Intake, Refusal, Settings, Standing};
 use meetsync_admin::{DeviceExt, UrgentChoice};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots};
@@ -153,17 +153,17 @@ fn a_repair_finds_the_revocation_in_a_notice_live_or_not() {
     }
 }
 
-/// The notice then waits for its `via`, and has no effect.
+/// A notice whose `via` is lost waits for it, and still revokes.
 #[test]
 fn the_second_copy_restores_the_revocation_of_a_notice_whose_via_is_lost_or_whose_store_is() {
     let (fixture, copy) = (Fixture::new(), empty());
     let phone = Phone::with_copy(empty(), copy.clone(), &fixture.root, settings()).holding(&fixture.facts());
     let (segment, offset) = tamper::locate(&*phone.disk, &fixture.coordinator.enrollment());
     tamper::spoil_byte(&*phone.disk, &segment, offset);
-    for store in [&*phone.disk, &*empty()] {
+    for (store, without_copy) in [(&*phone.disk, Standing::Revoked), (&*empty(), Standing::Unknown)] {
         let unguarded = Phone::on(tamper::copy_of(store), &fixture.root, settings());
         unguarded.tidy();
-        assert_eq!(unguarded.standing(fixture.tablet.key()), Standing::Unknown);
+        assert_eq!(unguarded.standing(fixture.tablet.key()), without_copy);
         let phone =
             Phone::with_copy(tamper::copy_of(store), tamper::copy_of(&*copy), &fixture.root, settings());
         phone.tidy();
@@ -227,4 +227,86 @@ fn notices_of_an_admins_old_revocations_are_no_news_and_do_not_crowd_out_its_nex
     let phone = Phone::of(&root).holding(&[&tablet.chain[..], &thief.chain, &old].concat());
     let facts = old.iter().map(|old| thief.notice(old)).chain([revocation.clone()]).collect_vec();
     assert_eq!(events(&phone, &facts), [revoked(&revocation)]);
+}
+
+/// A notice by a key whose enrollment nobody else has, and that enrollment.
+fn couriers_notice(root: &Member, revocation: &Fact) -> (Fact, Fact) {
+    let courier = root.enroll("courier", Role::Device, "s");
+    (courier.notice(revocation), courier.enrollment())
+}
+
+#[test]
+fn the_revocation_in_a_pending_notice_is_kept_and_passed_on_like_any_other() {
+    let Fixture { root, tablet, revocation, .. } = Fixture::new();
+    let [_, second, third] = roots();
+    for (victim, revocation) in [(&tablet, revocation), (&third, third.revoke(&third))] {
+        let (notice, via) = couriers_notice(&root, &revocation);
+        let copy = empty();
+        let phone = Phone::with_copy(empty(), copy.clone(), &root, settings()).holding(&tablet.chain);
+        assert_eq!(events(&phone, std::slice::from_ref(&notice)), [revoked(&revocation)]);
+        assert_eq!((phone.status().unwrap().pending_facts, phone.fact(&revocation.id()).unwrap()), (1, None));
+        let assert_revoked = |phone: &Phone| {
+            assert_eq!(phone.standing(victim.key()), Standing::Revoked);
+            phone.sound_audit();
+        };
+
+        assert_revoked(&Phone::with_copy(empty(), tamper::copy_of(&*copy), &root, settings()));
+        assert_revoked(&Phone::of(&second).holding(&phone.export(0).unwrap().facts));
+        assert_revoked(&Phone::of(&second).holding(&phone.export_urgent(&Default::default()).unwrap().facts));
+        let peer = Phone::caught_up(&second);
+        meet(&peer, &phone);
+        assert_revoked(&peer);
+
+        let alone = Phone::on(tamper::copy_of(&*phone.disk), &root, settings());
+        let junk = root.enroll("junk", Role::Device, "s");
+        alone.add(&[
+            junk.enrollment(),
+            junk.enroll("below", Role::Subkey, "s").enrollment(),
+            root.revoke(&junk),
+        ]);
+        assert_eq!(alone.compact(&mut |_, _| {}).unwrap().dropped_facts, 1);
+        tamper::remove_index(&*alone.disk);
+        let alone = alone.restart();
+        alone.tidy();
+        assert_revoked(&alone);
+
+        assert_eq!(events(&phone, &[via]), []);
+        assert_revoked(&phone);
+    }
+}
+
+#[test]
+fn a_notice_with_a_wrong_via_revokes_in_either_order() {
+    let Fixture { root, admin, tablet, revocation, .. } = Fixture::new();
+    let mut courier = root.enroll("courier", Role::Device, "s");
+    for chain in [admin.chain.clone(), Vec::new()] {
+        courier.chain = chain;
+        let notice = [courier.notice(&revocation)];
+        let [first, second] = [(); 2].map(|()| Phone::of(&root));
+        first.add(&notice);
+        first.add(&tablet.chain);
+        second.add(&tablet.chain);
+        assert!(matches!(second.add(&notice)[..], [Intake::Refused(Refusal::Unauthorised(_))]));
+        assert_eq!(first.sound_audit(), second.sound_audit());
+        let second = second.restart();
+        assert_eq!(
+            (second.standing(tablet.key()), second.status().unwrap().pending_facts),
+            (Standing::Revoked, 0)
+        );
+        assert_eq!(second.stray_notices().unwrap(), notice);
+    }
+}
+
+#[test]
+fn the_cap_on_pending_facts_keeps_out_only_a_notice_that_revokes_nobody_new() {
+    let Fixture { root, coordinator, admin, tablet, revocation, .. } = Fixture::new();
+    let courier = root.enroll("courier", Role::Device, "s");
+    let phone = Phone::on(empty(), &root, Settings { max_pending_facts: 1, ..settings() });
+    let notices =
+        [coordinator.revoke(&admin), revocation, admin.revoke(&tablet)].map(|one| courier.notice(&one));
+    assert_eq!(
+        phone.add(&notices),
+        [Intake::Pending, Intake::Pending, Intake::Refused(Refusal::TooManyPending)]
+    );
+    assert_eq!(phone.standing(tablet.key()), Standing::Revoked);
 }

@@ -8,7 +8,6 @@ use meetsync_testkit::network::give;
 use super::support::{assert_no_yes, complete, device};
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 9.
 fn a_notice_that_waits_for_its_authors_enrollment_still_revokes() {
     let net = Network::new();
     let (stolen, courier) = (&net.teams[0][4], net.enroll(&net.teams[1][0], Role::Device));
@@ -21,7 +20,6 @@ fn a_notice_that_waits_for_its_authors_enrollment_still_revokes() {
 
 /// `proof/examples/Limits.v` has this as `a_notice_finds_its_chain_dropped`.
 #[test]
-#[should_panic(expected = "left: Trusted")] // Known issue: bug 9.
 fn two_devices_that_were_handed_the_same_facts_agree_although_one_has_compacted() {
     let net = Network::new();
     let (stolen, author) = (&net.teams[1][4], &net.teams[0][4]);

@@ -186,7 +186,7 @@ impl Leader {
         }
         self.start_tasks(context)?;
         if self.open.is_empty() && !self.has_finished && !context.progress.is_complete() {
-            if !self.is_same && self.sweeps.is_due(context, context.view()?.len()) {
+            if !self.is_same && self.sweeps.is_due(context, context.view()?.changes()) {
                 for span in context.progress.open_spans() {
                     self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
                 }

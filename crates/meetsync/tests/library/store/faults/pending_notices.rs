@@ -43,7 +43,6 @@ fn a_notice_by_a_cut_off_key_revokes() {
 }
 
 #[test]
-#[should_panic(expected = "!trusts_the_thief(true)")] // Known issue: bug 9.
 fn it_does_so_after_a_compaction_too() {
     assert!(!trusts_the_thief(true));
 }
