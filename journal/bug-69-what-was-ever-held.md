@@ -14,7 +14,7 @@ With [bug 1](bug-01-every-revocation-is-kept-twice.md), `RevocationKept` and `ju
 **That check counts, and fails no seed,** since such yeses are still given. In the 3,000 seeds from 72,000,000, at `cca8ac9`:
 
 - 923 answers, by chance the same figure, came from devices with no second copy, or with one that had been damaged. Half the simulator's devices have none. The program always keeps one.
-- One seed, 72000109, had such a yes beside a sound copy. A call had died after storing the revocation, the next start showed the key as revoked, and the store was wiped before maintenance had copied it. That is what is left of [bug 12](bug-12-the-copy-beside-a-failing-job.md). The way is to copy it before the start answers.
+- One seed, 72000109, had such yeses beside a sound copy. A call had died after storing the revocation, the next start showed the key as revoked, and the store was wiped before maintenance had copied it. That is what is left of [bug 12](bug-12-the-copy-beside-a-failing-job.md). The way is to copy it before the start answers.
 
 A device that has lost every copy, and then meets only honest witnesses that have not heard, cannot be told from a new one. The first count was not divided into such cases and those in which a thief was the witness, which are bug 17.
 
