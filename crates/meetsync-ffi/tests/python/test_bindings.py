@@ -71,11 +71,16 @@ class Meetings(NetworkTest):
         self.meet(phone, self.root)
         self.assertEqual((phone.roster("north/t1").version, phone.status().allowances), (30, []))
 
-    def test_a_wiped_device_doubts_the_branch_that_it_caught_up_from_and_a_fresh_one_does_not(self):
+    def test_a_wiped_device_doubts_the_branch_that_it_caught_up_from_and_a_fresh_one_only_waits_for_a_second_word(self):
         phone, fresh, neighbour = self.join(start=Device.open), self.join(), self.join()
         self.meet(neighbour, self.root)
         self.meet(fresh, neighbour)
-        self.assertTrue(fresh.status().confirmed and fresh.is_trusted(neighbour.key()))
+        self.assertTrue(fresh.status().confirmed and fresh.is_trusted(phone.key()))
+        with self.assertRaises(MeetsyncError.Stale) as stale:
+            fresh.verdict(neighbour.key())
+        self.assertEqual(stale.exception.why, Staleness.UNCONFIRMED(neighbour.key()))
+        fresh.declare_current()
+        self.assertTrue(fresh.is_trusted(neighbour.key()))
         self.meet(phone, neighbour)
         self.assertFalse(phone.status().confirmed)
         with self.assertRaises(MeetsyncError.Stale) as stale:
@@ -163,6 +168,7 @@ class Signing(NetworkTest):
         phone.enroll(app.consent(phone.network(), phone.key()), Role.SUBKEY, even_if_stale=True)
         self.meet(successor, self.root)
         self.meet(phone, successor)
+        self.meet(phone, self.root)  # The successor does not vouch for itself to a new device.
         phone.consent_to_successor(leaver.key(), Invitation.read(successor.invite()), Person(lambda: True))
         self.meet(phone, successor)
         status = successor.handover_status(leaver.key())
