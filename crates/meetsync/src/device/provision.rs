@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Attestation, CallerError, Error, Settings, new_store_id, open_ledger};
+use super::{Attestation, CallerError, Error, Settings, new_store_id, open_ledger, restoring};
 use crate::fact::Fact;
 use crate::ingest::{Intake, Ledger, Refusal};
 use crate::platform::{Disk, Platform};
@@ -54,9 +54,12 @@ pub fn provision(
     ledger.maintain_second_copy()?;
     // A copy that cannot be filled now is left to maintenance, and must not cost the device its snapshot.
     while let Ok(true) = ledger.maintain_second_copy() {}
+    // So may an announcement that was kept during a repair.
+    let has_read_spare = ledger.unpack_spare(&ledger.store().view()?, &restoring::unpack).is_ok();
     ledger.maintain_spare();
     let trust = ledger.trust()?;
     if let Some(attestation) = attestation
+        && has_read_spare
         && attestation.holds_for(&as_given, &ledger, &trust)?
     {
         ledger.store().mark_caught_up(trust.view())?;

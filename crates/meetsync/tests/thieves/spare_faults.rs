@@ -225,11 +225,8 @@ fn more_revocations_than_the_spare_holds_are_not_passed_over() {
     assert_no_yes_after_meetings(&scene, &tablet, &enrollments, &keys);
 }
 
-#[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7.
-fn a_carriers_announcement_is_taken_during_a_repair_after_a_thiefs_junk() {
-    let scene = Tablet::new();
-    let tablet = scene.damaged("index-");
+/// As many announcements as the spare has places.
+fn announce_junk(scene: &Tablet, tablet: &Device) {
     for junk in 0..=u8::MAX {
         let announcement = Announcement { latest: vec![junk].into(), count: 0, cells: Default::default() };
         let mut channel = channel_of(&scene.net.teams[0][4], Side::Listener);
@@ -237,6 +234,74 @@ fn a_carriers_announcement_is_taken_during_a_repair_after_a_thiefs_junk() {
         channel.read(&session.transmit().unwrap(), &mut Vec::new()).unwrap();
         session.receive(&channel.write([Message::Announcement(announcement)].into_iter()).unwrap());
     }
+}
+
+#[test]
+fn junk_during_a_repair_does_not_push_out_a_revocation_that_was_passed_over() {
+    let scene = Tablet::new();
+    let (net, (recruit, news)) = (&scene.net, revoked_recruit(&scene));
+    let tablet = scene.set_up(&net.filler(300));
+    scene.store.fill_up();
+    meet(&device(net, &net.teams[20][4], &news), &tablet);
+    drop(tablet);
+    let index = scene.store.list().unwrap().into_iter().filter(|name| name.starts_with("index-"));
+    index.for_each(|name| scene.store.remove(&name).unwrap());
+    scene.store.make_room();
+    let tablet = scene.start();
+    tablet.status().unwrap_err();
+    announce_junk(&scene, &tablet);
+    maintain(&tablet);
+    assert_no_yes_after_meetings(&scene, &tablet, &news[..1], &[recruit]);
+}
+
+/// The meeting comes before maintenance has noticed the room.
+#[test]
+fn a_revocation_that_was_passed_over_before_a_restart_crosses_in_the_first_meeting_with_room() {
+    let scene = Tablet::new();
+    let (net, (recruit, news)) = (&scene.net, revoked_recruit(&scene));
+    let tablet = scene.set_up(&[]);
+    scene.store.fill_up();
+    meet(&device(net, &net.teams[20][4], &news), &tablet);
+    drop(tablet);
+    let (tablet, peer) = (scene.start(), device(net, &net.teams[22][4], &news[..1]));
+    scene.store.make_room();
+    meet(&tablet, &peer);
+    assert!(is_revoked(&peer, &recruit));
+}
+
+#[test]
+fn a_thiefs_snapshot_does_not_catch_up_a_device_that_heard_of_its_revocation_during_a_repair() {
+    for provenance in [Provenance::ThisMachine, Provenance::Outside] {
+        let (scene, snapshot) = (Tablet::new(), Arc::new(FaultyDisk::default()));
+        meet(&scene.carrier(), &scene.damaged("index-"));
+        device(&scene.net, scene.stolen(), &[]).snapshot(&*snapshot).unwrap();
+        scene.store.restore(Default::default());
+        let platform = scene.platform(Arc::new(scene.store.clone()), Arc::new(scene.copy.clone()));
+        meetsync::provision(&platform, snapshot, provenance, &settings(), &mut |_, _| {}).unwrap();
+        let tablet = scene.start();
+        assert!(is_revoked(&tablet, scene.stolen()) && !tablet.status().unwrap().caught_up);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has to catch up again")] // Known issue: bug 2.
+fn a_thiefs_junk_on_a_full_disk_stops_no_answer_outside_its_subtree_after_a_restart() {
+    let scene = Tablet::new();
+    let (net, (_, enrollments, junk)) = (&scene.net, scene.junk());
+    let tablet = scene.set_up(&enrollments);
+    scene.store.fill_up();
+    meet(&device(net, &net.teams[0][4], &[enrollments, junk].concat()), &tablet);
+    drop(tablet);
+    scene.store.make_room();
+    assert!(scene.start().status().unwrap().caught_up, "it has to catch up again");
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7.
+fn a_carriers_announcement_is_taken_during_a_repair_after_a_thiefs_junk() {
+    let scene = Tablet::new();
+    let tablet = scene.damaged("index-");
+    announce_junk(&scene, &tablet);
     meet(&scene.carrier(), &tablet);
     maintain(&tablet);
     assert_no_yes_after_meetings(&scene, &tablet, &[], &[scene.stolen().clone()]);

@@ -215,7 +215,8 @@ impl Entries {
         };
         let (unsorted, mut sorted) = (with(&[Why::Unsorted]), with(&[Why::PassedOver]));
         let declined = with(&[Why::Declined, Why::Uncopied]);
-        let is_within_share = sorted.len() * PASSED_OVER_SHARE <= newest && declined.len() > sorted.len();
+        let is_within_share =
+            sorted.len() * PASSED_OVER_SHARE <= newest && declined.len().max(unsorted.len()) > sorted.len();
         if sorted.is_empty() || is_within_share {
             sorted = declined;
             if unsorted.len() >= sorted.len() {

@@ -39,7 +39,7 @@ pub(super) struct Spare {
     owes_acknowledged: AtomicBool,
     /// The disk failed the last attempt to store what waits here.
     has_failed: AtomicBool,
-    /// A revocation has been passed over, and no meeting has begun with room since.
+    /// A revocation that was passed over, in this run or an earlier one, may have yet to reach the store.
     has_passed_over: AtomicBool,
     /// The uptime, in seconds, from which maintenance is due.
     due_at: AtomicU64,
@@ -103,9 +103,7 @@ impl Ledger {
                     .push(Entry::new(Content::Revocation(Why::PassedOver, Fact::clone(revocation)), subtree));
             }
         }
-        let is_any = !entries.is_empty();
         self.keep(entries);
-        self.spare.has_passed_over.fetch_or(is_any, Ordering::Relaxed);
     }
 
     /// As [`Self::note_passed_over`], for revocations that came with their keys' enrollments while the store could not
@@ -201,6 +199,8 @@ impl Ledger {
         self.spare.has_unexamined.store(has_unexamined, Ordering::Release);
         let is_owed = |entry: &Entry| !entry.is_examined && entry.content.why() == Why::Acknowledged;
         self.spare.owes_acknowledged.store(entries.list.iter().any(is_owed), Ordering::Release);
+        let has_passed_over = entries.list.iter().any(|entry| entry.content.why() == Why::PassedOver);
+        self.spare.has_passed_over.store(has_passed_over, Ordering::Relaxed);
         loaded.and_then(|()| entries.save())
     }
 
@@ -266,11 +266,7 @@ impl Ledger {
 
     /// A meeting hands over only what is in the store, and may begin before maintenance has noticed that there is room.
     pub(crate) fn store_passed_over_if_room(&self) {
-        let is_owed = &self.spare.has_passed_over;
-        if is_owed.load(Ordering::Relaxed)
-            && !self.store().is_low_on_space()
-            && is_owed.swap(false, Ordering::Relaxed)
-        {
+        if self.spare.has_passed_over.load(Ordering::Relaxed) && !self.store().is_low_on_space() {
             self.maintain_spare();
         }
     }

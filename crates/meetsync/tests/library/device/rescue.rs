@@ -73,6 +73,20 @@ fn a_wipe_does_not_make_this_devices_own_removal_pass_for_a_teammates_rescue() {
 }
 
 #[test]
+#[should_panic(expected = "he is offered his place")] // Known issue: bug 29.
+fn nor_does_a_backup_from_between_the_listing_and_that_removal() {
+    let [root, ..] = roots();
+    let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let [ana, ben] = ["ana", "ben"].map(|name| stolen.enroll(name, Role::Device, "n"));
+    let people = [&stolen, &ana, &ben].map(|member| member.enrollment());
+    let backup = Phone::of(&standby).holding(&people).holding(&[stolen.roster("n", 1, &[&ana, &ben])]);
+    // He dropped Ben before he heard of the revocation, but a meeting brings revocations first.
+    let phone = backup.holding(&[root.revoke(&stolen)]).holding(&[standby.roster("n", 2, &[&ana])]);
+    let successor = phone.successor_roster(scope("n"), ben.key(), key("fresh")).unwrap();
+    assert!(successor.was_dropped && !successor.was_listed, "he is offered his place");
+}
+
+#[test]
 fn a_handover_is_good_for_one_key_in_one_network() {
     let network = roots()[0].charter.id();
     let rescue = RescueProof::sign(&secret("old"), network, key("new")).unwrap();

@@ -48,6 +48,7 @@ fn nothing_ends_until_the_new_key_is_trusted() {
     for new in [waiting, stolen.enroll("new", Role::Device, "n"), old.clone()] {
         let phone = Phone::caught_up(&new).holding(&[old.enrollment(), root.revoke(&stolen)]);
         assert!(!retire(&phone, &old));
+        meet(&phone, &Phone::caught_up(&root));
         assert_eq!(phone.standing(old.key()), Standing::Trusted);
     }
 }
@@ -89,6 +90,7 @@ fn a_roots_secret_is_kept_until_it_is_revoked() {
     let [root, other, _] = roots();
     let phone = Phone::caught_up(&root.enroll("new", Role::Admin, "n"));
     assert!(!retire(&phone, &other));
+    meet(&phone, &Phone::caught_up(&root));
     assert_eq!(phone.standing(other.key()), Standing::Trusted);
     assert!(retire(&phone.holding(&[other.revoke(&other)]), &other));
 }
