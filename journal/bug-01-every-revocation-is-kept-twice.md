@@ -42,7 +42,7 @@ What is left: until the start that converts a store has ended, the store alone h
 ## The independent check
 
 It cut the power, killed the process or failed a write at every operation of either disk, while revocations were declined, kept only in the spare, or taken during a repair. A wipe, an old store or a second power loss followed. In 12,048 such runs no acknowledged or declined revocation was lost while the spare had places.
-It also ran seven threads against disks that failed at random, and then wiped the store. None deadlocked. Two things broke, and were mended. The mends have had no check of their own.
+It also ran seven threads against disks that failed at random, and then wiped the store. None deadlocked. Two things broke, and were mended. A second check read both mends and ran their tests, and broke neither. It did not repeat the threaded runs.
 
 - **A revocation was acknowledged with no second copy**, in at least 1 of 30 threaded runs. Between its commit and its copying, one thread failed to copy it and another rewrote the file. A commit now notices such a lapse, and adds its revocations itself. 150 runs then lost none. Test: `a_revocation_that_another_thread_…` in `thieves/spare_faults.rs`.
 - An upgraded store that was wiped before its first maintenance lost what the earlier release had not copied. The start that converts it now fills the copy, and takes that much longer. Test: `the_start_that_converts_a_store_…` in `library/frozen/stores.rs`.

@@ -40,11 +40,11 @@ What is left:
 
 ## The independent check
 
-[Bug 1's faults](bug-01-every-revocation-is-kept-twice.md#the-independent-check) cover the spare too. Three things broke, and were mended. The mends have had no check of their own. The first two tests are in `thieves/spare_faults.rs`.
+[Bug 1's faults](bug-01-every-revocation-is-kept-twice.md#the-independent-check) cover the spare too. Three things broke, and were mended. A second check ran their tests and read every way into the spare, and found no other by which a peer fills that of a sound device. The first two tests are in `thieves/spare_faults.rs`.
 
 - **A thief could overflow the spare of a device with a sound disk.** It sent 300 revocations of its subkeys and then one malformed byte. They were kept as if the disk had failed, and after its next restart the device answered nothing until it had caught up again. Now only a failure of the store sends them there. Test: `revocations_before_a_malformed_end_…`.
 - A spare that could not be allocated at the start, on a full disk, stayed so for an hour, or with no second disk until a restart. A revocation that was declined meanwhile was forgotten. Maintenance now takes the room once there is some. Test: `the_spare_takes_its_room_…`.
 - A `revoke` that failed did not say that it could still take effect. The API's error, which the program and the console show, now does, and so do the documents of the library and the bindings.
 
-Not mended: on a tight disk a thief can still overflow the spare, and so cost the device a catching up after its next restart. If both writes of the mark fail while a slot is reused, the revocation that made way is lost with no mark. That was seen in one case, with a spare of four slots.
+Not mended: on a tight disk a thief can still overflow the spare, and so cost the device a catching up after its next restart. `a_thiefs_junk_on_a_full_disk_…` is marked as expected to fail. If both writes of the mark fail while a slot is reused, the revocation that made way is lost with no mark. That was seen in one case, with a spare of four slots.
 The replaced tests and checks pinned the bug, and the new ones are as strict.

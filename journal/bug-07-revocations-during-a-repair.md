@@ -33,7 +33,7 @@ A store that a bad sector keeps from opening at all hears nothing.
 
 ## The independent check
 
-Three things broke, and were mended. The mends have had no check of their own. The tests are in `thieves/spare_faults.rs`.
+Three things broke, and were mended. A second check read them and ran their tests. What it broke with a kept announcement is in [bug 3](bug-03-tight-disks-and-crowds.md#the-independent-check) and [bug 21](bug-21-a-thiefs-snapshot.md#the-independent-check). The tests are in `thieves/spare_faults.rs`.
 
 - **The revocation of a key that had been handed over was still forgotten**, if the repair lost the key's enrollments. It is announced whole, so it was unpacked at once and dropped as a stranger's. The announcement now waits for the key. Test: `an_announced_revocation_waits_…`.
 - A revocation that was acknowledged during a repair was found in the second copy afterwards, and taken as proof of a loss. So the device had to catch up again, though it had lost nothing. Test: `a_revocation_that_is_acknowledged_during_a_repair_…`.

@@ -29,5 +29,5 @@ Up to eight enrollments of the reserve.
 ## The independent check
 
 A device that has declined its own admin's revocation is excluded after a restart too. One thing broke, in seed 84001128 of the simulator: a device that showed the chain from its credentials left out the revocation that it held of a key on it. So a peer trusted a revoked key until more of the meeting had passed.
-It now shows that too. The mend has had no check of its own. Test: `a_device_with_no_room_for_its_own_chain_shows_it_…` in `thieves/spare_faults.rs`.
+It now shows that too. A second check read the mend and ran its test, and found nothing. Test: `a_device_with_no_room_for_its_own_chain_shows_it_…` in `thieves/spare_faults.rs`.
 The replaced test and judge pinned the bug, and the new ones are as strict.

@@ -22,5 +22,5 @@ It does the copy's jobs before it returns that error. `provision` does them all,
 
 ## The independent check
 
-`provision` now failed if the second disk was full, with the store in place and not caught up. It leaves the filling to maintenance then. The mend has had no check of its own. Test: `a_snapshot_is_provisioned_although_…` in `thieves/spare_faults.rs`.
+`provision` now failed if the second disk was full, with the store in place and not caught up. It leaves the filling to maintenance then. A second check ran its test, and read that a failure to restore from the copy still fails `provision`. Test: `a_snapshot_is_provisioned_although_…` in `thieves/spare_faults.rs`.
 What is left does end in a wrong yes, if the store is wiped before that maintenance: see [bug 69](bug-69-what-was-ever-held.md), whose `found/forgetting.rs` has it as an expected failure.

@@ -52,10 +52,11 @@ Not forced, and not done: an admin's allowance of under 150 KB can decline a ros
 It ran the random search on 400 seeds, and on 200 of a variant with revoked deputies, raises and mixed allowances. No roster's verdict split. Two seeds of the variant ended while an enrollment that no device held was still awaited, as the rule says. These broke:
 
 - **A lost fact was awaited for good** by a device that met only after each morning's boot: it refused on 30 of 30 days. The check and the author found the same cause and the same mend (point 2), and `awaited.rs` now has that scene.
-  An earlier boot's uptime could still be taken off the wait (seed 72001311). That is mended too, with no check of its own.
+  An earlier boot's uptime could still be taken off the wait (seed 72001311). That is mended too. A second check ran its test, and by reading found no way to count more time than has passed.
   The simulator's healing now has devices do their maintenance after the period that it lets pass. That is fair, since no device can count time in which it is never called before a new boot.
 - **A revocation that a tight disk had passed over with its key's enrollment stayed behind** in a meeting that began once there was room, but before maintenance had noticed. The device then said no, and its peer yes (3 of those 600 seeds).
-  A meeting now first stores it (`lasting.rs`). That mend has had no check of its own. One that a wholly full or failing disk has declined still travels only once maintenance has stored it, and meanwhile the device is no witness for that key.
+  A meeting now first stores it (`lasting.rs`). A second check found that a restart undid that mend, since only memory knew that one was waiting. The spare itself now says so, which has had no check of its own (`a_revocation_that_was_passed_over_before_a_restart_…` in `thieves/spare_faults.rs`).
+  One that a wholly full or failing disk has declined still travels only once maintenance has stored it, and meanwhile the device is no witness for that key.
 
 **Left:** a stolen deputy can fill its team, revoke the puppet that did it, and fill it again. Its own revocation then makes no room. The team, and the denial of unknown keys, stay refused until one raise or a compaction of each device.
 Forgiving more does not help while a deputy is forgiven as much as its sponsor. `sponsors.rs` has it as a test that is expected to fail, beside one of the raise.

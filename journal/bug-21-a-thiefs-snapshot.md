@@ -18,5 +18,7 @@ The refusal comes only after the whole snapshot has been verified.
 
 ## The independent check
 The same harm came by a whole bundle. A device that had not caught up, and whose disk had declined a thief's revocation, was confirmed by that thief's bundle or by its puppet's.
-A signer now counts for nothing if a revocation on its chain may have been declined, for snapshots too (`library/device/export.rs`). That mend has had no check of its own.
+A signer now counts for nothing if a revocation on its chain may have been declined, for snapshots too (`library/device/export.rs`).
+A second check broke that for the library's `provision`: it did not unpack an announcement that was kept during a repair, so the snapshot of the thief whom that revoked caught the device up.
+It does now, and if the spare cannot be read the device does not catch up. That mend has had no check of its own. Test: `a_thiefs_snapshot_does_not_catch_up_…` in `thieves/spare_faults.rs`.
 By reading, the bindings provision with the second copy, and a signer with a second live chain is rightly trusted.

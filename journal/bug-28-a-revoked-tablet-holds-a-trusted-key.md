@@ -40,7 +40,7 @@ What is left:
 
 ## The independent check
 
-Two things broke, with real processes. Their mends have had no check of their own.
+Two things broke, with real processes. A second check read their mends and ran their tests, and broke neither.
 
 1. **An admin's key revoked itself, and cut off her team.** It had been promoted with `--keep-key`, her store was put back to before that, and she moved with a welcome. A disk cannot prove that it is not an old copy.
    Now the revocation is signed and the secret erased as before, but the revocation is held in the store's file `retiring` until a meeting has run to its end. It is dropped if the key then shows as an admin's.
@@ -52,7 +52,7 @@ A guardian who has moved could not cosign in the earlier release either, but by 
 
 The narrowed judge of `stories.py` is right: a device must keep the only key that works.
 
-**Tests that were replaced** by the first mend, which need a check. Each expected the revocation before any peer had vouched for the store, a state that cannot be told from the restored admin's.
+**Tests that were replaced** by the first mend. Each expected the revocation before any peer had vouched for the store, a state that cannot be told from the restored admin's.
 
 | test | now |
 | --- | --- |
@@ -60,7 +60,11 @@ The narrowed judge of `stories.py` is right: a device must keep the only key tha
 | `test_a_rescue_can_be_shown_again_…` in `test_enrolling.py` | Two meetings, and the same assertions |
 | `library/device/retiring.rs` | A meeting comes first. The cases in which nothing may be revoked have one too, so that they do not pass by the wait alone |
 
+The second check agrees that they had to go, and planted six faults in `retiring.rs` to try the new ones. They caught five, among them a held revocation that is not written, or is struck out before it is stored.
+`a_key_above_the_new_one_is_not_revoked` had become empty, since a subkey gets no meeting. It now makes that key a member first, and catches the sixth. Two more cases got the meeting that they lacked.
+
 **It costs** a device that moves with a welcome one more meeting before others hear that its old key is revoked. If it is wiped before that, the key is only erased.
 
-**What is left:** if the whole folder is replaced by a backup from before the promotion, and the first peer has not heard of the promotion either, the key still revokes itself. An app needs only its store put back for that. Nothing on either device can tell, so only never revoking would close it.
-`test_neither_her_folder_nor_her_first_meeting_knows_of_it` is expected to fail.
+**What is left:** a folder that is put back now shows as a copy by [its seals](bug-17-coming-back.md), and then the key is only erased. So `RestoredAdmin` passes in full, and is run again with no seals, as from an earlier release or an image of the disk.
+If such a backup is from before the promotion, and the first peer has not heard of the promotion either, the key still revokes itself. Nothing on either device can tell, so only never revoking would close it.
+`RestoredAdminWithNoSeals.test_neither_her_folder_nor_her_first_meeting_knows_of_it` is expected to fail.

@@ -30,13 +30,13 @@ Members whom only a fallen roster lists are still not carried over, since a thie
 
 ## The independent check
 
-Two ways still put a dropped member back. Their mends have had no check of their own.
+Two ways still put a dropped member back. A second check read their mends and the one below, and ran their tests. It broke none.
 
 1. An admin dropped a member before he had heard of the fall, and was then wiped. The revocation came back before the rosters, so his removal passed for a roster signed since. The exemption now needs a roster that lists the key to have come before the revocation. Test: `a_wipe_does_not_make_…` in `library/device/rescue.rs`.
 2. The console looked only once, and only at the old key's own scope. A removal after the question, or from another team, was undone unseen. It now looks again at the team that is to be signed, and asks for a tick. Test: "a rescue puts no member back unseen" in `showing.test.js`.
 
 A story also showed that a move to another team's admin, with `--yes` and no `--scope`, signed the enrollment and then failed on the old team's roster, with no welcome. The earlier release did so too. That roster is no longer offered. Test: `test_moving.AnotherTeam`.
 
-A store that is put back to between the two rosters gets the facts in the very order of a teammate's rescue, so there the member is still offered his place, with a question unless `--yes` is given.
+A store that is put back to between the two rosters gets the facts in the very order of a teammate's rescue, so there the member is still offered his place, with a question unless `--yes` is given. `nor_does_a_backup_from_between_…` in `library/device/rescue.rs` is expected to fail.
 
 The replaced test was wrong, since a handover may bring the cut-off member back, and the new one is as strict.

@@ -18,4 +18,8 @@ A key is waited for to sign again only if it, or a key between it and the leaver
 
 ## What it cost
 
-A few look-ups for each key that is waited for. It has had no independent check.
+A few look-ups for each key that is waited for.
+
+## The independent check
+
+The test fails with the fix taken out. By reading, a key only moves from one list to the other, so no handover counts as complete that did not before. The stories were not run again.

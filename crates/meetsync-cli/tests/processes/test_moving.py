@@ -83,9 +83,21 @@ class RestoredAdmin(ProcessTest):
     def test_her_first_meeting_tells_her_of_it(self):
         self.move_to(self.root, lost=self.alma.dir)
 
-    @known_issue(28, "her team is cut off")
     def test_neither_her_folder_nor_her_first_meeting_knows_of_it(self):
         self.move_to(self.cora.serve(), lost=self.alma.dir)
+
+
+class RestoredAdminWithNoSeals(RestoredAdmin):
+    """Nothing shows that the backup is a copy, as with one of an earlier release or an image of the whole disk."""
+
+    def setUp(self):
+        super().setUp()
+        for seal in list((self.home / "backup").rglob("seal")):
+            seal.unlink()
+
+    @known_issue(28, "her team is cut off")
+    def test_neither_her_folder_nor_her_first_meeting_knows_of_it(self):
+        super().test_neither_her_folder_nor_her_first_meeting_knows_of_it()
 
 
 class AnotherTeam(ProcessTest):

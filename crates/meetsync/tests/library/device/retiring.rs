@@ -81,8 +81,13 @@ fn a_key_above_the_new_one_is_not_revoked() {
     let new = old.enroll("new", Role::Subkey, "n");
     let phone = Phone::caught_up(&new);
     assert!(retire(&phone, &old));
-    meet(&phone, &Phone::caught_up(&root));
     assert_eq!(phone.standing(new.key()), Standing::Trusted);
+
+    // A subkey gets no meeting, so a revocation that was held back would show only once it is a member.
+    let member = root.enroll_on(0, new.secret.clone(), Role::Device, scope("n"), Guardians::default());
+    let phone = phone.holding(&[member.enrollment()]);
+    assert!(meet(&phone, &Phone::caught_up(&root))[0].witnessed);
+    assert_eq!(phone.standing(old.key()), Standing::Trusted);
 }
 
 #[test]
