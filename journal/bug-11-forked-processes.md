@@ -22,7 +22,7 @@ One `getpid` for each call and each write. An app that opens a device and then f
 A child keeps the folder locked while it lives, if its parent is killed. Processes are told apart by their ids, so a descendant that is given the id of the dead opener, or the same id in a namespace of its own, is not noticed.
 
 ## The independent check
-Every public call of the library was read for where it asks, and the first cases were run again. Two holes were mended, and the mends have had no check of their own:
+Every public call of the library was read for where it asks, and the first cases were run again. Two holes were mended, and a second check read the mends, ran `forking`, and found no fault:
 
 - **The daemon's Rust `Client` kept its connection across a fork**, so either process could read the answer to the other's question. A forked process now dials again (`forking`, which failed first).
 - `Device::is_waiting_for_disk`, which came later, took a lock without asking. That one was only read, and has no test.

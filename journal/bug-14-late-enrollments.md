@@ -35,3 +35,12 @@ The planted bug is `late-enrollment-counts-as-agreed`.
 | `meetings/requests.rs`: `a_request_can_carry_what_a_fresh_verifier_lacks`, `the_largest_request_that_can_be_signed_is_read`; `cli/access.rs`: `a_request_is_let_in_once_…` | They expected the yes that is this bug | The refusal, and then a yes for the same request after one meeting. The first also checks a carried roster |
 | `browser/tasks.test.js`, "a new device is added"; `test_hurried_use.py`, `rescue_by_sam` | They asked about a key just after enrolling it | The same question after one meeting. `showing.test.js` asked one only for its message, and no longer does |
 | `thieves/always_taken.rs` | It excused these cases as too late | No excuse |
+
+## The independent check
+
+The ways by which an enrollment can come were followed through the code: in mid-meeting from either side, in a request, under a second sponsor, behind a roster, and after a repair or a compaction, which end all agreements. No further yes was found. The simulator catches `late-enrollment-counts-as-agreed`, in 1 of 500 seeds. Two faults were found, and each test failed first. The mends have had no check of their own.
+
+- **The fix cut off a new member.** A device that had been handed over enrolls under the leaver's chain, and copied that only for a key that it would call trusted, so now only after its next meeting. If that brought the leaver's revocation, the key had no live enrollment. It now copies at once: `a_key_that_is_enrolled_after_a_handover_outlasts…` in `library/device/handover.rs`.
+- **An admin could edit a roster that the device refused to give.** Its signer's enrollment had come after the meeting with a holder of its revocation. The edit signed the thief's list again, and outlasted the thief. Signing a roster is now refused as reading it is: `a_late_admins_roster_is_not_edited…`.
+
+The replaced tests expected the yes that is this bug, and the new ones ask for more. The judges' new excuse needs an enrollment of the named key that was not held when a meeting began. Bug 72 is a third fault of this fix.

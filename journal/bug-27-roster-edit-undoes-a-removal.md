@@ -30,4 +30,4 @@ A new field, `basis`, and a new error, `changed`. The team's roster is looked up
 
 The reproductions fail with the program of `d65c0dc`, and pass now, as do the eight edits at once by all four ways. Every command and the console's page name a basis. Only an app that calls `sign_roster`, or posts none, can still replace a list that it has not read.
 
-**One more way to undo a removal was found.** An admin whose device had been handed over signed a new roster under the leaver's chain only, and copied it later. If she was stale, or the device was switched off at once, the leaver's revocation came first, and the member was back, although `handover status` had said yes. Such a device now signs a roster under all its live chains in one commit, at one more signature for each. `a_removal_after_a_handover_outlasts…` in `library/device/handover.rs` failed before that. This mend has had no check of its own. An enrollment that is signed at such a time still falls with the leaver, and its key needs a rescue.
+**One more way to undo a removal was found.** An admin whose device had been handed over signed a new roster under the leaver's chain only, and copied it later. If she was stale, or the device was switched off at once, the leaver's revocation came first, and the member was back, although `handover status` had said yes. Such a device now signs a roster under all its live chains in one commit, at one more signature for each. `a_removal_after_a_handover_outlasts…` in `library/device/handover.rs` failed before that. A second check gave her 100 further chains: she signs 16 copies, they make no conflict, and the removal outlasts the leaver (`a_roster_under_any_number_of_chains…`). An enrollment that is signed at such a time still falls with the leaver, and its key needs a rescue.

@@ -33,6 +33,6 @@ No assertion changed. These callers of `take_over` now pass the plan's basis: `t
 - **A raise after the first takeover.** Consents come one by one, so a successor accepts several times. The terms that were signed already were left out of the next plan, so a thief's wider ones were the only ones, and passed. A key that has new terms is now listed with all of them.
 - **A dropped member put back.** The plan now names as `widened` each team in which the leaver's roster lists a key that another admin's last one lacks. The question points those out, and `--yes` refuses them. So an honest addition of that kind needs a terminal, or the API.
 
-These mends have had no check of their own. The replaced tests only pass the basis.
+A second check read these mends and ran their tests, and found no fault. The replaced tests only pass the basis.
 
 What is left: `--yes` cannot tell a thief's own new keys from honest ones, or its additions to a roster that only the leaver has signed. It signs the plan as it is then, which need not be that of an earlier `--dry-run`. A thief who keeps changing the plan stops the handover, and the cure is to revoke the leaver and rescue its keys.

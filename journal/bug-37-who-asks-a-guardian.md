@@ -21,7 +21,7 @@ It cannot refuse for good: a stolen admin can revoke the guardians below it firs
 Cosigning reads the store, so it waits for a repair. A guardian who has not heard of the asker's revocation is not warned.
 
 ## The independent check
-**A guardian whose disk had declined the asker's revocation still signed without a word.** So did one that had declined the revocation of a key above the asker. Both are now refused as `revoked` or `cut_off`, and as `unknown` where so many were declined that the device no longer knows which. The test is `declined::a_guardian_is_told_of_an_askers_revocation_that_its_disk_has_declined`, which failed first. The mend has had no check of its own.
+**A guardian whose disk had declined the asker's revocation still signed without a word.** So did one that had declined the revocation of a key above the asker. Both are now refused as `revoked` or `cut_off`, and as `unknown` where so many were declined that the device no longer knows which. The test is `declined::a_guardian_is_told_of_an_askers_revocation_that_its_disk_has_declined`, which failed first. A second check read the mend and ran that test, and found no fault.
 
 The old `check_petition` did pin the bug. But the new one took its expectation from `untrusted_asker`, the function under test, and would have passed one that refused everybody or nobody. It now works that out from the standings.
 

@@ -36,7 +36,7 @@ See the next table. `droppable` excuses no more than it did. Its alarm now says 
 Nothing in the program. `droppable` may raise its alarm again.
 
 ## The independent check
-The fault that each check should catch was planted, where that could be done. Two were too wide, and have been narrowed. The narrowing has had no check of its own.
+The fault that each check should catch was planted, where that could be done. Two were too wide, and have been narrowed. A second check read the narrowing and ran its tests, and found no fault.
 
 | where | what was tried | verdict |
 | --- | --- | --- |

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::codec::ShortId;
-use super::limits::{QUIET_PROBES, SURVEY_STEPS, SURVEYS_REMEMBERED, USUAL_PARTS};
+use super::limits::{HEAD_START_STEPS, QUIET_PROBES, SURVEY_STEPS, SURVEYS_REMEMBERED, USUAL_PARTS};
 use super::progress::MeetingProgress;
 use super::transfer::prefix;
 use crate::fact::Key;
@@ -119,7 +119,16 @@ impl Survey {
             return Ok((self.unsure > 0).then(Vec::new));
         }
         self.await_answers();
-        self.take_keys(view, places).map(Some)
+        self.take_keys(view, places, SURVEY_STEPS).map(Some)
+    }
+
+    /// A few keys to go with one of the first probes, unless facts are coming. Those probes are the same in every
+    /// meeting, and a short one ends before they do.
+    pub fn head_start(&mut self, view: &View, places: &SurveyPlaces, received: u64) -> Result<Vec<ShortId>> {
+        if std::mem::replace(&mut self.received, received) != received || self.left.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.take_keys(view, places, HEAD_START_STEPS)
     }
 
     /// All that is left, if one probe will hold it. So a small survey costs no round trip.
@@ -134,14 +143,14 @@ impl Survey {
         Ok(self.unasked(&keys))
     }
 
-    fn take_keys(&mut self, view: &View, places: &SurveyPlaces) -> Result<Vec<ShortId>> {
+    fn take_keys(&mut self, view: &View, places: &SurveyPlaces, mut steps: usize) -> Result<Vec<ShortId>> {
         let mut place = match self.place.take().or_else(|| places.get(&self.peer?)) {
             Some(place) => place,
             None => self.salted_place(view)?,
         };
         // This probe's answers may not come, so the next meeting begins with it.
         self.peer.into_iter().for_each(|peer| places.set(peer, place.clone()));
-        let (mut keys, mut steps) = (Vec::new(), SURVEY_STEPS);
+        let mut keys = Vec::new();
         while let Some(first) = self.left.iter().next().filter(|_| steps > 0).cloned() {
             let ahead = self.left.iter().find(|span| place < span.end);
             let span = ahead.map_or(first, |span| place.max(span.start.clone())..span.end.clone());

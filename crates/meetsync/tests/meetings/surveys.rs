@@ -96,3 +96,55 @@ fn one_meeting_brings_the_revocations_of_all_the_keys() {
         assert!(subkeys.iter().all(|key| is_revoked(&taker, key)));
     });
 }
+
+/// So many `admins` have so many `keys` each, and their region is full on two devices, with different junk.
+fn full_region(net: &Network, admins: usize, keys: usize) -> ([Device; 2], Vec<Member>) {
+    let top = &net.coordinators[0];
+    let admins: Vec<Member> = (0..admins).map(|_| net.enroll(top, Role::Admin)).collect();
+    let below = |admin| (0..keys).map(move |_| net.enroll(admin, Role::Subkey));
+    let subkeys: Vec<Member> = admins.iter().flat_map(below).collect();
+    let history: Vec<Fact> = admins.iter().chain(&subkeys).map(Member::enrollment).collect();
+    let allowances = Allowances { region_bytes: 3_000_000, ..Allowances::default() };
+    let both = [20, 22].map(|team| {
+        let junk = (0..100).map(|_| net.sign(top, Body::Unknown { kind: 200, bytes: vec![0; 30_000] }));
+        let facts: Vec<Fact> = history.iter().cloned().chain(junk).collect();
+        net.device_with(&net.teams[team][4], &facts, Settings { allowances, ..Settings::default() })
+    });
+    net.meet(&both[0], &both[1], 120.0).assert_both(Outcome::Partial);
+    (both, subkeys)
+}
+
+/// The program exits with success after a partial meeting, and the daemon does not dial again.
+#[test]
+fn a_meeting_that_is_cut_before_it_has_asked_about_every_key_is_not_partial() {
+    both_ways(|order| {
+        let net = Network::new();
+        let ([carrier, taker], subkeys) = full_region(&net, 40, 30);
+        let stolen: Vec<&Member> = subkeys.iter().step_by(30).collect();
+        give(&carrier, &stolen.iter().map(|key| net.revoke(&net.coordinators[0], key)).collect::<Vec<_>>());
+        let [dialer, listener] = order([&carrier, &taker]);
+        for tenths in 1.. {
+            let reports = net.meet(dialer, listener, f64::from(tenths) / 10.0).reports;
+            if reports[usize::from(listener.key() == taker.key())].outcome == Outcome::Partial {
+                let left = stolen.iter().filter(|key| !is_revoked(&taker, key)).count();
+                return assert_eq!(left, 0, "after {tenths} tenths of a second");
+            }
+        }
+    });
+}
+
+/// The first probes take over a second here, and ask about the same keys each time.
+#[test]
+fn meetings_that_end_before_the_first_probes_do_cover_every_key_between_them() {
+    both_ways(|order| {
+        let net = Network::new();
+        let ([carrier, taker], subkeys) = full_region(&net, 150, 30);
+        let stolen: Vec<&Member> = subkeys.iter().step_by(30).collect();
+        give(&carrier, &stolen.iter().map(|key| net.revoke(&net.coordinators[0], key)).collect::<Vec<_>>());
+        let [dialer, listener] = order([&carrier, &taker]);
+        for _ in 0..12 {
+            net.meet(dialer, listener, 1.0).assert_both(Outcome::Cut);
+        }
+        assert_eq!(stolen.iter().filter(|key| !is_revoked(&taker, key)).count(), 0);
+    });
+}

@@ -12,7 +12,7 @@ use crate::by_hand::{Call, raw, subtree_of};
 use crate::guessing::{question, subkeys};
 use crate::leading::{REST, huge};
 use crate::probing::want_mark;
-use crate::sending::{is_facts, leading, want};
+use crate::sending::{is_facts, leading, take_all, want};
 
 /// It has no room for four subkeys of one device, and remembers many full subtrees.
 fn tight_device(net: &Network, history: &[Fact]) -> Device {
@@ -35,6 +35,13 @@ fn outcome_once_all_is_agreed(call: &mut Call) -> Outcome {
     call.say([all]).listen().session.report().outcome
 }
 
+/// While a probe of a full subtree is unanswered, the meeting is cut.
+fn outcome_once_the_probes_are_answered_too(call: &mut Call) -> Outcome {
+    assert_eq!(outcome_once_all_is_agreed(call), Outcome::Cut);
+    take_all(call, 0);
+    call.session.report().outcome
+}
+
 #[test]
 fn a_device_names_a_full_subtree_once_in_each_meeting_and_takes_that_back_when_it_is_cut_off() {
     let net = Network::new();
@@ -45,7 +52,7 @@ fn a_device_names_a_full_subtree_once_in_each_meeting_and_takes_that_back_when_i
         call.say([raw(&thief.subkeys(4))]).listen();
     }
     assert_eq!(lists_heard(&call), [vec![first.clone()], vec![first, second]]);
-    assert_eq!(outcome_once_all_is_agreed(&mut call), Outcome::Partial);
+    assert_eq!(outcome_once_the_probes_are_answered_too(&mut call), Outcome::Partial);
     assert_eq!(call.session.report().unsettled.len(), 2);
     assert_eq!(lists_heard(&Call::new(&net.teams[3][4], Side::Listener, &device)), lists_heard(&call)[1..]);
 
@@ -74,7 +81,7 @@ fn facts_are_held_back_while_the_peer_calls_their_subtree_full_and_no_longer() {
     assert_eq!((call.count_heard(is_facts), times_left_out(&call)), (0, 1));
 
     call.say([Message::KnownFull(List(vec![full, another.clone()]))]);
-    assert_eq!(outcome_once_all_is_agreed(&mut call), Outcome::Partial);
+    assert_eq!(outcome_once_the_probes_are_answered_too(&mut call), Outcome::Partial);
     call.say([Message::KnownFull(List(vec![another])), want(&facts)]).listen();
     assert_eq!(call.count_heard(is_facts), 1);
 }

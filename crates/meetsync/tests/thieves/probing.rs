@@ -3,17 +3,17 @@
 use std::time::Duration;
 
 use meetsync::Side;
-use meetsync::fact::Role;
-use meetsync::meeting::wire::{GroupError, List, Message, Step};
+use meetsync::fact::{Key, Role};
+use meetsync::meeting::wire::{GroupError, List, Message, Omission, Step, WireSpan};
 use meetsync::store::{Subtree, address};
 use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, raw, subtree_of, tell};
+use crate::by_hand::{Call, assert_ended_because, raw, subtree_of, tell};
 use crate::crossing::{announcement, lost, prefix};
 use crate::guessing::subkeys;
 use crate::leading::{REST, facts_heard, false_list, following};
-use crate::sending::{ack, bytes_of_facts, is_facts, leading, want};
+use crate::sending::{ack, bytes_of_facts, is_facts, leading, take_all, want};
 
 fn probe(device: &Member) -> Message {
     Message::Probe(List(vec![prefix(device)]))
@@ -167,4 +167,33 @@ fn a_revocation_that_has_failed_twice_goes_as_it_was_signed() {
     assert!(
         matches!(call.heard.last(), Some(Message::Facts(bytes)) if bytes.ends_with(revocations[0].bytes()))
     );
+}
+
+/// The leader agrees on a subtree, takes that back and names it again, so that its keys are asked about once more.
+#[test]
+fn a_peer_cannot_hold_a_meeting_open_by_having_one_subtree_surveyed_again_and_again() {
+    let net = Network::new();
+    let phone = &net.teams[0][4];
+    let history: Vec<_> = (0..2000).map(|_| net.enroll(phone, Role::Subkey).enrollment()).collect();
+    let (mut call, subtree) = (leading(&net, &history), subtree_of(phone));
+    call.say([Message::Finished]);
+    for round in 0..40 {
+        let say = |call: &mut Call, flight: Vec<Message>| {
+            call.heard.clear();
+            take_all(call.say(flight), 0);
+        };
+        say(&mut call, vec![Message::Crowded(subtree.clone())]);
+        let agreed = Message::Agreed { span: WireSpan::of(&address::everything()), vouches: false };
+        let other = subtree_of(&net.teams[1][4]).child(Key([round; 32]));
+        say(
+            &mut call,
+            vec![Message::LeftOut(Omission::Changed, List(vec![other.child(phone.key())])), agreed],
+        );
+        say(&mut call, vec![Message::LeftOut(Omission::Full, List(vec![subtree.clone()]))]);
+        net.clock.advance(Duration::from_secs(20));
+        if call.session.is_over() {
+            return assert_ended_because(call.session.finish(), "too long");
+        }
+    }
+    panic!("it is still open");
 }

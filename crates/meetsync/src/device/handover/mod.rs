@@ -13,7 +13,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use super::answers::AnswerContext;
-use super::{CallerError, ConsentRefusal, Device, Error, WhenStale};
+use super::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Basis, Body, Consent, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
@@ -122,7 +122,7 @@ impl Device {
             for (body, date) in to_copy.bodies() {
                 if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
                     && !to_copy.has(trust, grant, &body)?
-                    && unless_stale(is_sure_of(&context, grant, &body))? == Some(true)
+                    && may_follow_with(&context, grant, &body)?
                 {
                     drafts.push(Draft { via: grant.id, date, body });
                 }
@@ -313,6 +313,15 @@ fn is_sure_of(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<boo
         }
         Body::Roster(roster) => context.require(grant, Some(&roster.team)).map(|()| true),
         _ => context.require(grant, None).map(|()| true),
+    }
+}
+
+/// The same for this device's own facts. A key that it has just enrolled does not wait for a meeting, which may bring
+/// the leaver's revocation and cut that key off. The copy gives no yes before such a meeting either.
+fn may_follow_with(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<bool, Error> {
+    match (is_sure_of(context, grant, body), body) {
+        (Err(Error::Stale(Staleness::EnrolledSince { key })), Body::Enrollment(one)) => Ok(key == one.key),
+        (is_sure, _) => Ok(unless_stale(is_sure)? == Some(true)),
     }
 }
 

@@ -61,6 +61,9 @@ impl Exchange {
             if self.probes.is_done() && self.probes.has_skipped && self.progress.has_left_out_any() {
                 self.survey.pass_over_agreed(&self.progress);
                 keys.extend(self.survey.all_at_once(&host.view()?)?);
+            } else if !self.probes.is_done() && self.progress.has_left_out_any() && self.outbox.is_empty() {
+                self.survey.pass_over_agreed(&self.progress);
+                keys.extend(self.survey.head_start(&host.view()?, host.surveys, self.inbox.packed_bytes)?);
             }
             if !keys.is_empty() {
                 // The follower may have said already that it has nothing more to send.
@@ -88,7 +91,8 @@ impl Exchange {
         }
         self.survey.pass_over_agreed(&self.progress);
         if let Some(keys) = self.survey.next(&host.view()?, host.surveys, self.inbox.packed_bytes)? {
-            self.surveyed_bytes += size_of_val(&keys[..]) as u64;
+            // One pass is all that counts beyond the peer's, since a peer can have a subtree surveyed again and again.
+            self.note_surveyed(&keys, 3 * host.view()?.len());
             self.outgoing.push(self.outbox.send_probe(host, keys));
         }
         Ok(true)

@@ -583,3 +583,47 @@ fn a_key_with_only_an_ordinary_second_sponsor_is_not_waited_for_to_sign_again() 
         assert_eq!(waits_for, (vec![region.admin.key()], vec![]));
     }
 }
+
+/// No witness has spoken for the new key, and the next thing that she hears is the leaver's revocation.
+#[test]
+fn a_key_that_is_enrolled_after_a_handover_outlasts_the_leaver_without_a_meeting_in_between() {
+    let region = Region::new();
+    let (successor, admin) = region.taken_over();
+    admin.follow_handovers().unwrap();
+    meet(&admin, &successor);
+
+    let consent = Consent::sign(&secret("new"), admin.network(), admin.key(), Guardians::default()).unwrap();
+    admin.enroll(consent, Role::Device, None, WhenStale::Refuse).unwrap();
+    admin.follow_handovers().unwrap();
+    give(&successor, &[region.root.revoke(&region.leaver)]);
+    meet_and_follow(&admin, &successor);
+    meet_and_follow(&admin, &successor);
+    assert!(admin.is_trusted(&key("new")).unwrap() && successor.is_trusted(&key("new")).unwrap());
+}
+
+/// The leaver's thief has its key enrolled under puppets, and the admin under each of those chains.
+#[test]
+fn a_roster_under_any_number_of_chains_is_copied_only_so_often_and_makes_no_conflict() {
+    let region = Region::new();
+    let ((successor, admin), team) = (region.taken_over(), scope(TEAM));
+    let accomplice = region.root.enroll("accomplice", Role::Admin, "n");
+    let under_puppet = |number| {
+        let leaver = accomplice.enroll(&format!("puppet {number}"), Role::Admin, "n").enroll(
+            "leaver",
+            Role::Admin,
+            "n",
+        );
+        leaver.enroll_guarded("admin", Role::Admin, TEAM, Guardians::new([key("tablet")], 1)).chain
+    };
+    admin.add(&(0..100).flat_map(under_puppet).collect::<Vec<_>>());
+    let before = held(&admin).len();
+    admin.sign_roster(team.clone(), None, vec![key("admin"), key("tablet")], WhenStale::SignAnyway).unwrap();
+    assert_eq!(held(&admin).len() - before, 16);
+    for revocations in [vec![], vec![region.root.revoke(&region.leaver)]] {
+        give(&successor, &revocations);
+        meet_and_follow(&admin, &successor);
+        assert!(successor.conflicts(None, None, 1).unwrap().conflicts.is_empty());
+        assert!(!successor.is_allowed(&key("stolen"), &team).unwrap());
+        assert_eq!(successor.roster(&team).unwrap().unwrap().version, 3);
+    }
+}

@@ -1,7 +1,7 @@
 //! An enrollment that arrives after its span was agreed must not rest on a witness that knew its key to be revoked.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Error, Need, Staleness};
+use meetsync::{Device, Error, Need, Staleness, WhenStale};
 use meetsync_testkit::link::{meet, meet_through};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
@@ -174,4 +174,26 @@ fn but_a_late_admin_that_makes_a_conflict_there_does() {
         vec![late.enrollment(), net.roster(&team[0], 3, &team[..3]), net.roster(&late, 3, team)]
     });
     assert!(matches!(refusal, Err(Error::Stale(Staleness::EnrolledSince { .. }))), "{refusal:?}");
+}
+
+/// Her edit would sign the thief's list again, and so outlast the thief.
+#[test]
+fn a_late_admins_roster_is_not_edited_on_the_word_of_a_witness_that_held_its_revocation() {
+    let net = Network::new();
+    let (team, accomplice) = (&net.teams[1], &net.teams[2][4]);
+    let stolen = net.enroll(&team[0], Role::Admin);
+    let witness = device(&net, &net.teams[20][4], &[net.revoke(&team[0], &stolen)]);
+    let admin = device(&net, &team[0], &[net.roster(&team[0], 1, team)]);
+    complete(&witness, &admin);
+    give(&admin, &[stolen.enrollment(), net.roster(&stolen, 2, std::slice::from_ref(accomplice))]);
+    let add_herself = || {
+        let shown = admin.roster_to_edit(&stolen.scope)?;
+        let members = [shown.in_force.unwrap().members, vec![admin.key()]].concat();
+        admin.edit_roster(stolen.scope.clone(), shown.basis, None, members, WhenStale::Refuse)
+    };
+    let refusal = add_herself();
+    assert!(matches!(refusal, Err(Error::Stale(Staleness::EnrolledSince { .. }))), "{refusal:?}");
+    complete(&witness, &admin);
+    add_herself().unwrap();
+    assert!(!admin.is_allowed(&accomplice.key(), &stolen.scope).unwrap());
 }
