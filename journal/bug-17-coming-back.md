@@ -19,7 +19,7 @@ It is made anew at each start and before each commit with a revocation, so every
 | another boot or mount, no seal, or a new store | gives no yes about a key for which only its own branch has vouched. Its own chain is exempt | complete meetings have vouched for every key. Such a meeting must have [shown](bug-14-late-enrollments.md) the key |
 | the seal is another file's, or the store was wiped | has lost its past: it doubts the keys common to all its witnesses' chains, and is no witness. Its own key and root are exempt, and all its own chain if its second copy is whole and sealed | none is left, or a vouched bundle or snapshot |
 
-`declare-current` is the operator's word that nothing was forgotten. It is the way out where no witness would do, and both refusals name it.
+`declare-current` is the operator's word that nothing was forgotten. It is the way out where no witness would do. After a wipe or a restore that word may be false, so there the refusal names a snapshot.
 
 ## Test
 
@@ -31,7 +31,7 @@ The simulator's disks get a new mount at each power loss and restore, and `Catch
 - After a boot a device refuses about its first witness, and the teams that witness can sign for, until it meets a second. Two devices that are alone may need `declare-current` after each boot.
 - Only Android, and Linux from 6.8, name their mounts, and only ext4, F2FS, XFS, Btrfs, tmpfs and overlayfs are taken to keep inode numbers. Elsewhere every start counts as a boot. Nothing was run on Android or Apple's systems.
 - A folder that is moved to another disk must catch up again.
-- The lab lays its nodes out with `DeviceFolder::create`, which declares them current, and the checker's kit has no seals. So the lab's scenarios do not show the refusals after a boot.
+- The lab lays its nodes out and declares them current, and the checker's kit has no seals. So the lab's scenarios do not show the refusals after a boot.
 - Four more syncs for a commit with a revocation, and for a start. That was not timed.
 
 ### What is left
@@ -63,3 +63,29 @@ Not tried: a rollback with no new mount, as of a virtual machine; two backups fr
 | `checker/judge`: `freshness.py`, `reasons.py`, `snapshots.py`; one row of `checker/tests/test_limits.py` | Any key on the own chain had to confirm, and a confirmed or new device could never say `unconfirmed` | Only with a whole second copy. The refusal must name a key on a witness's chain, and ends with a complete meeting outside it. The judge does not know of mounts, so it allows that after every start |
 | the lab's `a_wipe_leaves_no_copy_…`, and line 55 of `scenarios/every-event.jsonl` | A node that had lost both copies was confirmed by its own admin, and a restored node was a witness | It must refuse, and say yes for its root once it has met a true witness |
 | `test_bindings.py`: `test_a_wiped_device_doubts_…`, `test_a_device_follows_a_handover_by_itself` | A new device took its first witness's word about that witness | The first expects the refusal, and a yes after `declare_current`. The second meets the root once before it consents |
+
+## The independent check
+
+With real daemons the rule held against a stolen tablet's own snapshot, the field guide's restore with and without the second copy, and backups from before the upgrade. Second sponsors and puppets were only read through, beyond the tests above. A restart and a compaction cost no answer, and a repair or `provision` one meeting.
+The seal tests, the README and the field guide pass on ext4, tmpfs and overlayfs, and `scripts/comeback-disks` passes. With `no-second-word` planted, 34 of 100 seeds fail.
+
+These broke, and were mended. The mends have had no check of their own.
+
+| what broke | the mend | test |
+| --- | --- | --- |
+| **`declare-current` cured nothing where every start counts as a boot**: it needed the daemon stopped, and its word ended with its process. Shown with a mount namespace for each start | It goes through the daemon, as `POST /v1/declare-current` | `cli/stores.rs` |
+| It made a witness of a new or empty store, and the refusal advised it to a wiped device | Such a store refuses it, and the advice names a snapshot | `seals/restores.rs` |
+| **A yes for the thief** after a restore: from a backup whose seal is a hard link; from one made while there was no room for a seal; from before a revocation that was in the spare, or in a pending notice | The old seal is spoilt once it is replaced; an empty one stands in; both ways renew the seals | `seals/restores.rs` |
+| **A yes for the thief** from a new key that started from a snapshot or a bundle of any age | A snapshot must hold the device's enrollment, and a bundle counts so only in a network of two. Other new devices wait for a second word | `test_comeback.py` |
+| `DeviceFolder::create` declared any snapshot current | The lab asks for that by name | |
+| Seed 72001845: the simulator still forbade a first witness to confirm under a second sponsor, though another witness had vouched for it | It allows that, and only that | the seed |
+
+**The argument holds** for two images, and for a witness that has not heard. It also covers two devices that start from one old snapshot, whose twin is a fleet that starts from a stick.
+For the thief of the own admin, and for an old bundle in a network of two, it holds only because a lone team and a first pair must answer without an operator. These are expected failures, and so are two that are not forced:
+
+- an original folder that is used again after the device has gone on in a copy of it. Only counting every start as a boot would prevent that;
+- a thief that brings its own enrollment after the wait has ended, if no witness held that enrollment.
+
+When all confirmed devices that are left lie below one key, the others stay unconfirmed until one is provisioned from a snapshot. The strict check's fleet can end so, since it does not do that.
+
+The replaced tests pinned the old rule, and their replacements were read and found as strict, but for these: the simulator and the history checker allow `unconfirmed` after any later start, so only `seals/boots.rs` holds that the wait ends; and `snapshots.py` still excuses a compaction, which no longer forgets anything.

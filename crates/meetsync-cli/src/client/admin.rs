@@ -59,6 +59,11 @@ impl Client {
         self.post("/v1/compaction", ())
     }
 
+    /// Gives the operator's word that the device has forgotten no revocation.
+    pub fn declare_current(&mut self) -> Result<()> {
+        self.post::<serde::de::IgnoredAny>("/v1/declare-current", ()).map(drop)
+    }
+
     pub fn export_urgent(&mut self, choice: &UrgentChoice) -> Result<UrgentExport> {
         self.post("/v1/urgent-export", choice)
     }

@@ -114,6 +114,22 @@ fn a_folder_laid_out_by_another_program_serves() {
     assert_eq!(twin.ok(&["audit"]), root.ok(&["audit"]));
 }
 
+/// Where every start counts as a boot, no word that was given before it would last.
+#[test]
+fn a_running_daemon_is_declared_current() {
+    let root = founder_with_history();
+    let (phone, new) = (root.member(), root.member());
+    fs::remove_file(root.folder().store().join("seal")).unwrap();
+    let hub = root.serve();
+    // It is a witness only once it has caught up.
+    phone.meet(&hub);
+    phone.meet(&hub);
+    assert_eq!(root.expect(STALE, &["check", &phone.key()])["error"]["stale"]["reason"], "unconfirmed");
+    root.ok(&["declare-current", "--yes"]);
+    root.ok(&["check", &phone.key()]);
+    assert_eq!(new.error(&["declare-current", "--yes"]), "bad_request");
+}
+
 #[test]
 fn a_wiped_device_catches_up_before_it_answers() {
     let root = founder_with_history();

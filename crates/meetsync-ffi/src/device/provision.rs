@@ -50,7 +50,7 @@ pub fn provision(
 #[uniffi::export]
 impl Device {
     /// Takes the operator's word that this device has forgotten no revocation. It is for one that can meet no witness
-    /// that would do. **After a restore from a backup that word is false**, and revoked keys are trusted again.
+    /// that would do. **After a wipe or a restore that word may be false**, and revoked keys are trusted again.
     pub fn declare_current(&self) -> Result<()> {
         Ok(self.inner()?.declare_current()?)
     }

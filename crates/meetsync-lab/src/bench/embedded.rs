@@ -38,7 +38,8 @@ impl Embedded {
             &credentials,
             &Config::default(),
             Some(&ground.snapshot),
-        )?;
+        )?
+        .declared_current(&Config::default())?;
         let held = set_of(0..ground.world.end);
         let embedded = Self { device: open(&folder)?, held, folder, _temporary: temporary };
         embedded.settle().map(|()| embedded)

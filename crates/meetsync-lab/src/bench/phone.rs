@@ -50,7 +50,10 @@ impl Phone {
         let (secret, credentials) =
             (ground.catalog.keys.secret(who.key), credentials(&ground.catalog, who.enrollment)?);
         let snapshot = has_world.then_some(ground.snapshot.as_path());
-        DeviceFolder::create(daemon.folder.path(), &secret, &credentials, &config, snapshot)?;
+        let folder = DeviceFolder::create(daemon.folder.path(), &secret, &credentials, &config, snapshot)?;
+        if has_world {
+            folder.declared_current(&config)?;
+        }
         let client = daemon.client().with_timeout(PATIENCE);
         let phone = Self { daemon, client, held: FactSet::from([CHARTER]), cursor: 0 };
         phone.restart()?;

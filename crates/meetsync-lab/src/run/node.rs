@@ -130,7 +130,9 @@ impl<'a> Node<'a> {
         let enrollment = catalog.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
         let (secret, credentials) =
             (catalog.keys.secret(self.key), credentials(catalog, enrollment.unwrap_or(CHARTER))?);
-        DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?;
+        // A scenario begins with a fleet that has been running, so it shows none of the refusals after a boot.
+        DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?
+            .declared_current(config)?;
         Ok(())
     }
 

@@ -17,11 +17,18 @@ impl Device {
     /// Takes the operator's word that this store has forgotten no revocation, and makes it a witness again.
     ///
     /// It is for a device that can meet no witness that would do: the founder was moved to another disk, every
-    /// device was copied at once, or two devices are alone. **After a restore from a backup that word is false**, and
-    /// the device and its peers then trust the keys that were revoked since.
+    /// device was copied at once, or two devices are alone. **After a wipe or a restore that word may be false**, and
+    /// the device and its peers then trust the keys that it has forgotten to be revoked.
+    ///
+    /// It lasts until the next boot, or the next start if the disk cannot name its mount. A store that has not caught
+    /// up, and is new or holds only its own chain, gives [`Staleness::NotCaughtUp`]: it would vouch for knowing nothing.
     pub fn declare_current(&self) -> Result<(), Error> {
         self.check_process()?;
         let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
+        let is_empty = trust.view().len() <= self.0.identity.chain.len() as u64;
+        if !self.store().is_caught_up() && (is_empty || self.store().is_made_with(&self.key())) {
+            return Err(Error::Stale(Staleness::NotCaughtUp));
+        }
         self.0.ledger.release_overdue()?;
         self.store().mark_caught_up(trust.view())?;
         self.0.ledger.mark_vouched_for();

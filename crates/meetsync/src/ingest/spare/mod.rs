@@ -174,6 +174,7 @@ impl Ledger {
         if new.is_empty() {
             return;
         }
+        self.renew_seals();
         self.change_spare(|entries| {
             let evicted = new.into_iter().filter_map(|entry| entries.insert(entry, self.spare.cap));
             let evicted = evicted.filter_map(|entry| entry.content.key()).collect_vec();

@@ -73,6 +73,34 @@ fn a_snapshot_by_the_thief_of_its_own_admin() {
     assert_no_yes(&device, stolen);
 }
 
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
+fn two_devices_from_an_old_snapshot() {
+    let net = Network::new();
+    let snapshot = Arc::new(MemoryDisk::default());
+    net.device(&net.root, &[]).snapshot(&*snapshot).unwrap();
+    let [a, b] = [0, 1].map(|team| {
+        let platform = net.platform();
+        provision(&platform, snapshot.clone(), Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+        Device::open(platform, net.teams[team][4].identity(), settings()).unwrap()
+    });
+    meet(&net, &a, &b);
+    assert_no_yes(&a, &net.teams[2][5]);
+}
+
+/// As below, but the witness has ended the wait for a second word.
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
+fn a_thief_that_brings_its_own_enrollment_after_the_devices_own_admin() {
+    let net = Network::new();
+    let stolen = net.enroll(&net.teams[2][0], Role::Device);
+    let revocation = net.revoke(&net.teams[2][0], &stolen);
+    let restored = from_an_image(&net, &net.teams[0][4], &revocation);
+    meet(&net, &restored, &net.device(&net.teams[0][0], &[revocation]));
+    meet_thief(&net, &restored, &stolen, &[]);
+    assert_no_yes(&restored, &stolen);
+}
+
 /// The honest witness holds the revocation, but no live enrollment of the key.
 #[test]
 fn a_thief_that_brings_its_own_enrollment_after_an_honest_witness() {

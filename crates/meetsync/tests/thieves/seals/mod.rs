@@ -3,4 +3,5 @@
 mod alarms;
 mod boots;
 mod faults;
+mod restores;
 mod support;

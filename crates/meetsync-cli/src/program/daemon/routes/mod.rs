@@ -22,7 +22,7 @@ use std::sync::Arc;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::{Router, middleware};
 use meetsync::platform::Folder;
-use meetsync::{Compaction, Report};
+use meetsync::{Compaction, Error, Report};
 use meetsync_admin::{Audit, DeviceExt};
 use meetsync_cli::api::{self, ErrorCode, MeetRequest, Progress, Snapshot};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -87,6 +87,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(audit))
         .routes(routes!(compact))
         .routes(routes!(snapshot))
+        .routes(routes!(declare_current))
         .routes(routes!(watching::events))
         .routes(routes!(watching::peers))
         .routes(routes!(watching::metrics))
@@ -157,6 +158,18 @@ async fn snapshot(State(node): Shared, Json(request): Json<Snapshot>) -> Reply {
         })?;
         node.device.snapshot(&folder)?;
         Ok(request)
+    })
+    .await
+}
+
+/// Takes the operator's word that this device has forgotten no revocation.
+#[utoipa::path(post, path = "/v1/declare-current", responses((status = OK, body = Object)))]
+async fn declare_current(State(node): Shared) -> Reply {
+    answer(node, |node| match node.device.declare_current() {
+        Err(Error::Stale(_)) => Err(ErrorCode::BadRequest.because(
+            "this store is new or empty, so it has nothing to vouch for; let it meet a confirmed device, or provision it",
+        )),
+        declared => Ok(declared.map(|()| serde_json::Map::new())?),
     })
     .await
 }
