@@ -21,6 +21,10 @@ None yet. Three attempts failed.
 
 With 2 and 3 together, all of `wrong_yes/left_behind.rs` passed, and so did the search beside a full subtree. The plain search `no_yes_follows_a_meeting_with_a_holder` still failed.
 
+[Attempts 2 and 3](bug-13-attempts.patch) are kept as a patch on `f1e07be`, unreviewed. They still lose orphans at a compaction, name no subkeys or unknown keys, search only the latest 4,096 revocations, and can call a cut meeting complete before the answers have come.
+Not yet tried: the notices that a key's first revoker signs for the orphans below it, and a bounded room for orphans of unknown keys.
+It is also worth asking whether `cut-off-facts` is right to count these. The promises say that a revocation lies in no subtree, and each of these is for an enrollment that the peer already holds.
+
 ## Test
 
 `thieves/wrong_yes/left_behind.rs` and the tests in `thieves/carried/` that are marked for this bug. They are expected to fail.
