@@ -110,3 +110,83 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
+
+## Bugs
+
+Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../README.md#known-issues).
+
+| bug | what happened | state |
+| --- | --- | --- |
+| [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | partly fixed |
+| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | partly fixed |
+| [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | partly fixed |
+| [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | partly fixed |
+| [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
+| [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
+| [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | partly fixed |
+| [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | partly fixed |
+| [9](bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
+| [10](bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
+| [11](bug-11-forked-processes.md) | A forked process went on using the device | fixed |
+| [12](bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | partly fixed |
+| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | **open**: three attempts failed |
+| [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
+| [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
+| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | partly fixed |
+| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed |
+| [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
+| [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | partly fixed |
+| [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | partly fixed |
+| [21](bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
+| [22](bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
+| [23](bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
+| [24](bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
+| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed |
+| [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
+| [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
+| [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed |
+| [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
+| [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
+| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed |
+| [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
+| [33](bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
+| [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | partly fixed |
+| [35](bug-35-enroll-asks-nothing-for-a-known-key.md) | `enroll` asked nothing for a key that was enrolled | partly fixed |
+| [36](bug-36-old-key-of-a-rescued-tablet.md) | The console offered a rescued tablet's old key for the tablet | fixed |
+| [37](bug-37-who-asks-a-guardian.md) | A guardian was not told that the asker is revoked | fixed |
+| [38](bug-38-forged-cosignatures.md) | A forged cosignature was shown as a guardian's | fixed |
+| [39](bug-39-a-consent-after-the-owner-was-asked.md) | A consent was signed on checks that had gone out of date | fixed |
+| [40](bug-40-a-team-runs-out-of-versions.md) | A thief left a team with no version to sign | fixed |
+| [41](bug-41-a-link-among-the-welcomes.md) | A link among the welcomes destroyed the admin's key | fixed |
+| [42](bug-42-two-commands-at-once.md) | Two commands at once lost a key, or nicknames | fixed |
+| [43](bug-43-join-on-a-wiped-root.md) | `join` wrote over a wiped root's credentials | fixed |
+| [44](bug-44-false-previews.md) | Previews were false | fixed |
+| [45](bug-45-a-snapshot-that-nobody-vouches-for.md) | A snapshot that nobody vouched for left a fleet stale for good | fixed |
+| [46](bug-46-unknown-arguments.md) | Unknown arguments were ignored | fixed |
+| [47](bug-47-a-stranger-ends-discovery.md) | A stranger ended the finding of peers | fixed |
+| [48](bug-48-a-stranger-takes-memory.md) | A stranger on the Wi-Fi took memory without bound | fixed |
+| [49](bug-49-a-task-dies-unnoticed.md) | A task of the daemon died unnoticed | fixed |
+| [50](bug-50-honest-devices-hang-up.md) | A stolen admin makes honest devices hang up on each other | **open**: not reached |
+| [51](bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | **open**: not reached |
+| [52](bug-52-jammed-sketches.md) | Two ground ids keep a roster out | **open**: not reached |
+| [53](bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | **open**: not reached |
+| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | **open**: not reached |
+| [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | **open**: not reached |
+| [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | **open**: not reached |
+| [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | **open**: not reached |
+| [58](bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
+| [59](bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
+| [60](bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
+| [61](bug-61-strangers-hang-the-examples.md) | A stranger hung the example transports | fixed |
+| [62](bug-62-a-killed-found-or-join.md) | A killed `found` or `join` left a broken folder | fixed |
+| [62](bug-62-an-interrupted-import-provision-or-export.md) | An interrupted `import`, `provision` or `export` | **open**: not reached |
+| [63](bug-63-news-before-the-modem.md) | Revocations from before a modem was plugged in waited for hundreds of turns | fixed |
+| [64](bug-64-bluez-restarts.md) | After a quick restart of BlueZ, the service was not registered again | fixed |
+| [65](bug-65-false-reasons.md) | False reasons | fixed |
+| [66](bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | partly fixed |
+| [67](bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
+| [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | partly fixed |
+| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed |
+| [70](bug-70-false-statements.md) | False statements in the documents | partly fixed |
+| [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
+| [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
