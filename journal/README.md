@@ -145,7 +145,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
 | [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
 | [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed |
-| [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
+| [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | partly fixed |
 | [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
 | [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed |
 | [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |

@@ -20,4 +20,4 @@ The tests now replay all five, each against the limit that it was found for. In 
 | `slowdown-once-revoked` | 6.25 round trips | 0.5 |
 
 ## What it cost, and what is left
-A few seconds of the tests. The second statement is true only as far as bug 1 is fixed. The third was corrected in `docs/cli.md`, from the code: `swap_in` takes the catching up from a device that is not confirmed, on purpose, or its first witness could confirm itself.
+A few seconds of the tests. The second statement is true only as far as bug 1 is fixed. The third is true since [the fix of bug 17](bug-17-coming-back.md): a compaction no longer takes the catching up from a device that is not confirmed, because what it doubts is now a list of keys and needs no dropped fact.
