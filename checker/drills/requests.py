@@ -30,6 +30,7 @@ def prepare(options, home):
     for daemon in daemons.values():
         daemon.stop(signal.SIGTERM)
     shutil.copytree(home / "verifier", options.data / "verifier")
+    command(options.program, options.data / "verifier", "declare-current", "--yes")  # or the copy would count as a backup
     os.sync()
     (home / "phones").write_text(json.dumps(phones))
 
@@ -49,6 +50,7 @@ class Requests:
         self.requests, self.datagrams = ((home / name).read_text().split() for name in self.files)
         shutil.rmtree(home / "witness-now", ignore_errors=True)
         shutil.copytree(home / "witness", home / "witness-now")
+        command(options.program, home / "witness-now", "declare-current", "--yes")  # or it would be no witness
         self.admin, self.witness = Daemon(options, home / "admin", "admin"), Daemon(options, home / "witness-now", "witness")
         self.verifier = Daemon(options, options.data / "verifier", "verifier")
         self.key = self.verifier.get("status")["key"]

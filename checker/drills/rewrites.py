@@ -16,6 +16,7 @@ import threading
 import time
 
 from ..record.daemon import Daemon
+from ..record.kit import command
 from ..record.recorder import NoAnswer
 from .template import TEAM, make_template
 
@@ -51,6 +52,8 @@ class Rewrite:
     def copy_template(self):
         shutil.rmtree(self.folder, ignore_errors=True)
         shutil.copytree(self.template, self.folder)
+        if not self.starts_old:  # the earlier release has no seals, and so does not take the copy for a backup
+            command(self.options.program, self.folder, "declare-current", "--yes")
         os.sync()
 
     def measure(self):
@@ -105,7 +108,7 @@ class Rewrite:
         daemon.stop(signal.SIGTERM)
         self.options.recorder.write("examined", signed=len(signed), missing=len(missing), audit=audit, status=status, revoked_keys=base["revoked_keys"],
                                     log_bytes=log_bytes(self.folder), old_log_bytes=log_bytes(self.template),
-                                    segments=segments(self.folder), old_segments=segments(self.template),
+                                    segments=segments(self.folder), old_segments=segments(self.template), is_joined=is_joined(self.folder),
                                     grows=self.starts_old and (self.template / "store/manifest").read_bytes()[0] == 13)
         self.signed.unlink()
 
@@ -127,8 +130,8 @@ class Rewrite:
                 count("facts that were signed just before a loss", event["signed"])
                 for cut in cuts:
                     count("power lost " + ("after it" if cut["was_done"] else f"midway, {cut['when']}"))
-                # What is signed after a conversion begins a file of its own.
-                has_tail = any(cut["when"] == "afterwards" for cut in cuts) and event["log_bytes"] < 1.1 * event["old_log_bytes"]
+                # What is signed after a conversion begins a file of its own, just after the first.
+                has_tail = any(cut["when"] == "afterwards" for cut in cuts) and event.get("is_joined", False)
                 cuts, audit, status = [], event["audit"], event["status"]
                 is_whole = not event["missing"] and audit["revoked_keys"] == event["revoked_keys"] and status["caught_up"]
                 if not is_whole or audit["disagreements"] or status["mended"]:
@@ -136,6 +139,8 @@ class Rewrite:
                 if event.get("grows"):  # the records of format 13 are smaller than today's
                     if len(event["segments"]) not in (1, 1 + has_tail) or set(event["segments"]) & set(event["old_segments"]):
                         yield f"the log was not rewritten, or another is left: {event}"
+                    elif event["log_bytes"] >= 1.1 * event["old_log_bytes"]:
+                        yield f"the log has grown by a tenth: {event}"
                 elif event["log_bytes"] >= event["old_log_bytes"]:
                     yield f"the log has not shrunk, or the old one is left: {event}"
         if cuts:
@@ -195,3 +200,9 @@ def log_bytes(folder):
 
 def segments(folder):
     return sorted(file.name for file in folder.glob("store/facts-*") if file.stat().st_size)
+
+
+def is_joined(folder):
+    """Whether each file of the log begins one place after the end of the last, as a rewrite leaves them. Its name is its place."""
+    spans = [(int(name.removeprefix("facts-"), 16), (folder / "store" / name).stat().st_size) for name in segments(folder)]
+    return all(start + size + 1 == after for (start, size), (after, _) in itertools.pairwise(spans))

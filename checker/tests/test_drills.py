@@ -25,11 +25,13 @@ class Rewrites(unittest.TestCase):
                 self.assertTrue(violations(rewrites.Rewrite.judge, [[self.CUT], [{**self.SOUND, **harm}]]))
 
     def test_a_converted_log_has_a_second_file_only_for_what_was_signed_afterwards(self):
-        grown = {**self.SOUND, "grows": True, "log_bytes": 101, "old_log_bytes": 100, "segments": ["b", "c"], "old_segments": ["a"]}
+        grown = {**self.SOUND, "grows": True, "log_bytes": 101, "old_log_bytes": 100, "segments": ["b", "c"], "old_segments": ["a"],
+                 "is_joined": True}
         late = {**self.CUT, "when": "afterwards"}
         self.assertEqual(violations(rewrites.Rewrite.judge, [[late], [grown]]), [])
         self.assertTrue(violations(rewrites.Rewrite.judge, [[self.CUT], [grown]]))
-        for harm in ({"segments": ["a", "b"]}, {"segments": ["b", "c", "d"]}, {"log_bytes": 150}):
+        for harm in ({"segments": ["a", "b"]}, {"segments": ["b", "c", "d"]}, {"log_bytes": 150}, {"is_joined": False},
+                     {"segments": ["b"], "log_bytes": 200}):
             with self.subTest(harm):
                 self.assertTrue(violations(rewrites.Rewrite.judge, [[late], [{**grown, **harm}]]))
 
