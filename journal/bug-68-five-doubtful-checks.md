@@ -47,9 +47,14 @@ The fault that each check should catch was planted, where that could be done. Tw
 | `search/shape.rs`, `record/device.py` | read, and the first one's tests were run | no wider than the table above says |
 
 ## Two more, from the check at `cca8ac9`
-Neither change has had an independent check.
-
 | where | what was wrong | it now allows | it still refuses |
 | --- | --- | --- | --- |
 | `judge/rules.py`, `next_version` | It asked the earlier release to skip cut-off versions, which is new with bug 31. All five alarms were about processes of that release | of the earlier release, exactly the version that the judge asked for at `d65c0dc` | any other version, of either release |
 | `drills/rewrites.py` | It asked for one file of the log after a conversion. What is signed afterwards begins a second, just where the first ends | a second file if the drill signed after the conversion, and the log has grown by less than a tenth | an old file, a third, or a second in any other case. `test_drills.py` has each |
+
+An independent check of these two:
+
+| where | what was tried | verdict |
+| --- | --- | --- |
+| `next_version` | It was held against the function of `d65c0dc` on 100,000 random sets of live, cut-off and missing rosters. The flag is the one that picks the program | For the earlier release they never differ, and the new release gets no slack |
+| `drills/rewrites.py` | Two histories, written by hand | **Too wide.** A log grows by 1 to 3%, so a stray file of some 700 kB passed as the second. And since the drill took format 13, a log in one file could have any size. The second file must now begin one place after the end of the first, and no log may grow by a tenth. `test_drills.py` has both. The narrowing has had no check of its own |
