@@ -35,3 +35,13 @@ The simulator's `Durable` now demands the revocation of every notice that was ac
 The index changes, within format 14. A refusal can now have an effect, for a notice with a wrong `via` only.
 An app that follows only the arrivals does not see the revocation in a pending notice. It is an event, and `explain` shows it.
 An earlier release still ignores its own pending notices, until it is upgraded. It takes their revocations from a newer peer.
+
+## The independent check
+One thing broke: a notice that is not valid did not renew the seals of [bug 17](bug-17-coming-back.md), so a device that was restored from an earlier backup was a witness again, without the revocation. The check of bug 17 found that too, and mended it. `seals/faults.rs` has the case of a wrong `via`, which failed before that mend.
+
+These held:
+- A forged or unproved revocation, and a badly signed notice, with a `via` that is missing, wrong or the charter, and after a repair (`a_notice_that_is_forged_or_proves_nothing_…`).
+- All 120 orders of five batches, with pending and stray notices about a root, two devices and a subkey, and with meetings, exports, audits, compactions, repairs and a wipe between them. That test was not kept.
+- A store in which the earlier release had left a notice pending: the key is revoked at the first start, and still is after a wipe.
+
+The cap on pending facts was only read. The replaced tests were read: they pinned the bug, and are as strict, with one exception. `checker/judge` demands no event for the revocation in a notice that may be waiting, so only `store/notices.rs` holds that.

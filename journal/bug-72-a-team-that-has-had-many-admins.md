@@ -11,7 +11,7 @@ The fix of [bug 14](bug-14-late-enrollments.md) asks whether a witness has spoke
 
 ## Fix
 
-Past the cap it reads the team's conflicts instead, and asks about one roster for each list of members (`device/late_enrollments.rs`). Two such rosters show that a conflict is real. The fix has had no independent check.
+Past the cap it reads the team's conflicts instead, and asks about one roster for each list of members (`device/late_enrollments.rs`). Two such rosters show that a conflict is real.
 
 ## Test
 
@@ -21,3 +21,7 @@ Past the cap it reads the team's conflicts instead, and asks about one roster fo
 
 Nothing that was measured. With over 256 versions in conflict above the one in force as well, the wide refusal remains.
 By its code, a team past that cap is also refused while the disk has declined any revocation at all (`declined_admin`). That was so before, and was not tried.
+
+## The independent check
+
+Nothing broke. A late admin of a team with 300 former ones was still refused when its conflict lay below up to 297 honest ones, on both sides of the cap, and when its roster was the one in force below a conflict. Those tests were not kept. No test was replaced.

@@ -6,7 +6,8 @@ use meetsync::{Outcome, Side};
 use crate::checks::{Checked, ensure};
 use crate::node::Node;
 
-const MOST_ANNOUNCED: usize = 4;
+/// An announcement has room for five revocations.
+const MOST_ANNOUNCED: usize = 5;
 
 #[derive(Clone)]
 pub struct Recording {
@@ -54,7 +55,10 @@ impl Recording {
                 || report.peer.is_some()
                 || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
             // An announcement is read before anyone can tell that it is old, and its revocations are as good as any.
+            let was_announced =
+                |fact: &Fact| fact.revoked_key().is_some_and(|key| self.announced.contains(&key));
             let is_harmless = heard.len() <= MOST_ANNOUNCED
+                && heard.iter().all(was_announced)
                 && node.arrived.iter().all(|fact| fact.as_revocation().is_some());
             ensure!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
             node.blame(node.observer.check_taken(heard, None))?;

@@ -74,6 +74,30 @@ fn a_probe_is_answered_although_its_revocation_is_about_to_be_sent() {
 }
 
 #[test]
+fn a_recording_may_bring_all_five_revocations_of_its_announcement() {
+    assert_eq!(run(72_000_035, false).verdict, Ok(()));
+}
+
+/// The operator adds an admin's enrollment during a meeting, and the witness then sends one below it.
+#[test]
+fn a_witness_that_has_shown_a_key_is_a_second_word_on_those_above_it() {
+    assert_eq!(run(91_001_451, false).verdict, Ok(()));
+}
+
+#[test]
+fn a_first_witness_may_confirm_under_a_second_sponsor_once_another_has_vouched_for_it() {
+    for seed in [72_001_845, 9_000_416] {
+        assert_eq!(run(seed, false).verdict, Ok(()), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "now refuses for no reason: it has only the word of")] // Known issue: bug 17.
+fn meeting_a_teams_admin_does_not_end_the_answers_about_that_team() {
+    assert_eq!(run(112_000_602, false).verdict, Ok(()));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     (100..130).into_par_iter().for_each(|seed| assert_eq!(run(seed, false), run(seed, false), "seed {seed}"));
 }

@@ -180,13 +180,15 @@ impl AnswerContext<'_> {
 
     fn has_other_word(&self, grant: &Grant, key: &Key, must_be_shown: bool) -> Result<bool, Error> {
         let leaf = self.trust.view().named_link(&grant.id)?;
-        let link =
-            std::iter::successors(leaf, |link| link.above.clone()).find(|link| link.enrollment().key == *key);
+        let links = std::iter::successors(leaf, |link| link.above.clone()).collect_vec();
+        let place = links.iter().position(|link| link.enrollment().key == *key);
         let of_root = Tier::RevokedMembers.slot(&Subtree::default(), Role::Admin, key);
         for other in self.others_than(key) {
-            let speaks = match &link {
-                Some(link) => {
-                    self.speaks_for(other, link, !must_be_shown || other.shown.contains(&link.at))?
+            let speaks = match place {
+                Some(place) => {
+                    // Whoever held an enrollment held those above it too.
+                    let is_shown = links[..=place].iter().any(|link| other.shown.contains(&link.at));
+                    self.speaks_for(other, &links[place], !must_be_shown || is_shown)?
                 }
                 None => other.spans.gaps(&of_root).next().is_none(),
             };

@@ -310,3 +310,32 @@ fn the_cap_on_pending_facts_keeps_out_only_a_notice_that_revokes_nobody_new() {
     );
     assert_eq!(phone.standing(tablet.key()), Standing::Revoked);
 }
+
+#[test]
+fn a_notice_that_is_forged_or_proves_nothing_revokes_nobody_whatever_its_via() {
+    let Fixture { root, admin, tablet, revocation, .. } = Fixture::new();
+    let spoiled = |fact: &Fact| {
+        let mut bytes = fact.bytes().to_vec();
+        let last = bytes.len() - 5;
+        bytes[last] ^= 1;
+        Fact::decode(&bytes).unwrap()
+    };
+    let mut courier = root.enroll("courier", Role::Device, "s");
+    for chain in [courier.chain.clone(), admin.chain.clone(), Vec::new()] {
+        courier.chain = chain;
+        let notices = [
+            courier.notice(&spoiled(&revocation)),
+            spoiled(&courier.notice(&revocation)),
+            courier.notice(&tablet.revoke(&admin)),
+        ];
+        let phone = Phone::of(&root);
+        phone.add(&notices);
+        phone.add(&tablet.chain);
+        phone.add(&notices);
+        tamper::remove_index(&*phone.disk);
+        let phone = phone.restart();
+        phone.tidy();
+        assert_eq!([&admin, &tablet].map(|member| phone.standing(member.key())), [Standing::Trusted; 2]);
+        phone.sound_audit();
+    }
+}

@@ -143,3 +143,18 @@ fn nor_does_one_that_was_trimmed() {
     assert_no_yes(&wiped, stolen);
     assert!(!is_confirmed(&wiped));
 }
+
+#[test]
+fn a_restore_over_a_notice_with_a_wrong_via_is_noticed() {
+    let net = Network::new();
+    let mut courier = net.enroll(&net.root, Role::Device);
+    courier.chain = net.teams[1][0].chain.clone();
+    let home = Home::of(&net, &net.teams[0][4]);
+    let device = home.first_start();
+    home.copy("home", "backup");
+    device.add_facts(&[courier.notice(&net.depose(2))]).unwrap();
+    assert!(is_revoked(&device, &net.teams[2][0]));
+    drop(device);
+    home.copy("backup", "home");
+    assert!(!is_confirmed(&home.start()), "a witness again, without the revocation");
+}
