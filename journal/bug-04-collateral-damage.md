@@ -43,3 +43,5 @@ Broken and mended, with no check of the mend by anyone else: the repair took spa
 It now uses no tables whose fingerprint is not the manifest's, nor those of a manifest that fits neither the head nor the log (`an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card`). A manifest and all its tables from a diverged copy of the same store still pass.
 
 The loss of the index together with a sector is an expected failure: `a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector`.
+
+A second check found `collateral.rs` as strict as before, and made it assert that its subkeys are packed. It read the mend, and ran 1,500 fresh seeds with wide damage, in which no check of the store failed.

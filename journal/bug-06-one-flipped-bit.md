@@ -59,3 +59,5 @@ The replaced tests are as strict as the old, but for two, which were put right:
 - The simulator's workload had changed: two flips in three became wider damage, also in saved seeds. A seed now has its flips as drawn again. `--wide-damage` gives the other story, and the tests and `scripts/plant-bugs` run both. Seed 71004889 above was found with wide damage.
   The four planted bugs about damage and failed reads are each caught within 500 seeds.
 - `smuggling.rs::nor_is_one_taken_that_comes_before_any_sign_of_damage` had become empty, since its bit is corrected. It now leaves the bytes of format 13, and fails if a repair or a start does not verify.
+
+A second check agrees with three replaced tests. With one bit, the two of format 12 fail only because nothing is lost any more. The one in `smuggling.rs` fails with the verifying taken out of the repair, and of the start. The mends were only read.

@@ -30,3 +30,6 @@ Broken: a record ends in its own CRC, so it adds the same to any CRC that covers
 Mended, with no check by anyone else: within one record's length of damage, a repair steps over a record only if its fact is well signed (`Records::salvage`). The test is `nor_does_a_lost_sector_that_ends_with_the_thiefs_fact_cost_the_records_behind_it`.
 
 In format 13 a thief can sign such a cover. What is left is an expected failure: `frozen/conversion.rs::a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten`. Such a store says so only in the log, and not in its status.
+
+**A second check broke the mend, for one record.** A packed roster may list a member many times, so a thief can sign one that reaches across a sector of zeros. If that sector ends exactly with its fact, the planted checksum takes in the first byte of the next record, which is then lost although it is intact. Going further would need that record's nonce.
+It is an expected failure: `nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record`. Refusing repeated members in `unpack` should mend it, and was not tried.

@@ -46,3 +46,5 @@ Three of the claims above did not hold. Each test failed first, and the mends ha
 The simulator catches `full-subtree-not-surveyed` and `full-subtree-not-probed`, in 2 and 1 of 500 seeds. Daemons of this release and of `d65c0dc` met beside a full subtree of 1,500 subkeys, in either role: each meeting ended as partial, and the revocation crossed. The two replacements by the fix's author are as strict as the new rule allows.
 
 By reading, two things are left. A peer drops the answer to a first probe if 8,192 facts are in its queue, and the survey does not ask again in that meeting; 30,000 honest facts over links of four speeds did not bring that about. And a link that is cut between the last acknowledgement and its answers still gives partial.
+
+A second check agrees with the two replacements in `known_full.rs`: partial was false while a probe was unanswered. One now also asserts that no held-back fact is sent while the probes are answered. In 1,500 fresh seeds, the new rule changed one of 688 undisturbed meetings that were not complete, from partial to cut.

@@ -64,3 +64,5 @@ Forgiving more does not help while a deputy is forgiven as much as its sponsor. 
 The replaced tests were wrong, and their successors are as strict. Fifteen faults were planted in the rule, with up to 1,000 seeds each. The simulator caught thirteen, the four planted bugs among them, and the two refitted ones besides.
 It does not catch a device that awaits nothing, which `scenes.rs` demands, nor one that leaves out the 1/64, which now has a test.
 The history checker accepted `no_room` for any team's admin that had signed anything. It now demands that three quarters of the allowance were signed below it.
+
+A further check read the last mend and found no fault. It ran no attack of its own on it, beyond 3,000 fresh seeds.

@@ -22,3 +22,5 @@ A signer now counts for nothing if a revocation on its chain may have been decli
 A second check broke that for the library's `provision`: it did not unpack an announcement that was kept during a repair, so the snapshot of the thief whom that revoked caught the device up.
 It does now, and if the spare cannot be read the device does not catch up. That mend has had no check of its own. Test: `a_thiefs_snapshot_does_not_catch_up_…` in `thieves/spare_faults.rs`.
 By reading, the bindings provision with the second copy, and a signer with a second live chain is rightly trusted.
+
+A further check read the last mend and found no fault. It ran no attack of its own on it, beyond 3,000 fresh seeds.

@@ -109,3 +109,16 @@ fn the_colliding_enrollments_are_well_signed_and_share_a_short_id() {
     assert_eq!(pair[0].id().short(), pair[1].id().short());
     assert_ne!(pair[0].id(), pair[1].id());
 }
+
+/// The listener's disk stalls for 24 seconds while the link opens, which is before the simulator looks for stalls.
+#[test]
+#[should_panic(expected = "nothing moved for too long")] // Known issue: bug 73.
+fn a_stall_while_a_meeting_opens_excuses_its_timeout() {
+    assert_eq!(run(87_002_681, false).verdict, Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "now refuses for no reason")] // Known issue: bug 74.
+fn an_answer_about_a_roster_does_not_lapse_as_unconfirmed() {
+    assert_eq!(run_with(112_000_602, Damage::Widened, false).verdict, Ok(()));
+}

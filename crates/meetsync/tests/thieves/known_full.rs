@@ -82,6 +82,7 @@ fn facts_are_held_back_while_the_peer_calls_their_subtree_full_and_no_longer() {
 
     call.say([Message::KnownFull(List(vec![full, another.clone()]))]);
     assert_eq!(outcome_once_the_probes_are_answered_too(&mut call), Outcome::Partial);
+    assert_eq!(call.count_heard(is_facts), 0);
     call.say([Message::KnownFull(List(vec![another])), want(&facts)]).listen();
     assert_eq!(call.count_heard(is_facts), 1);
 }

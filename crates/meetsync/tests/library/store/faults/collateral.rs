@@ -23,6 +23,9 @@ fn after(damage: impl FnOnce(&Tablet, &Member, &[Member])) -> (usize, usize) {
     give(&tablet.device, &history);
     give(&tablet.device, &revocations);
 
+    let whole = subkeys[0].enrollment();
+    assert!(!tablet.log().windows(whole.bytes().len()).any(|it| it == whole.bytes()), "it is not packed");
+
     damage(&tablet, sponsor, &subkeys);
     let tablet = tablet.mended();
     // Its own admin brings back all that was hit, but has not heard of the revocations yet.

@@ -4,7 +4,7 @@
 //! tests hold for any layout in which a record depends on something that only the victim knows.
 
 use meetsync::Settings;
-use meetsync::fact::{Body, Fact, Role};
+use meetsync::fact::{Body, Fact, Key, Role, Roster};
 use meetsync_testkit::network::{count_held, maintain};
 use meetsync_testkit::{Member, Network};
 
@@ -243,4 +243,48 @@ fn nor_does_a_lost_sector_that_ends_with_the_thiefs_fact_cost_the_records_behind
     victim.take_from_peer(&between(&planted(free)));
     victim.store.corrupt(LOG, lose_sector);
     assert_eq!(count_held(&victim.mended().device, &honest), honest.len());
+}
+
+/// A packed roster may list a member many times, so a well-signed one can reach across a sector of zeros. Its checksum
+/// then ends in the first byte of the next true record, which the thief can predict.
+#[test]
+#[should_panic(expected = "the planted record hid it")] // Known issue: bug 8.
+fn nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record() {
+    const SECTOR: usize = 512;
+    const TRUE_HEADER_BYTES: usize = 12;
+    /// The roster's first members, each of which is one of two keys.
+    const FREE: usize = u64::BITS as usize;
+    /// The rest of the thief's fact takes 64 bytes and its record's checksum 4, of which the planted checksum has 3.
+    const ZEROS: usize = 32 * 20 - SIGNATURE_BYTES - 1;
+    let net = Network::new();
+    let (thief, team) = (&net.teams[0][4], &net.teams[1]);
+    let honest = [net.roster(&team[0], 1, team), net.roster(&team[0], 2, team)];
+    let keys = [0, 1, 2].map(|byte| Key([byte; 32]));
+    let roster = thief.sign_on(0, Body::Roster(Roster::new(thief.scope.clone(), 1, keys)));
+    // The flags and the form; the card, the date and the signature; no team, version 1 and no cards; the members.
+    let planted = |to_card: usize, free: u64| {
+        let (to_card, signature) = (postcard::to_stdvec(&to_card).unwrap(), roster.signature().0);
+        let members = (0..FREE).flat_map(|bit| keys[1 + (free >> bit & 1) as usize].0).collect::<Vec<_>>();
+        let fields = [0, 1, 0, FREE as u8 + 20];
+        [&[0xa0, 3][..], &to_card, &[0; 4], &signature, &fields, &members, &[0; ZEROS]].concat()
+    };
+    let before_honest = |planted: Vec<u8>| [vec![wrapper(thief, planted)], honest.to_vec()].concat();
+    let card = find(&tablet(&net, &[]).log(), thief.enrollment().bytes()) + thief.enrollment().bytes().len();
+    let blank = planted(tablet(&net, &[]).log().len() - card, 0);
+    let twin = log_of_twin(&net, &[], &before_honest(blank.clone()));
+    let (start, lost_end) = (find(&twin, &blank), find(&twin, honest[0].bytes()) - TRUE_HEADER_BYTES);
+    let free = root_of(|free| {
+        let mut record = planted(start - card, free);
+        record.resize(lost_end - 3 - start, 0);
+        u32::from_le_bytes(checksum(start, &record, roster.bytes())) ^ u32::from(twin[lost_end]) << 24
+    });
+
+    let held_after = |free: u64| {
+        let victim = tablet(&net, &[]);
+        victim.take_from_peer(&before_honest(planted(start - card, free)));
+        victim.store.corrupt(LOG, |log| log[lost_end - SECTOR..lost_end].fill(0));
+        count_held(&victim.mended().device, &honest)
+    };
+    assert_eq!(held_after(free ^ 1), honest.len(), "with a wrong checksum");
+    assert_eq!(held_after(free), honest.len(), "the planted record hid it");
 }
