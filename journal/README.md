@@ -190,3 +190,5 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [70](bug-70-false-statements.md) | False statements in the documents | partly fixed |
 | [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
 | [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
+| [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | **open** |
+| [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | **open** |

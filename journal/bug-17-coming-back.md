@@ -93,5 +93,5 @@ The replaced tests pinned the old rule, and their replacements were read and fou
 
 A second check traced seeds 72001845 and 9000416. In both, a key confirms under its second sponsor only after another witness has vouched for it, which is what was promised. So the old check was wrong. Its replacement took any witness that had been heard at all, and now asks that the device lacks nothing which that witness owed it.
 Seed 91001451 showed a false refusal: a key was answered for, and then refused as `unconfirmed` once it had been a witness itself. The operator had added its admin's enrollment during a meeting, so only the enrollment below counted as shown. The second word now follows the rule of [bug 14](bug-14-late-enrollments.md), that whoever held an enrollment held those above it. The seed is the test. Neither change has had a check of its own.
-Seed 112000602 is open, and is an expected failure in the simulator's `seeds.rs`. A device names a team's roster, and refuses it as `unconfirmed` during a meeting with that team's admin. It failed before these changes too. It is a refusal and no wrong answer, and its cause was not traced.
+Seed 112000602 is open, as [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md), and is an expected failure in the simulator's `seeds.rs`. A device names a team's roster, and refuses it as `unconfirmed` during a meeting with that team's admin. It failed before these changes too. It is a refusal and no wrong answer, and its cause was not traced.
 A third check agrees with the new `CatchingUp`. With a fault planted that lets a witness of the same branch confirm, it and the old check fail the same 114 of 1,000 seeds. That check found [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md).

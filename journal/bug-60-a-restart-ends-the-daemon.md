@@ -20,6 +20,6 @@ The change was read, and the first cases passed again. No new attack was run.
 
 ## A failure of the test
 
-`Restarts` failed once with "Address already in use", on a machine that ran many suites at once. A restarting daemon frees its port for a moment, and by our reading another test was then given it; we did not catch that happening. The daemon now listens on a loopback address that no other test uses. The restarts and what is asserted are the same.
+`Restarts` failed once with "Address already in use", on a machine that ran many suites at once. A restarting daemon frees its port for a moment, and by our reading another test was then given it; we did not catch that happening. The daemon now listens on a loopback address that no other test uses. The restarts and what is asserted are the same. An independent check took the port on purpose: the old test then failed in the same way, and the new one passed.
 
 An independent check agrees. With a program that grabs that port on `127.0.0.1`, the old test fails with the same words and the new one passes. The new one still fails with the program of `d65c0dc`.

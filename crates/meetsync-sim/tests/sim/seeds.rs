@@ -92,7 +92,7 @@ fn a_first_witness_may_confirm_under_a_second_sponsor_once_another_has_vouched_f
 }
 
 #[test]
-#[should_panic(expected = "now refuses for no reason: it has only the word of")] // Known issue: bug 17.
+#[should_panic(expected = "now refuses for no reason: it has only the word of")] // Known issue: bug 74.
 fn meeting_a_teams_admin_does_not_end_the_answers_about_that_team() {
     assert_eq!(run(112_000_602, false).verdict, Ok(()));
 }
