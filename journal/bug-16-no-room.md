@@ -66,3 +66,7 @@ It does not catch a device that awaits nothing, which `scenes.rs` demands, nor o
 The history checker accepted `no_room` for any team's admin that had signed anything. It now demands that three quarters of the allowance were signed below it.
 
 A further check read the last mend and found no fault. It ran no attack of its own on it, beyond 3,000 fresh seeds.
+
+## A cost that was measured later
+
+What is forgivable is measured again for each fact that does not fit an admin's allowance. So handing a device a million facts beyond one [took 524 s](../results/cost-of-the-fixes.md#the-two-that-did-not-finish) on a busy machine. Measuring it once in a commit should end that, and has not been tried.

@@ -95,3 +95,7 @@ A second check traced seeds 72001845 and 9000416. In both, a key confirms under 
 Seed 91001451 showed a false refusal: a key was answered for, and then refused as `unconfirmed` once it had been a witness itself. The operator had added its admin's enrollment during a meeting, so only the enrollment below counted as shown. The second word now follows the rule of [bug 14](bug-14-late-enrollments.md), that whoever held an enrollment held those above it. The seed is the test. Neither change has had a check of its own.
 Seed 112000602 is open, as [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md), and is an expected failure in the simulator's `seeds.rs`. A device names a team's roster, and refuses it as `unconfirmed` during a meeting with that team's admin. It failed before these changes too. It is a refusal and no wrong answer, and its cause was not traced.
 A third check agrees with the new `CatchingUp`. With a fault planted that lets a witness of the same branch confirm, it and the old check fail the same 114 of 1,000 seeds. That check found [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md).
+
+## A fleet that refuses
+
+In the strict check's random faults, so many devices were wiped or restored that all the confirmed ones lay below one key. No meeting then confirms the rest. `d65c0dc` had that limit too, but its random run did not reach it, and both runs since this fix have. `declare-current` or a snapshot on one device ends it. `a_fleet_that_has_one_confirmed_tablet_left_recovers_by_meeting` shows it, and is expected to fail. The fix stays, since what it replaced was a yes for the thief.

@@ -112,3 +112,22 @@ fn a_thief_that_brings_its_own_enrollment_after_an_honest_witness() {
     meet_thief(&net, &restored, &stolen, &[]);
     assert_no_yes(&restored, &stolen);
 }
+
+/// This one is a refusal. `declare-current` or a snapshot, on any one of them, ends it.
+#[test]
+#[should_panic(expected = "it is no witness, though all have met")] // Known issue: bug 17.
+fn a_fleet_that_has_one_confirmed_tablet_left_recovers_by_meeting() {
+    let net = Network::new();
+    let tablet = net.device(&net.teams[1][4], &[]);
+    let wiped = [&net.root, &net.teams[1][0], &net.teams[0][4]].map(|member| net.new_device(member));
+    for _ in 0..3 {
+        for (place, device) in wiped.iter().enumerate() {
+            for peer in wiped[..place].iter().chain([&tablet]) {
+                net.meet(device, peer, 30.0);
+            }
+        }
+    }
+    for device in &wiped {
+        assert!(device.status().unwrap().confirmed, "it is no witness, though all have met");
+    }
+}
