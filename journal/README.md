@@ -192,3 +192,4 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
 | [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | **open** |
 | [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | **open** |
+| [75](bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | **open** |
