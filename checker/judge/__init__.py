@@ -10,7 +10,9 @@ GROUPS = facts, durability, second_copy, verdicts, revocations, travel, meetings
 def judge(files, skew):
     history, findings = History(files, skew), Findings()
     history.items = Items(history)
+    travel.note_waiting_notices(history)
     visits.work_out(history)
+    travel.note_waiting_notices(history)  # the visits need the notices, and show which others a repair may have stranded
     readiness.work_out(history)
     for group in GROUPS:
         group.check(history, findings)

@@ -68,7 +68,7 @@ def check_answer(history, findings, call, visits):
     is_yes, is_no = answer in ("trusted", "allowed"), answer in ("untrusted", "denied")
     if is_no and not listing:
         return
-    standings = {run.trust(each.length).standing(key) for each in (run.acknowledged_before(call.start), listing)} if is_no else None
+    standings = {trust.standing(key) for trust in run.trusts_around(call)} if is_no else None
     if is_no and standings not in ({"unknown"}, {"trusted"}):
         return  # The key may have been revoked or cut off, and then any witness will do.
     fallen = {peer for peer in {visit.peer for visit in visits} if knows_finished(history, run, peer, call.start) and run.sound_until > call.end}
@@ -95,8 +95,7 @@ def check_answer(history, findings, call, visits):
 def knew_revoked(history, visit, key):
     """Whether or not either side had an enrollment of the key."""
     peer, meeting = visit.peer, visit.meeting
-    held = peer.acknowledged_before(meeting.start - history.skew)
-    return peer.sound_until > meeting.end + history.skew and peer.trust(held.length).standing(key) == "revoked"
+    return peer.sound_until > meeting.end + history.skew and peer.least_trust(meeting.start - history.skew).revoked(key)
 
 
 def check_chain(history, findings, call, lacking, state):
@@ -126,7 +125,9 @@ def version_in_force(history, call, listing):
     """The highest that the answer may have rested on."""
     if call.op == "roster":
         return call.body["roster"]["version"] if call.body["roster"] else 0
-    return max((call.run.trust(length).roster(call.args["team"])[0] or 0 for length in possible_lengths(history, call, listing)), default=0)
+    notices = {call.run.acknowledged_before(call.start).notices, listing.notices}
+    trusts = (call.run.trust(length, each) for each in notices for length in possible_lengths(history, call, listing))
+    return max((trust.roster(call.args["team"])[0] or 0 for trust in trusts), default=0)
 
 
 def basis_of_team(history, team, version):

@@ -55,8 +55,7 @@ def check_refused_snapshot(history, findings, refusal):
     """Only for want of room, or if the device's own facts showed that it, the signer, is revoked or cut off. The error must say which."""
     run = [run for run in history.runs_of[refusal["device"]] if run.start < refusal["t"]][-1]
     snapshot = [call for call in run.answers("snapshots") if call.end < refusal["t"]][-1]
-    listing = run.listed_after(snapshot.end)
-    is_finished = run.trust(listing.length if listing else len(run.arrivals)).finished(history.keys[run.device])
+    is_finished = run.most_trust(snapshot.end).finished(history.keys[run.device])
     findings.count("snapshots refused")
     lacks_room = refusal["free"] < (TIGHT_DISK_BYTES if '"disk_full"' in refusal["error"] else FULL_DISK_BYTES)
     findings.require(lacks_room or is_finished and history.keys[run.device][:8] in refusal["error"], DURABLE, run, f"its snapshot is refused: {refusal['error']}")
@@ -172,7 +171,7 @@ def flips_needed_in_format_13(catalog, lost, signed_here=frozenset()):
 
 def droppable(history, run, ids):
     """Those that are cut off, which a revocation never is. A notice may go only if its key stays revoked."""
-    catalog, trust = history.catalog, run.trust(run.listings[0].length)
+    catalog, trust = history.catalog, run.trust(run.listings[0].length, run.listings[0].notices)
     cut_off = (id for id in ids if id in history.views and any(map(trust.revoked, catalog.chain(id))))
     return {id for id in cut_off if id not in catalog.revoked_by or trust.revoked(catalog.revoked_by[id])}
 

@@ -3,8 +3,7 @@ from collections import defaultdict
 
 from . import snapshots
 from .history import Run
-from .travel import notices_that_may_wait
-from .verdicts import AUDIT, check_counts, possible_notices
+from .verdicts import AUDIT, audited_trust, check_counts
 
 CONVERGENCE = "the fleet converges"
 
@@ -17,7 +16,7 @@ def check(history, findings):
         findings.require(ended, CONVERGENCE, device, "never settled")
         if ended:
             final[device] = history.runs_of[device][-1]
-    trusts = {device: run.trust(len(run.arrivals)) for device, run in final.items()}
+    trusts = {device: audited_trust(history, run.answers("audit")[-1], len(run.arrivals), run.listings[-1]) for device, run in final.items()}
     honest = [device for device in final if not any(trust.finished(history.keys[device]) for trust in trusts.values())]
     findings.require(len(honest) >= 2, CONVERGENCE, "the fleet", "fewer than two devices are left to compare")
     findings.count("devices compared at the end", len(honest))
@@ -25,13 +24,13 @@ def check(history, findings):
         unaware = [each for each in honest if not trusts[each].finished(history.keys[device])]
         findings.require(not unaware, CONVERGENCE, device, f"is left out as revoked or cut off, but {unaware} do not know that")
     snapshots.check(history, findings, honest)
-    camps, may_wait = defaultdict(list), notices_that_may_wait(history)
+    camps = defaultdict(list)
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
         if device in honest:
             camps[accepted, audit.body["accepted_digest"], audit.body["verdicts_digest"]].append(device)
             findings.require(audit.body["facts"] == len(run.arrivals) + 1, AUDIT, audit, f"counts {audit.body['facts']} facts")
-            check_counts(history, findings, audit, [run.trust(len(run.arrivals), notices) for notices in possible_notices(audit, may_wait[run])])
+            check_counts(history, findings, audit, trusts[device])
             asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
             findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
             findings.require(run.answers("status")[-1].body["confirmed"], CONVERGENCE, device, "ends unconfirmed")

@@ -3,13 +3,11 @@ import math
 from collections import Counter
 
 from .items import State
-from .travel import notices_that_may_wait
 
 CURSORS, EVENTS, EXPORT = "cursors outlive a restart", "no event is skipped", "an export is whole"
 
 
 def check(history, findings):
-    may_wait = notices_that_may_wait(history)
     for runs in history.runs_of.values():
         for earlier, run in zip([None, *runs], runs):
             for call in run.answers("resume"):
@@ -20,7 +18,7 @@ def check(history, findings):
                 findings.require(not skipped, CURSORS, call, f"skipped {len(skipped)} facts, such as {skipped[:3]}")
             for call in run.answers("events"):
                 # The clients go on from this run's cursors, and the recorder once from the last run's.
-                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call), may_wait[run])
+                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call), run.may_wait)
             for call in run.answers("export"):
                 check_export(history, findings, call)
 

@@ -140,7 +140,7 @@ def may_lack_second_word(history, call):
     run, key, catalog = call.run, call.staleness["branch"], history.catalog
     is_of_key = lambda peer: key in lineage(catalog, history.keys[peer.device])
     concerns_it = call.op != "trusted" or key in {call.args["key"]}.union(*catalog.lineages(call.args["key"]))
-    trust = run.trust(len(run.arrivals))
+    trust = run.most_trust()
     others = (
         meeting for meeting, witness in meetings_with_witnesses(history, run)
         if meeting.body["outcome"] == "complete" and meeting.end < call.start and not is_of_key(witness) and trust.trusted(history.keys[witness.device])
@@ -178,7 +178,7 @@ def may_owe_revocation(history, run, meeting):
 
 def must_be_confirmed_at(history, run, binding):
     """Once it has said so, or its witnesses have no key in common that it may doubt."""
-    times, met, trust = [call.end for call in run.statuses() if call.body["confirmed"]], [], run.trust(len(run.arrivals))
+    times, met, trust = [call.end for call in run.statuses() if call.body["confirmed"]], [], run.most_trust()
     for meeting, witness in binding:
         if meeting.body["outcome"] == "complete" and trust.trusted(history.keys[witness.device]):
             met.append(witness)

@@ -55,6 +55,9 @@ class Call:
             return [each["id"] for each in self.body["results"] if each["result"] in ("stored", "already_held")]
         return [self.body["id"]] if self.body and self.op in SIGNING else []
 
+    def pending(self):
+        return {each["id"] for each in self.body["results"] if each["result"] == "pending"} if self.body and self.op == "facts" else set()
+
 
 class Numbering:
     """Sets of facts as bit masks, since a history compares tens of thousands of sets of as many facts."""
@@ -86,6 +89,7 @@ class Holding:
     time: float
     mask: int
     length: int
+    notices: frozenset = frozenset()  # pending ones, which revoke though they are no arrivals
 
 
 class Run:
@@ -99,6 +103,7 @@ class Run:
         self.on_damage = False
         self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
         self.readiness = None
+        self.may_wait = frozenset()  # the notices that may be pending at some time in it
 
     def __str__(self):
         return f"{self.device}, started at {self.start:.6f}"
@@ -128,13 +133,15 @@ class Run:
             else:
                 self.listings.append(Holding(call.start, mask, len(self.arrivals)))
         self.place = {id: place for place, id in enumerate(self.arrivals)}
-        self.noticed = [(call.end, each["id"]) for call in self.answers("facts") for each in call.body["results"]
-                        if each["result"] == "pending" and each["id"] in catalog.revoked_by]
         self.acks = [Holding(0, 0, 0)]
         for call in self.calls:
-            if ids := [id for id in call.acknowledged() if id != catalog.charter]:
-                length = max(self.place.get(id, len(self.arrivals) - 1) + 1 for id in ids)
-                self.acks.append(Holding(call.end, self.acks[-1].mask | numbering.mask(ids), max(length, self.acks[-1].length)))
+            ids = [id for id in call.acknowledged() if id != catalog.charter]
+            # A pending notice revoked nothing in the old release.
+            notices = set() if self.is_old else call.pending() & catalog.revoked_by.keys()
+            if ids or notices:
+                last = self.acks[-1]
+                length = max([last.length, *(self.place.get(id, len(self.arrivals) - 1) + 1 for id in ids)])
+                self.acks.append(Holding(call.end, last.mask | numbering.mask(ids), length, last.notices | notices if notices else last.notices))
 
     def acknowledged_before(self, time):
         """The least that the device held from then on."""
@@ -148,16 +155,22 @@ class Run:
     def trusts_around(self, call):
         """The verdicts of the least that it held when the call began, and of the most when it ended. None if it died first."""
         if listing := self.listed_after(call.end):
-            return self.trust(self.acknowledged_before(call.start).length), self.trust(listing.length)
+            return self.least_trust(call.start), self.trust(listing.length, listing.notices)
         return None
+
+    def least_trust(self, time):
+        """The verdicts of the least that it held from then on."""
+        held = self.acknowledged_before(time)
+        return self.trust(held.length, held.notices)
+
+    def most_trust(self, time=math.inf):
+        """The verdicts of the most that it is known to have held until then."""
+        listing = self.listed_after(time)
+        return self.trust(listing.length, listing.notices) if listing else self.trust(len(self.arrivals), self.may_wait)
 
     def trust(self, length, notices=()):
         """`notices` are pending ones. Their revocations count, though no listing has them."""
         return Trust(self.catalog, lambda id: self.place.get(id, math.inf) < length, notices)
-
-    def pending_notices(self, before):
-        """Those that it had acknowledged by then. They revoked nothing in the old release."""
-        return {id for time, id in self.noticed if time < before and not self.is_old}
 
 
 class History:

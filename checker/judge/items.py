@@ -57,7 +57,7 @@ class Revoked:
 
 class Items:
     def __init__(self, history):
-        self.history, self.of_runs = history, {}
+        self.history, self.of_runs, self.of_notices = history, {}, {}
         catalog, mask, below = history.catalog, history.numbering.mask, defaultdict(list)
         for id in catalog.tree:
             for key in catalog.chain(id):
@@ -79,7 +79,12 @@ class Items:
             places = [place for place, id in enumerate(run.arrivals) if id in self.revoked_by]
             self.of_runs[run] = places, Revoked(self, [self.revoked_by[run.arrivals[place]] for place in places])
         places, revoked = self.of_runs[run]
-        return State(holding.mask, *revoked.first(bisect_left(places, holding.length)))
+        cut_off, ended = revoked.first(bisect_left(places, holding.length))
+        if notices := holding.notices:
+            if notices not in self.of_notices:
+                self.of_notices[notices] = Revoked(self, [self.revoked_by[id] for id in notices]).first(len(notices))
+            cut_off, ended = cut_off | self.of_notices[notices][0], ended | self.of_notices[notices][1]
+        return State(holding.mask, cut_off, ended)
 
     def before(self, run, time):
         return self.of(run, run.acknowledged_before(time))

@@ -68,7 +68,7 @@ def check_outsider(history, findings, run):
         key, far = run.statuses()[0].body["key"], history.far_ends(meeting)
         enrollments = catalog.enrollments.get(key, ())
         is_member = any(catalog.body(id)["role"] != "subkey" for id in enrollments)
-        known = [peer.trust(peer.acknowledged_before(meeting.start).length) for peer in far if not peer.on_damage]
+        known = [peer.least_trust(meeting.start) for peer in far if not peer.on_damage]
         if is_member and not (far and len(known) == len(far) and all(trust.finished(key) for trust in known)):
             continue
         findings.count("calls by outsiders")

@@ -1,5 +1,5 @@
 """A signed request gets one yes at most, from the run that gave its challenge. Whether its key is allowed is judged like any question."""
-from .verdicts import possible_lengths
+from .verdicts import possible_trusts
 
 ONCE, WHY = "a request is good once, here and now", "a no to a request gives its true reason"
 CHALLENGE_SECONDS = 120
@@ -15,9 +15,9 @@ def check(history, findings):
                 check_decision(history, findings, call, given.get(call.args["challenge"]), others)
         for call in run.answers("allowed"):
             if call.asked_as and call.body["answer"] == "denied" and (listing := run.listed_after(call.end)):
-                standings = {run.trust(length).standing(call.args["key"]) for length in possible_lengths(history, call, listing)}
+                standings = (trust.standing(call.args["key"]) for trust in possible_trusts(history, call, listing))
                 is_judged = all(id in history.views for id in run.arrivals[run.acknowledged_before(call.start).length:listing.length])
-                findings.require(not is_judged or call.body["why"].replace("not_on_roster", "trusted") in standings, WHY, call, f"said {call.body} of a key that is {standings}")
+                findings.require(not is_judged or call.body["why"].replace("not_on_roster", "trusted") in standings, WHY, call, f"said {call.body}, which the key cannot have been")
 
 
 def check_decision(history, findings, call, challenge, others):

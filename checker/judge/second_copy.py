@@ -6,14 +6,12 @@ A full disk cannot do that, but its spare room still takes the revocations that 
 import math
 
 from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, Run
-from .travel import notices_that_may_wait
 
 TWICE = "revocations are kept twice"
 SPARE_REVOCATIONS = 256
 
 
 def check(history, findings):
-    may_wait = notices_that_may_wait(history)
     for timeline in history.timelines.values():
         copied, stored, is_at_risk, spare_room = set(), set(), False, 0
         for item in timeline:
@@ -27,7 +25,7 @@ def check(history, findings):
             until = writable_until(item)
             spare_room = 0 if item.is_old else SPARE_REVOCATIONS if until else spare_room
             if item.listings and not item.on_damage:
-                first = item.trust(item.listings[0].length, may_wait[item])
+                first = item.trust(item.listings[0].length, item.listings[0].notices)
                 findings.count("revoked keys owed after a wipe or damage", len(copied) * is_at_risk)
                 back = {key for key in copied if not first.revoked(key)}
                 findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {sorted(back)[:3]}")

@@ -19,7 +19,7 @@ def check(history, findings):
     may_always_be_sent = mask(chains) | history.items.known & ~history.items.tree
     for timeline in history.timelines.values():
         taken, taken_or_stranded = {}, {}
-        for run, own, waiting, presumed in runs_with_own_facts(history, timeline):
+        for run, own, waiting, presumed, _ in runs_with_own_facts(history, timeline):
             taken[run] = taken_or_stranded[run] = 0
             for earlier, later in pairwise(run.listings):
                 new = later.mask & ~earlier.mask & history.items.known
@@ -39,7 +39,8 @@ def check(history, findings):
 
 def runs_with_own_facts(history, timeline):
     """Each run, with the facts that it may have got without a peer: those signed or handed in, and those waiting on its disk.
-    Last come those of the waiting ones that are only presumed to be there, since a peer may have brought them unseen."""
+    Then come those of the waiting ones that are only presumed to be there, since a peer may have brought them unseen,
+    and those that may have waited at its start."""
     mask = history.numbering.mask
     pending = ever_pending = held = ever_held = unlisted = presumed = ever_certain = declined = 0
     was_damaged = False
@@ -56,11 +57,11 @@ def runs_with_own_facts(history, timeline):
             presumed |= stranded(history, unlisted, run.listings[0].mask) & ~pending
             pending |= presumed
             was_damaged = run.on_damage
-        own = signed_in(history, run) | declined
+        own, at_start = signed_in(history, run) | declined, pending
         for call in (call for call in run.all_calls if call.op == "facts"):
             own |= (offered := mask(history.id_of[fact] for fact in call.args["facts"] if fact in history.id_of))
             pending |= mask(each["id"] for each in call.body["results"] if each["result"] == "pending") if call.body else offered
-        yield run, own, pending, presumed
+        yield run, own, pending, presumed, at_start
         declined = own & ~history.items.tree if run.tight_since < math.inf else 0  # revocations wait for a later run
         held |= mask(id for call in run.all_calls for id in call.acknowledged()) if run.on_damage else run.acks[-1].mask
         unlisted = (0 if run.listings and not run.on_damage else unlisted) | taken_unseen(history, run)
@@ -71,10 +72,24 @@ def runs_with_own_facts(history, timeline):
         presumed &= pending
 
 
-def notices_that_may_wait(history):
-    """For each run, the notices that may be pending at some time in it. They revoke, though no listing has them."""
-    runs = (each for timeline in history.timelines.values() for each in runs_with_own_facts(history, timeline))
-    return {run: set() if run.is_old else set(history.numbering.members(pending)) & history.catalog.revoked_by.keys() for run, _, pending, _ in runs}
+def note_waiting_notices(history):
+    """Gives each run and each listing the notices that may be pending by then. They revoke, though no listing has them."""
+    revoking = history.numbering.mask(history.catalog.revoked_by)
+
+    def notices(mask):
+        return frozenset(history.numbering.members(mask & revoking))
+
+    for timeline in history.timelines.values():
+        for run, _, pending, _, at_start in runs_with_own_facts(history, timeline):
+            if run.is_old:
+                continue
+            run.may_wait, so_far = notices(pending), notices(at_start)
+            offers = [(call.start, history.id_of.get(fact)) for call in run.all_calls if call.op == "facts" for fact in call.args["facts"]]
+            offers = sorted((offer for offer in offers if offer[1] in run.may_wait), reverse=True)
+            for listing in run.listings:
+                while offers and offers[-1][0] <= listing.time:
+                    so_far |= {offers.pop()[1]}
+                listing.notices = so_far
 
 
 def taken_unseen(history, run):

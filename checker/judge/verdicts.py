@@ -4,15 +4,14 @@ Arrivals give the order in which facts took effect. The moment lies between the 
 request and the end of the first listing after it, and every length in between is tried.
 """
 import math
+from itertools import combinations
 
 from .rules import Trust
-from .travel import notices_that_may_wait
 
 VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wins", "revocation is final", "audits agree"
 
 
 def check(history, findings):
-    may_wait = notices_that_may_wait(history)
     for run in history.runs:
         unseen = min((run.place[id] for id in run.place.keys() - history.views.keys()), default=math.inf)
         for call in run.answers("trusted", "allowed", "roster", "explain", "conflicts", "status", "rosters"):
@@ -23,8 +22,7 @@ def check(history, findings):
             lengths = possible_lengths(history, call, listing)
             if call.op == "status":
                 findings.require(call.body["facts"] - 1 in lengths, VERDICT, call, f"counts {call.body['facts']} facts, with {lengths}")
-            states = [(length, notices) for notices in possible_notices(call, may_wait[run]) for length in lengths]
-            right = all(any(part(run.trust(*state)) for state in states) for part in claims(call))
+            right = all(any(map(part, possible_trusts(history, call, listing))) for part in claims(call))
             if not right and unseen < listing.length:
                 findings.count(f"{what} left undecided by a fact that nobody saw")
                 continue
@@ -37,20 +35,39 @@ def check(history, findings):
             length, listing = call.body["facts"] - 1, run.listed_after(call.end)
             if listing and listing.length <= unseen and not run.on_damage:
                 findings.require(length in possible_lengths(history, call, listing), AUDIT, call, f"counts {length + 1} facts")
-                trusts = [run.trust(length, notices) for notices in possible_notices(call, may_wait[run])]
-                check_counts(history, findings, call, trusts)
+                check_counts(history, findings, call, audited_trust(history, call, length, listing))
     check_finality(history, findings)
 
 
-def possible_notices(call, may_wait):
-    """The pending notices that must have counted, and then those that may have: from an earlier run, or a request under way."""
-    certain = call.run.pending_notices(call.start)
-    more = may_wait - certain
-    return [certain, *(certain | {id} for id in more), *([certain | more] if len(more) > 1 else [])]
+def possible_notices(call, listing, most_apart=1):
+    """The sets of pending notices that may have counted. Those from an earlier run, or of a request under way, are in doubt.
+    Trying every set of those would take too long, so all but `most_apart` are taken to have fared alike."""
+    run = call.run
+    certain = run.acknowledged_before(call.start).notices
+    least = run.least_trust(call.start)
+    # Notices about one key come to the same, and one about a key that is revoked anyway changes nothing.
+    more = {key: id for id in listing.notices - certain if not least.revoked(key := run.catalog.revoked_by[id])}.values()
+    for count in range(min(len(more), most_apart) + 1):
+        for some in combinations(more, count):
+            yield certain.union(more).difference(some)
+            yield certain.union(some)
 
 
-def check_counts(history, findings, audit, trusts):
-    wrong = min((wrong_counts(history.catalog, audit, trust) for trust in trusts), key=len)
+def possible_trusts(history, call, listing):
+    lengths = possible_lengths(history, call, listing)
+    return (call.run.trust(length, notices) for notices in possible_notices(call, listing) for length in lengths)
+
+
+def audited_trust(history, audit, length, listing):
+    """The verdicts that the audit's counts fit, or else those that rest on no notice in doubt."""
+    run = audit.run
+    trusts = (run.trust(length, notices) for notices in possible_notices(audit, listing, most_apart=3))
+    fitting = (trust for trust in trusts if not wrong_counts(history.catalog, audit, trust))
+    return next(fitting, run.trust(length, run.acknowledged_before(audit.start).notices))
+
+
+def check_counts(history, findings, audit, trust):
+    wrong = wrong_counts(history.catalog, audit, trust)
     findings.count("audits whose counts were judged")
     findings.require(not wrong, AUDIT, audit, f"(its count, the rules') differ: {wrong}")
 
@@ -98,8 +115,8 @@ def check_finality(history, findings):
     """Needs no listing after the answer, so it reaches the last answers before a crash too."""
     for run in history.runs:
         for call in run.answers("trusted", "allowed"):
-            mask, key, numbers = run.acknowledged_before(call.start).mask, call.args["key"], history.numbering.numbers
-            held = Trust(history.catalog, lambda id: id in numbers and mask >> numbers[id] & 1, run.pending_notices(call.start))
+            least, key, numbers = run.acknowledged_before(call.start), call.args["key"], history.numbering.numbers
+            held = Trust(history.catalog, lambda id: id in numbers and least.mask >> numbers[id] & 1, least.notices)
             if held.finished(key):
                 findings.count("answers about a key known to be revoked or cut off")
                 findings.require(call.body["answer"] in ("untrusted", "denied"), FINAL, call, f"answered {call.body}")

@@ -40,7 +40,7 @@ def work_out(history):
 
 def knows_finished(history, run, peer, time):
     """Whether the run knew by then that the peer is revoked or cut off. A repair may have cost it the revocation."""
-    return run.sound_until > time and run.trust(run.acknowledged_before(time).length).finished(history.keys[peer.device])
+    return run.sound_until > time and run.least_trust(time).finished(history.keys[peer.device])
 
 
 def is_shut_out(history, run, peer, meeting):
@@ -52,7 +52,7 @@ def was_refused_midway(history, run, peer, meeting):
     if meeting.body["outcome"] != "refused" or not meeting.body.get("witnessed"):
         return False
     listing = run.listed_after(meeting.end)
-    return not listing or any(run.trust(listing.length).finished(history.keys[each.device]) for each in (run, peer))
+    return not listing or any(run.most_trust(meeting.end).finished(history.keys[each.device]) for each in (run, peer))
 
 
 def add(history, run, meeting, peer, start, end, outcome):

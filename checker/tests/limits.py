@@ -135,6 +135,34 @@ class PendingNotice(Limits):
         self.ask("a", "explain", {"standing": "revoked"}, "the key in the notice", key="C")
 
 
+class AnswersOnPendingNotices(Limits):
+    KIT = [*Limits.KIT, notice("nt", "N", "rt"), roster("t1", "T", "t", 1)]
+
+    def chapters(self):
+        return (self.answers,)
+
+    def answers(self):
+        """a lacks N's enrollment, so it knows of T's revocation only by a notice that waits. K is below T."""
+        self.start("a", *FIRST, "ek")
+        self.start("b", *FIRST, "ek")
+        self.link("b")
+        self.call("a", "meetings", COMPLETE, address="b")
+        self.ask("a", "trusted", TRUSTED, "before the notice comes", key="T")
+        self.call("a", "facts", results("nt", "pending"), facts=["#nt"])
+        self.ask_about_all("this run")
+        self.start("a", *FIRST, "ek")
+        self.hand_in("b", "t1")
+        self.call("a", "meetings", COMPLETE, address="b")
+        self.follow("a")  # it rightly leaves T's roster behind
+        self.follow("b", "rt")
+        self.ask_about_all("the next run")
+
+    def ask_about_all(self, run):
+        self.ask("a", "trusted", {**UNTRUSTED, "witness": None}, f"the key in {run}", key="T")
+        self.ask("a", "trusted", {**UNTRUSTED, "witness": None}, None, key="K")
+        self.ask("a", "trusted", TRUSTED, f"another key in {run}", key="C")
+
+
 class DeclinedWitness(Limits):
     def chapters(self):
         return [self.declined_witness]

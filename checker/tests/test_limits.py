@@ -1,7 +1,7 @@
 """As test_doctored.py, for the promises on notices, full disks, full subtrees and fresh keys."""
 import unittest
 
-from ..judge.agreement import AGREED, UNHEARD
+from ..judge.agreement import AGREED, UNHEARD, WITNESS
 from ..judge.durability import PENDING
 from ..judge.facts import CONSENT
 from ..judge.feeds import EVENTS, EXPORT
@@ -11,7 +11,7 @@ from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL, VERDICT
-from .limits import ALL_CLEAR, FIRST, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, declined, refusal
+from .limits import ALL_CLEAR, FIRST, AnswersOnPendingNotices, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
@@ -64,6 +64,18 @@ class Doctored(unittest.TestCase):
     def test_the_revocation_in_a_pending_notice_must_count(self):
         self.assertEqual(violations({}, PendingNotice), {})
         self.assertIn(VERDICT, violations({"the key in the notice": {"standing": "trusted"}}, PendingNotice))
+
+    def test_every_judge_counts_a_pending_notice_from_when_it_comes_and_for_its_key_only(self):
+        self.assertEqual(violations({}, AnswersOnPendingNotices), {})
+        for promise, label, lie in (
+            (WITNESS, "before the notice comes", {**UNTRUSTED, "witness": None}),
+            (VERDICT, "before the notice comes", UNTRUSTED),
+            (VERDICT, "the key in this run", TRUSTED),
+            (WITNESS, "another key in this run", {**UNTRUSTED, "witness": None}),
+            (WITNESS, "another key in the next run", {**UNTRUSTED, "witness": None}),
+        ):
+            with self.subTest(label):
+                self.assertIn(promise, violations({label: lie}, AnswersOnPendingNotices))
 
     def test_a_device_is_a_witness_again_once_it_owes_no_revocation(self):
         owing = status(stale=None, partly_stale={"reason": "revocation_declined", "key": "B"})

@@ -1,0 +1,27 @@
+# Bug 76: the history checker's judges did not count a notice that waits
+
+## How it showed
+
+CI failed at `c86000c`, in `test_the_promises_hold`: "an answer names its witness". A device denied a key and named no witness, which is right only for a revoked or cut-off key, and the judge took the key for unknown.
+
+## Cause
+
+The device was right. A second earlier it had acknowledged, as pending, a notice of that key's revocation, and since [bug 9](bug-09-a-notice-that-waits.md) such a notice revokes.
+No listing shows a pending fact. Only three judges had been told of these notices, and all the others worked from the listings alone. So they could also have blamed a device for a refusal's reason, or for leaving behind what such a notice cuts off.
+
+## Fix
+
+The notices are now part of what a run is known to hold (`Holding` in `checker/judge/history.py`), so every judge gets them. The least that a device held has those that it had acknowledged. The most has those that may have waited at its start, and those handed in so far.
+
+## Test
+
+`test_every_judge_counts_a_pending_notice_…` in `checker/tests/test_limits.py`. With the old judges its honest story raises the same alarm. The record of the run that failed now passes.
+
+## Tests that were replaced
+
+The judges are the test, and they were wrong. The workload, the timing and the faults are the same.
+They now accept what rests on a notice that may be waiting, and only from when it was handed in. Before, three of them accepted that for the whole run. They also demand more: a notice that was acknowledged must shut out its key's meetings, and end its word as a witness.
+
+## What it cost
+
+Nothing in the library.
