@@ -2,12 +2,15 @@
 import math
 from collections import Counter
 
+from .history import Run
 from .items import State
+from .travel import runs_with_own_facts
 
 CURSORS, EVENTS, EXPORT = "cursors outlive a restart", "no event is skipped", "an export is whole"
 
 
 def check(history, findings):
+    waited = notices_that_may_have_waited(history)
     for runs in history.runs_of.values():
         for earlier, run in zip([None, *runs], runs):
             for call in run.answers("resume"):
@@ -18,9 +21,23 @@ def check(history, findings):
                 findings.require(not skipped, CURSORS, call, f"skipped {len(skipped)} facts, such as {skipped[:3]}")
             for call in run.answers("events"):
                 # The clients go on from this run's cursors, and the recorder once from the last run's.
-                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call), run.may_wait)
+                check_events(history, findings, call, since_cursor(run if call.args["after"] in run.length_at else earlier, run, call), waited[run])
             for call in run.answers("export"):
                 check_export(history, findings, call)
+
+
+def notices_that_may_have_waited(history):
+    """For each run, the notices that may have a pending record in its log. That stays there when the notice takes effect."""
+    waited, revoking = {}, history.numbering.mask(history.catalog.revoked_by)
+    for timeline in history.timelines.values():
+        pending_in, in_log = {run: pending for run, _, pending, *_ in runs_with_own_facts(history, timeline)}, 0
+        for item in timeline:
+            if isinstance(item, Run):
+                in_log |= pending_in[item] & revoking
+                waited[item] = set() if item.is_old else set(history.numbering.members(in_log))
+            elif item["event"] == "emptied" or item.get("kind") == "new disk":
+                in_log = 0
+    return waited
 
 
 def since_cursor(giver, run, call):
@@ -28,18 +45,20 @@ def since_cursor(giver, run, call):
     return run.arrivals[length:] if giver is run else [id for id in run.arrivals if giver.place.get(id, math.inf) >= length]
 
 
-def check_events(history, findings, call, arrivals, may_wait):
+def check_events(history, findings, call, arrivals, waited):
     """Up to its last cursor or the last fact that it told of, the stream owes every revoked key and live roster, but for bursts."""
     run, events = call.run, call.body["events"]
     # The revocation in a pending notice is told when that is stored, which is at no place among the arrivals.
-    early = {history.catalog.revocation_in(id) for id in may_wait}
+    # So it may lie before any cursor but the first.
+    early = {history.catalog.revocation_in(id) for id in waited}
+    before_cursor = waited if call.args["after"] else ()
     told = {first_holder(history, run, event) for event in events if event["event"] in ("key_revoked", "roster_changed") and event["id"] not in early}
     if not (listing := run.listed_after(call.end)):
         return
     findings.count("events judged", len(told))
     reach = max([run.length_at.get(call.body.get("next"), 0), *(run.place.get(id, math.inf) + 1 for id in told)])
     findings.require(all(run.place.get(id, math.inf) < listing.length for id in told), EVENTS, call, "tells of a fact that is not in force")
-    trust, bursts = run.trust(listing.length), Counter()
+    trust, bursts = run.trust(listing.length, listing.notices), Counter()
     for event in events:
         findings.require(may_be_true(history, trust, event), EVENTS, call, f"tells of {event}, which the facts do not bear out")
         if event["event"] == "burst":
@@ -53,7 +72,7 @@ def check_events(history, findings, call, arrivals, may_wait):
         if body["kind"] == "roster":
             return trust.live([id]) and (body["team"], body["version"]) not in in_conflict
         key = history.catalog.revoked_by.get(id)
-        return key and key not in revoked and not run.trust(run.place[id], may_wait).revoked(key)
+        return key and key not in revoked and not run.trust(run.place[id], before_cursor).revoked(key)
 
     skipped = Counter(history.views[id]["author"] for id in untold if is_owed(id)) - bursts
     findings.require(not skipped, EVENTS, call, f"skipped facts of these authors, beyond their bursts: {dict(skipped)}")
@@ -98,7 +117,7 @@ def check_export(history, findings, call):
     idle = [id for id in revocations if catalog.kind(id) == "revocation" and not items.enrollments[items.revoked_by[id]] & listing.mask & ~cut_off]
     findings.require(not idle, EXPORT, call, f"has revocations of keys with no live enrollment: {idle[:3]}")
     held = set(run.arrivals[:listing.length])
-    held |= {catalog.revocation_in(id) for id in held & items.revoked_by.keys()}
+    held |= {catalog.revocation_in(id) for id in held & items.revoked_by.keys() | listing.notices}
     strange = ids - held - ({None} if held - history.views.keys() else set())
     findings.require(not strange, EXPORT, call, f"has facts that are not in force, or have other bytes: {strange}")
     trust, imported = run.trust(owed), {None}

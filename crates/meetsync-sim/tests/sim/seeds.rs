@@ -110,9 +110,8 @@ fn the_colliding_enrollments_are_well_signed_and_share_a_short_id() {
     assert_ne!(pair[0].id(), pair[1].id());
 }
 
-/// The listener's disk stalls for 24 seconds while the link opens, which is before the simulator looks for stalls.
+/// The listener's disk stalls for 24 seconds while the link opens, and the dialer's session has begun by then.
 #[test]
-#[should_panic(expected = "nothing moved for too long")] // Known issue: bug 73.
 fn a_stall_while_a_meeting_opens_excuses_its_timeout() {
     assert_eq!(run(87_002_681, false).verdict, Ok(()));
 }

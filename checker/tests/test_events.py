@@ -1,0 +1,73 @@
+"""The revocation in a notice that waited is an event where the notice began to wait, and in all later runs too."""
+import unittest
+
+from ..judge.feeds import EVENTS, EXPORT
+from .limits import FIRST, Limits
+from .story import export, notice, page, results, roster
+from .test_witnesses import violations
+
+C_REVOKED = {"event": "key_revoked", "key": "C", "id": "rc"}
+R1, R2 = ({"event": "roster_changed", "id": id} for id in ("r1", "r2"))
+
+
+class NoticeThatWaited(Limits):
+    KIT = [*Limits.KIT, roster("r1", 1), roster("r2", 2)]
+
+    def chapters(self):
+        return self.wait, self.read_after_restart
+
+    def wait(self):
+        """The log then has: the first facts, N's notice as pending, r1, r2, N's enrollment, and the notice again."""
+        self.start("a", *FIRST)
+        if self.said("the notice waits", True):
+            self.call("a", "facts", results("nc", "pending"), facts=["#nc"])
+        self.hand_in("a", "r1")
+        self.hand_in("a", "r2", "en", "nc")
+
+    def read_after_restart(self):
+        if self.said("the store is wiped, and gets all in order", False):
+            self.note("fault", device="a", kind="wipe")
+            self.note("emptied", device="a")
+        self.runs["a"] = len(self.events)
+        self.note("start", run=self.runs["a"], device="a")
+        self.call("a", "arrivals", page(*FIRST, "r1"))
+        self.follow("a", "r2", "en", "nc")
+        self.ask("a", "events", {"events": [C_REVOKED, R1], "next": "r1"}, "the first page", after=0)
+        self.ask("a", "events", {"events": [R2], "next": "nc"}, "the second page", after="r1")
+        self.ask("a", "events", {"events": [C_REVOKED, R1, R2], "next": "nc"}, "all at once", after=0)
+
+
+class NoticeThatWaits(Limits):
+    KIT = [*Limits.KIT, notice("nt", "N", "rt"), {**roster("junk", 1), "author": "T", "via": "et"}]
+
+    def chapters(self):
+        return (self.wait,)
+
+    def wait(self):
+        """It revokes T, and so cuts off T's roster."""
+        self.start("a", *FIRST)
+        self.hand_in("a", "junk")
+        if self.said("the notice waits", True):
+            self.call("a", "facts", results("nt", "pending"), facts=["#nt"])
+        self.ask("a", "events", {"events": [{"event": "key_revoked", "key": "T", "id": "rt"}], "next": "junk"}, None, after="eg")
+        self.ask("a", "export", export([*FIRST, "rt"]), None)
+
+
+class Events(unittest.TestCase):
+    def test_a_notice_that_waited_in_an_earlier_run_is_told_of_before_it_arrives(self):
+        self.assertEqual(violations({}, NoticeThatWaited), {})
+
+    def test_nothing_else_may_be_skipped(self):
+        for lies in (
+            {"the first page": {"events": [C_REVOKED], "next": "r1"}},
+            {"the second page": {"events": [], "next": "nc"}},
+            {"all at once": {"events": [R1, R2], "next": "nc"}},
+            {"the notice waits": False},
+            {"the store is wiped, and gets all in order": True},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(EVENTS, violations(lies, NoticeThatWaited))
+
+    def test_a_notice_that_still_waits_cuts_off_rosters_and_its_revocation_is_exported(self):
+        self.assertEqual(violations({}, NoticeThatWaits), {})
+        self.assertEqual(violations({"the notice waits": False}, NoticeThatWaits).keys(), {EVENTS, EXPORT})
