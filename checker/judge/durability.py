@@ -3,6 +3,7 @@ import math
 from dataclasses import dataclass, field
 from itertools import islice
 
+from . import unread
 from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
@@ -119,9 +120,9 @@ def check_start(history, findings, run, debt):
     if not debt.may_have_mended or debt.claims_no_loss:
         findings.count("repairs held to their claim of no loss", debt.claims_no_loss)
         findings.count("restarts that owed facts", bool(debt.facts))
-        # A compaction may have been right to drop those, but the record cannot show it.
-        unread = f"; no client has read {len(lost - history.views.keys())} of them" * debt.may_have_compacted
-        findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}{unread}")
+        # A compaction may have been right to drop those, if the record does not show who signed them.
+        hint = f"; no client has read {len(lost - history.views.keys())} of them" * debt.may_have_compacted
+        findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}{hint}")
     elif set(debt.damage) == {"flip"}:
         findings.count("repairs of flipped bits, with their losses counted")
         may_be_unconverted = any(each.is_old for each in history.runs_of[run.device])
@@ -172,8 +173,14 @@ def flips_needed_in_format_13(catalog, lost, signed_here=frozenset()):
 def droppable(history, run, ids):
     """Those that are cut off, which a revocation never is. A notice may go only if its key stays revoked."""
     catalog, trust = history.catalog, run.trust(run.listings[0].length, run.listings[0].notices)
-    cut_off = (id for id in ids if id in history.views and any(map(trust.revoked, catalog.chain(id))))
-    return {id for id in cut_off if id not in catalog.revoked_by or trust.revoked(catalog.revoked_by[id])}
+    revoked_unread = unread.revoked_keys(history, trust)
+
+    def is_revoked(key):
+        return trust.revoked(key) or key in revoked_unread
+
+    cut_off = (id for id in ids if id in history.views and any(map(is_revoked, catalog.chain(id))))
+    read = {id for id in cut_off if id not in catalog.revoked_by or is_revoked(catalog.revoked_by[id])}
+    return read | {id for id in ids if unread.may_be_dropped(history, id, is_revoked)}
 
 
 def check_pending(history, findings, run, debt):

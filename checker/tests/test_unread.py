@@ -1,0 +1,73 @@
+"""A compaction may drop a fact that no client has read only if the record shows that a finished key signed it."""
+import unittest
+
+from ..judge.durability import DURABLE
+from .story import enrollment, page, revocation
+from .test_witnesses import violations
+from .witnesses import FIRST, Witnesses
+
+
+class UnreadFact(Witnesses):
+    def chapters(self):
+        return self.sign, self.compact
+
+    def sign(self):
+        """t is killed before anyone has read what it signed. It passes that on to r, and is revoked."""
+        self.start("r", *FIRST, "es")
+        self.start("t", *FIRST, "es")
+        op, reply, args = self.said("the request", ("rosters", None, {"team": "j", "members": []}))
+        self.note("request", n=-1, run=self.runs["t"], op=op, args=args)
+        self.note("reply", n=-1, body=reply)
+        self.signed = [reply["id"]] if reply else []
+        if self.said("it lists its facts in between", False):
+            self.follow("t")
+        self.start("t", *FIRST, "es", *self.signed, "unread")
+        self.link("t")
+        self.call("r", "meetings", {"outcome": "complete"}, address="t")
+        self.follow("r", *self.signed, "unread")
+
+    def compact(self):
+        revoked = self.said("the revocation", "rt")
+        self.hand_in("r", revoked)
+        self.call("r", "compaction", {})
+        self.start("r", *FIRST, "es", *self.signed, revoked, label="afterwards")
+
+
+class UnreadRevocation(Witnesses):
+    KIT = [*(fact for fact in Witnesses.KIT if fact["id"] not in ("ru", "nu")), enrollment("ev", "U", "eu", "V", "subkey")]
+
+    def chapters(self):
+        return (self.compact,)
+
+    def compact(self):
+        """t is killed as it revokes U, which nobody reads back. U's subkey is cut off all the same."""
+        self.start("t", *FIRST, "ev")
+        self.note("request", n=-1, run=self.runs["t"], op="revocations", args={"key": self.said("the key", "U")})
+        self.note("reply", n=-1, body=None)
+        self.start("t", *FIRST, "ev", "unread")
+        self.call("t", "compaction", {})
+        self.start("t", *FIRST, "unread", label="afterwards")
+
+
+class Unread(unittest.TestCase):
+    NOTICE = "revocations", revocation("rs", "T", "S"), {"key": "S"}
+
+    def test_a_roster_or_a_notice_of_a_revoked_signer_may_go(self):
+        self.assertNotIn(DURABLE, violations({}, UnreadFact))
+        self.assertNotIn(DURABLE, violations({"the request": self.NOTICE}, UnreadFact))
+
+    def test_nothing_else_may(self):
+        for lies in (
+            {"the revocation": "rc"},
+            {"it lists its facts in between": True},
+            {"the request": ("revocations", None, {"key": "S"})},
+            {"the request": self.NOTICE, "facts afterwards": page(*FIRST, "es", "rt")},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(DURABLE, violations(lies, UnreadFact))
+
+    def test_what_an_unread_revocation_cuts_off_may_go(self):
+        self.assertNotIn(DURABLE, violations({}, UnreadRevocation))
+        for lies in {"the key": "S"}, {"facts afterwards": page(*FIRST)}:
+            with self.subTest(lies=lies):
+                self.assertIn(DURABLE, violations(lies, UnreadRevocation))
