@@ -4,11 +4,15 @@ Arrivals give the order in which facts took effect. The moment lies between the 
 request and the end of the first listing after it, and every length in between is tried.
 """
 import math
-from itertools import combinations
+from functools import reduce
+from itertools import islice
+from operator import or_
 
 from .rules import Trust
 
 VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wins", "revocation is final", "audits agree"
+# Of sets of signers that would explain an audit's live facts. If none of so many fits its other counts, that is reported.
+MOST_TRIES = 100
 
 
 def check(history, findings):
@@ -39,18 +43,20 @@ def check(history, findings):
     check_finality(history, findings)
 
 
-def possible_notices(call, listing, most_apart=1):
-    """The sets of pending notices that may have counted. Those from an earlier run, or of a request under way, are in doubt.
-    Trying every set of those would take too long, so all but `most_apart` are taken to have fared alike."""
-    run = call.run
-    certain = run.acknowledged_before(call.start).notices
-    least = run.least_trust(call.start)
-    # Notices about one key come to the same, and one about a key that is revoked anyway changes nothing.
-    more = {key: id for id in listing.notices - certain if not least.revoked(key := run.catalog.revoked_by[id])}.values()
-    for count in range(min(len(more), most_apart) + 1):
-        for some in combinations(more, count):
-            yield certain.union(more).difference(some)
-            yield certain.union(some)
+def notices_in_doubt(listing, least):
+    """Those from an earlier run, or of a request under way, by key. One about a key that is revoked anyway changes nothing."""
+    return {key: id for id in sorted(listing.notices) if not least.revoked(key := least.catalog.revoked_by[id])}
+
+
+def possible_notices(call, listing):
+    """The sets of pending notices that may have counted for an answer. All in doubt but one are taken to have fared alike."""
+    certain, more = call.run.acknowledged_before(call.start).notices, notices_in_doubt(listing, call.run.least_trust(call.start)).values()
+    yield certain.union(more)
+    if more:
+        yield certain
+    for id in more:
+        yield certain.union(more) - {id}
+        yield certain | {id}
 
 
 def possible_trusts(history, call, listing):
@@ -59,11 +65,38 @@ def possible_trusts(history, call, listing):
 
 
 def audited_trust(history, audit, length, listing):
-    """The verdicts that the audit's counts fit, or else those that rest on no notice in doubt."""
-    run = audit.run
-    trusts = (run.trust(length, notices) for notices in possible_notices(audit, listing, most_apart=3))
-    fitting = (trust for trust in trusts if not wrong_counts(history.catalog, audit, trust))
-    return next(fitting, run.trust(length, run.acknowledged_before(audit.start).notices))
+    """The verdicts that the audit's counts fit, or else those that rest on no notice in doubt.
+
+    There can be hundreds of those, so the counts pick them: the live facts show which signers are revoked,
+    the trusted keys how many others that were trusted, and the revoked keys how many of the rest.
+    """
+    run, catalog, items = audit.run, history.catalog, history.items
+    certain = run.acknowledged_before(audit.start).notices
+    least = run.trust(length, certain)
+    in_doubt, live = notices_in_doubt(listing, least), history.numbering.mask(least.all_live())
+    signers = {key: live & items.below[key] for key in in_doubt if live & items.below.get(key, 0)}
+    largest_first = sorted(signers.items(), key=lambda each: -each[1].bit_count())
+    for fallen in islice(ways_to_cut(live, largest_first, audit.body["live_facts"] - 1), MOST_TRIES):
+        trust = run.trust(length, certain.union(map(in_doubt.get, fallen)))
+        trusted = [key for key in in_doubt if key not in signers and trust.trusted(key)]
+        others = [key for key in in_doubt if key not in signers and not trust.trusted(key)]
+        fallen += trusted[:max(0, sum(map(trust.trusted, catalog.roots | catalog.enrollments.keys())) - audit.body["trusted_keys"])]
+        fallen += others[:max(0, audit.body["revoked_keys"] - len(fallen) - sum(map(least.revoked, catalog.revocations)))]
+        if not wrong_counts(catalog, audit, trust := run.trust(length, certain.union(map(in_doubt.get, fallen)))):
+            return trust
+    return least
+
+
+def ways_to_cut(live, signers, left):
+    """The lists of keys whose revocations leave just so many of the live facts. `signers` has each key with the facts below it."""
+    if not (live & ~reduce(or_, (below for _, below in signers), 0)).bit_count() <= left <= live.bit_count():
+        return
+    if not signers:
+        yield []
+        return
+    (key, below), *rest = signers
+    yield from ways_to_cut(live, rest, left)
+    yield from ([key, *keys] for keys in ways_to_cut(live & ~below, rest, left))
 
 
 def check_counts(history, findings, audit, trust):
