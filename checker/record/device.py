@@ -133,7 +133,7 @@ class Device:
     def is_conversion_put_off(self):
         """With too little room a start leaves the facts unpacked. The later start that packs them ends the cursors."""
         log = (self.machine.history / f"{self.name}.log").read_bytes() if self.machine.old_program else b""
-        return log.rfind(b"its facts are not packed yet") > log.rfind(b"the store is converted")
+        return log.rfind(b"its facts are not converted yet") > log.rfind(b"the store is converted")
 
     def downgrade(self):
         """Of a wiped device, which keeps its second copy. That keeps both releases in the fleet to the end."""
