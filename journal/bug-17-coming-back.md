@@ -62,7 +62,7 @@ Not tried: a rollback with no new mount, as of a virtual machine; two backups fr
 | `meetings/allowances.rs`: `a_new_device_catches_up_beside_…`, `a_revocation_that_is_stranded_…` | Their new device was a wiped one, confirmed by its own admin | It has a fresh key. The assertions are the same |
 | `checker/judge`: `freshness.py`, `reasons.py`, `snapshots.py`; one row of `checker/tests/test_limits.py` | Any key on the own chain had to confirm, and a confirmed or new device could never say `unconfirmed` | Only with a whole second copy. The refusal must name a key on a witness's chain, and ends with a complete meeting outside it. The judge does not know of mounts, so it allows that after every start |
 | the lab's `a_wipe_leaves_no_copy_…`, and line 55 of `scenarios/every-event.jsonl` | A node that had lost both copies was confirmed by its own admin, and a restored node was a witness | It must refuse, and say yes for its root once it has met a true witness |
-| the set-up of the `compaction` and `requests` drills | They start from copied folders, which now count as restored. Each compacted store was whole, but had not caught up, and the verifier refused as `not_caught_up` | `declare-current` follows each copy. Their kills, timing and judges are the same. The witness of `requests` is put back on purpose, so that it lacks the revocations. With that alone, both passed 8 kills at `df9cebb` |
+| the set-up of the `compaction` and `requests` drills | They start from copied folders, which now count as restored. Each compacted store was whole, but had not caught up, and the verifier refused as `not_caught_up` | `declare-current` follows each copy. Their kills, timing and judges are the same. The witness of `requests` is put back on purpose, so that it lacks the revocations. With that alone, both passed 8 kills at `df9cebb`. An independent check found them as strict: no store is declared current after a kill. A compacted store that had to catch up after its kill was caught, and so was a verifier that was put back and declared current, for each of its datagrams |
 | `test_bindings.py`: `test_a_wiped_device_doubts_…`, `test_a_device_follows_a_handover_by_itself` | A new device took its first witness's word about that witness | The first expects the refusal, and a yes after `declare_current`. The second meets the root once before it consents |
 
 ## The independent check

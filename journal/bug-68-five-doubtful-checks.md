@@ -10,11 +10,11 @@ Each had raised an alarm that was put down to the check, and left. A sixth turne
 | `judge/reasons.py`, on `revocation_declined` | It allowed only a key above the one that is asked about. `untrusted_witness` also names a key above the witness, whose word then no longer counts. The run's record is gone, so this was read from the code and played as a history by hand | the check's mistake |
 | cursors after a late conversion | Played on real processes: with 3 MB free a conversion was put off twice, and a cursor outlived that restart. The next start had room, packed the log, and gave `unknown_cursor`. The field guide says that a conversion ends cursors, and the recorder expected that only at the first start | the recorder's mistake |
 | the flood search's `bytes-taken`, 350% | The stolen admin's own coordinator enrolls it again for the whole region. It took 88% of a region's allowance, and the judge held it to a team's | the check's mistake |
-| `droppable` in `judge/durability.py` | **Not traced: the record is gone.** The judge excuses no fact that no client has read, such as a notice whose reply was lost. Such facts occur (1 of 114,681 in two runs), but the alarm did not come again | unchanged |
+| `droppable` in `judge/durability.py` | **Not traced: the record is gone.** The judge excuses no fact that no client has read, such as a notice whose reply was lost. Such facts occur (1 of 114,681 in two runs), but the alarm did not come again | [the check's mistake, as far as can be told](#facts-that-no-client-has-read) |
 | the strict check's B15 | A device that follows a handover signed a copy by itself after its last meeting, and 40 ms later the recorder destroyed its disk. B15 does not count the only copy on such a disk | the check's mistake |
 
 ## Fix
-See the next table. `droppable` excuses no more than it did. Its alarm now says how many of the lost facts no client has read, so that the next one can be traced.
+See the next table, and the last two sections.
 
 ## Tests that were replaced
 | where | it now allows | it still refuses |
@@ -33,7 +33,7 @@ See the next table. `droppable` excuses no more than it did. Its alarm now says 
 - The changes to the recorder and the strict check have no test of their own. The first was tried on the log of the run above, and the second by judging the same record again.
 
 ## What it cost
-Nothing in the program. `droppable` may raise its alarm again.
+Nothing in the program.
 
 ## The independent check
 The fault that each check should catch was planted, where that could be done. Two were too wide, and have been narrowed. A second check read the narrowing and ran its tests, and found no fault.
@@ -57,4 +57,31 @@ An independent check of these two:
 | where | what was tried | verdict |
 | --- | --- | --- |
 | `next_version` | It was held against the function of `d65c0dc` on 100,000 random sets of live, cut-off and missing rosters. The flag is the one that picks the program | For the earlier release they never differ, and the new release gets no slack |
-| `drills/rewrites.py` | Two histories, written by hand | **Too wide.** A log grows by 1 to 3%, so a stray file of some 700 kB passed as the second. And since the drill took format 13, a log in one file could have any size. The second file must now begin one place after the end of the first, and no log may grow by a tenth. `test_drills.py` has both. The narrowing has had no check of its own |
+| `drills/rewrites.py` | Two histories, written by hand | **Too wide.** A log grows by 1 to 3%, so a stray file of some 700 kB passed as the second. And since the drill took format 13, a log in one file could have any size. The second file must now begin one place after the end of the first, and no log may grow by a tenth. `test_drills.py` has both. |
+
+A third check, of that narrowing, found it as strict as it should be. Each of the 15 stores of a real run was given in turn a stray file, a further file that joins on, an old file, and a log that had grown by 11%. All 60 were caught, and so was the one real second file when it was said not to join on.
+On a real store, a planted file joined on only at exactly one place after the end. The real logs had grown by 1.2 to 1.9%.
+
+## Facts that no client has read
+
+The alarm of `droppable` has not come again, so its cause is inferred. Two honest histories, written by hand, raise it with the old judge. In one a device is killed before anyone has read what it signed, is revoked, and a peer compacts that fact away. In the other the unread fact is a revocation, and what it cuts off is compacted away.
+
+`judge/unread.py` now works out which requests may have signed such a fact: those that got no reply, or owed a notice that nobody read, just before it first showed in their device's listing.
+
+| `droppable` now allows | it still refuses |
+| --- | --- |
+| An unread fact to go, if such a request's signer is revoked or cut off. After a request to revoke, that key must stay revoked | The loss of one whose signer stands, or that no request explains |
+| What lies below a key that such a request named to go, while the unread fact is held | The same below any other key, or if that fact has gone too |
+
+`test_unread.py` has each. The alarm can still come if the signer's disk is destroyed before its next listing. It says how many of the lost facts no client has read.
+
+## The judge that did not end
+
+At `4874793` the judge of `plain` had no result after 15 minutes. That record is gone. On a new one the judge of `c86000c` took eight minutes, and raised 123 false alarms, which the mend of [bug 76](bug-76-judges-and-pending-notices.md) ends.
+It was no loop: the judge's one fixed point took six rounds. But after repairs and restores up to 338 notices may have been waiting in one run. The judge worked out every audit's counts once for each, and listed 25 million states for the answers.
+
+Bug 76's mend tries those one at a time, but searched for an audit's notices among all sets that differ by three from none or all. The record had audits with 40 in doubt, which is 21,000 sets, and the true one need not be among them.
+Now the audit's own counts pick the set (`audited_trust`), so any set is found, and counts that no set explains are still an alarm. The same record takes under two minutes of one core.
+`test_audits.py` has thirty notices in doubt. Before, its honest audits took 9,053 tries each without a fit.
+
+The recorder also looked for words in the log that a put-off conversion no longer writes, so it could have tried an ended cursor again. It has the new words, which no run has needed yet.

@@ -1,22 +1,26 @@
-# Bug 73: the simulator misses a stall while a link opens
+# Bug 73: the simulator missed a stall while a link opened
 
 ## How it showed
 
-Seed 87002681 fails `Progress`: a meeting that no fault seemed to touch ends in its handshake, with "nothing moved for too long".
+Seeds 87002681 and 130003388 failed `Progress`: a meeting that no fault seemed to touch ended in its handshake, with "nothing moved for too long".
 
 ## Cause
 
-The simulator's check is wrong, and the devices are not. `Link::open` starts the dialer's session and then the listener's, whose disk stalls for 24 seconds meanwhile. The dialer gives up after its 10 seconds for a stranger, as the protocol says.
-A stall excuses every open meeting, but this link reads the fleet's count of stalls only once both ends are open.
+The simulator's check was wrong, and the devices were not. `Link::open` starts the dialer's session and then the listener's, whose disk stalls meanwhile, for 24 seconds in the first seed. The dialer gives up after its 10 seconds for a stranger, as the protocol says.
+A stall excuses every open meeting, but this link read the fleet's count of stalls only once both ends were open.
 
 ## Fix
 
-Not made, since it changes a check and there was no time for somebody else to check that. With `stalled` read between the two calls of `End::open` in `link/mod.rs`, the seed passes.
+It reads that count as soon as the dialer's session has begun.
 
 ## Test
 
-`seeds::a_stall_while_a_meeting_opens_excuses_its_timeout` in the simulator's tests is expected to fail.
+`seeds::a_stall_while_a_meeting_opens_excuses_its_timeout` has lost its mark. Both seeds were seen to fail without the change, and to pass with it alone.
+
+## Tests that were replaced
+
+`Progress` and `Bounded` treat a stall of the listener's disk while it opens like any later stall. One of the dialer's, from before its session began, still excuses nothing.
 
 ## What it cost
 
-Nothing in the program. A run of fresh seeds may raise this false alarm again.
+Nothing in the program.

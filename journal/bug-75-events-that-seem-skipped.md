@@ -1,24 +1,34 @@
-# Bug 75: the history checker says that events were skipped
-
-**This is open, is not traced, and has no test yet.**
+# Bug 75: the history checker said that events were skipped
 
 ## How it showed
 
-[At `4874793`](../results/promise-checks.md), the history checker's `full` and `mixed` runs broke "no event is skipped" six times in about 450,000 requests. Neither run did at `fe23e1f`, before [the fix of bug 9](bug-09-a-notice-that-waits.md).
+[At `4874793`](../results/promise-checks.md), the history checker's `full` and `mixed` runs broke "no event is skipped" six times in about 450,000 requests. Those records are gone. Four new ones, at `c86000c`, had five such alarms in 527,000 requests, of the same two shapes.
 
 ## Cause
 
-Not known. Since that fix, the revocation in a waiting notice is an event at once, while the notice arrives much later. In four of the alarms `checker/judge/feeds.py` took the stream to have reached that later place, and asked for all that lies between. Those are probably the judge's mistake.
-Each of the other two is one fact that a stream from a later cursor did not tell of. They may be a revocation that was told before that cursor, while its notice waited. Or the library may skip an event, which an app would see as a missed revocation.
+The judge was wrong, in all five. Since [bug 9](bug-09-a-notice-that-waits.md), the revocation in a notice is an event where the notice began to wait, and the notice is an arrival where it took effect. Both records stay in the log.
+The judge allowed for that only in a run in which the notice might still be waiting, and forgot it at the next start.
+
+- One stream went on from a cursor between the two records, and so rightly did not tell of the key. The device had acknowledged that notice as pending in the run before.
+- Four began at 0, and ended before the second record. The judge took them to have got that far. Each of those notices had lost its place among the arrivals in a repair, after a file of the log was deleted, and had come back later.
+
+One real daemon, given a notice, two rosters, the notice's `via` and a restart, does just that: the stream from 0 tells of the key first, and one from between the rosters does not.
 
 ## Fix
 
-None. The judge was not changed.
+`checker/judge/feeds.py` remembers that a notice may have waited, until the store is emptied.
 
 ## Test
 
-None in the test command. `scripts/check-promises PROGRAM OLD OUT full mixed` showed it.
+`checker/tests/test_events.py`. Both of its honest stories raised their alarms with the old judge. The record with the five alarms now has none of them.
+
+## Tests that were replaced
+
+| `feeds.py` now allows | it still refuses |
+| --- | --- |
+| The early event, and its absence after a later cursor, for a notice that waited in an earlier run | Either of those for a notice that never waited, or after a wipe. It also demands more: a stream from 0 must tell of the key even if its notice waited |
+| No event for a roster that a waiting notice cuts off, and that notice's revocation in an export | Both, if no such notice can be waiting |
 
 ## What it cost
 
-Nothing yet.
+Nothing in the library. The judge does not know where a pending record lies, so from any other cursor it demands no event for such a notice. `library/store/notices.rs` holds that.

@@ -25,3 +25,11 @@ They now accept what rests on a notice that may be waiting, and only from when i
 ## What it cost
 
 Nothing in the library.
+
+## The independent check
+
+In a history by hand, a notice waits and its device then leaves a cut-off roster behind in a complete meeting. That passes. It is caught if the notice came only afterwards, never came, was on a disk that has since been replaced, or was given to the earlier release. So is a live roster or another key's revocation that stays behind.
+A real record on which the old judges raised 123 alarms of eight rules now has none.
+
+One thing broke: the search for the notices that fit an audit could take an hour and miss them. [That is mended](bug-68-five-doubtful-checks.md#the-judge-that-did-not-end).
+One gap is as it was: after a restart an acknowledged notice only *may* be waiting, so these judges would not see it forgotten. The strict check and the simulator demand that.
