@@ -75,6 +75,14 @@ The alarm of `droppable` has not come again, so its cause is inferred. Two hones
 
 `test_unread.py` has each. The alarm can still come if the signer's disk is destroyed before its next listing. It says how many of the lost facts no client has read.
 
+## What a damaged peer brought
+
+A `full` run at `c86000c` broke "only accepted facts are sent" three times. A device had met a peer just before it was killed and a file of its log was deleted. The repair kept what that meeting had brought, as pending, and those facts arrived with their `via`, which a client handed in.
+The judge allows for that, but only for what the peer's listings show, and this peer was running on a damaged disk, whose listings do not count. That was the check's mistake.
+
+If the peer has no listing after the meeting, `taken_unseen` in `judge/travel.py` now takes all that it showed in that run, what its device listed next, and, if it was damaged, what it listed before. It still refuses a fact that no such peer had, and any without a meeting.
+`test_stranded.py` has each, and its honest story raised the alarm before. The record now passes.
+
 ## The judge that did not end
 
 At `4874793` the judge of `plain` had no result after 15 minutes. That record is gone. On a new one the judge of `c86000c` took eight minutes, and raised 123 false alarms, which the mend of [bug 76](bug-76-judges-and-pending-notices.md) ends.

@@ -1,6 +1,8 @@
 """Only accepted facts travel: a peer sends nothing else, and a device takes nothing else, nor more than an allowance."""
 import math
+from functools import cache, reduce
 from itertools import pairwise
+from operator import or_
 
 from .history import DAMAGE, Run
 
@@ -96,9 +98,19 @@ def taken_unseen(history, run):
     """What meetings may rightly have brought after the run's last listing."""
     last, taken = run.listings[-1].time if run.listings else 0, 0
     for visit in (visit for visit in run.contacts if visit.meeting.end + history.skew > last):
-        offered = visit.peer.listed_after(visit.meeting.end + history.skew) or visit.peer.acks[-1]
-        taken |= offered.mask & ~history.items.before(visit.peer, visit.meeting.start - history.skew).cut_off
+        listing = visit.peer.listed_after(visit.meeting.end + history.skew)
+        offered = listing.mask if listing else seen_around(history, visit.peer)
+        taken |= offered & ~history.items.before(visit.peer, visit.meeting.start - history.skew).cut_off
     return taken and taken & ~history.items.before(run, last).cut_off
+
+
+@cache
+def seen_around(history, run):
+    """What it may have held after its last sound listing: all that it showed, also when damaged, and what its device listed before and next."""
+    runs = [each for each in history.runs_of[run.device] if each.listings]
+    before = [each.acks[-1].mask for each in runs if each.start < run.start][-1:] if run.on_damage else []
+    after = [each.listings[0].mask for each in runs if each.start > run.start][:1]
+    return reduce(or_, before + after, history.numbering.mask(id for call in run.all_calls for id in call.acknowledged()))
 
 
 def stranded(history, held_before, held):
