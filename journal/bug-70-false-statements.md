@@ -19,5 +19,12 @@ The tests now replay all five, each against the limit that it was found for. In 
 | `revocation-below-thief` | 205 round trips | 60 |
 | `slowdown-once-revoked` | 6.25 round trips | 0.5 |
 
+`thieves/comeback/remembering.rs` holds the other two. It deletes, empties or overwrites each file of a store and its second copy in turn, and an admin, a device and a subkey all stay revoked. And a device that is not confirmed has still caught up after a compaction, and still doubts its first witness.
+These two were written after the fixes that made them true, and were not run without those.
+
+## Tests that were replaced
+`checker/judge/snapshots.py` no longer excuses a device for forgetting its first witness in a compaction. That only makes it stricter.
+
 ## What it cost, and what is left
-A few seconds of the tests. The second statement is true only as far as bug 1 is fixed. The third is true since [the fix of bug 17](bug-17-coming-back.md): a compaction no longer takes the catching up from a device that is not confirmed, because what it doubts is now a list of keys and needs no dropped fact.
+A few seconds of the tests. The documents now say that four floods miss their limits, which is [bug 54](bug-54-floods-hold-up-honest-facts.md).
+The second statement is true as far as [bug 1](bug-01-every-revocation-is-kept-twice.md) is fixed, which leaves a full disk whose spare has overflowed. The third is true since [the fix of bug 17](bug-17-coming-back.md): a compaction no longer takes the catching up from a device that is not confirmed, because what it doubts is now a list of keys and needs no dropped fact.

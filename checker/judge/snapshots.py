@@ -2,8 +2,6 @@
 
 So the judge works out for itself that no meeting could have confirmed any device at that moment.
 """
-import math
-
 from .freshness import meetings_with_witnesses
 from .history import Run
 from .readiness import doubted
@@ -28,9 +26,6 @@ def check_unconfirmed(history, findings, device, time, witnesses, honest):
     statuses = statuses_until(runs, time)
     if not runs or any(status["confirmed"] for status in statuses):
         return findings.require(False, BY_MEETINGS, device, "is unconfirmed, though it has lost nothing since it was confirmed")
-    # A compaction makes an unconfirmed device forget its first witness.
-    compacted_at = max((run.compacted_at for run in runs if run.compacted_at < math.inf), default=0)
-    runs = [run for run in runs if run.start > compacted_at]
     met = [peer for run in runs for meeting, peer in meetings_with_witnesses(history, run) if meeting.body["outcome"] == "complete" and meeting.end < time]
     peers = [peer for peer in [*witnesses.values(), *met] if peer.device in honest]
     if peers:
