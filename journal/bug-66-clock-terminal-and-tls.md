@@ -9,13 +9,15 @@ The console's closing time was a date. The reasons for leaving a request out quo
 ## Fix
 The console closes by the time since boot, which nobody can set and which runs during sleep. Control characters are replaced in those reasons, and in every command's error.
 
-**The handshake is not fixed.** Asking again at the key's signature gains nothing, since the thief then holds back only the last message, and at that rustls calls no verifier. It gives the thief what a connection that was opened a moment earlier does. So an app must ask about `peer_key` before each thing that matters, as the crate says.
+The verifier asks again at the key's signature, and at each later record of the handshake, at either end. rustls calls no verifier at the last message, but it must decrypt it. So the crate's configurations wrap the ciphers, and the verifier leaves its question with the handshake's decrypter (`last_record.rs`).
+Failing the handshake where tickets are issued was turned down by reading: a thief who offers no resumption gets none. An open connection still outlives a revocation, as the crate says.
 
 ## Test
-`test_console_time.py`, and `test_a_name_among_the_requests_does_not_act_on_the_terminal`. `tls::a_handshake_that_is_held_across_a_revocation_is_not_completed` is expected to fail.
+`test_console_time.py`, and `test_a_name_among_the_requests_does_not_act_on_the_terminal`. `tls::a_handshake_that_is_held_across_a_revocation_is_not_completed` failed before the ciphers were wrapped. `nor_is_one_that_either_end_holds_…` holds it at every seventh byte, beside an honest handshake on the same thread.
 
 ## What it cost
 A console is not kept open across a rescue's restart if that also upgrades the program from an earlier release.
+A handshake asks at least twice. A configuration that an app builds itself asks last at the signature.
 
 ## The independent check
-An escape in a name that was copied into the sheet is shown escaped too. The handshake stays open. In rustls 0.23 a server that gets the last message calls out only to issue tickets: the session store sees the key but cannot fail the handshake, and the source of randomness can fail it but sees no key. That was read, and no fix was built.
+An escape in a name that was copied into the sheet is shown escaped too. The handshake was still open at that check.

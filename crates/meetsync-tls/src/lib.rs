@@ -13,9 +13,11 @@
 //! # }
 //! ```
 //!
-//! The question is asked once, in the handshake, and may wait for the disk. A connection that is open stays open
-//! when its key is revoked, so ask again about its [`peer_key`] before each thing that matters.
+//! The question is asked when the key is shown, and again until the last record of the handshake. It may wait for the
+//! disk. A connection that is open stays open when its key is revoked, so ask again about its [`peer_key`] before each
+//! thing that matters.
 
+mod last_record;
 mod own_key;
 mod verifier;
 
@@ -37,7 +39,8 @@ pub type Refusal = Box<dyn std::error::Error + Send + Sync>;
 
 /// Decides which keys may be at the other end, for a server or a client. It ignores the server's name.
 ///
-/// In a configuration of your own, turn session resumption off: a resumed session is not verified again.
+/// In a configuration of your own, turn session resumption off: a resumed session is not verified again. There the
+/// last question comes at the peer's signature, since the later ones need the ciphers that these configurations have.
 #[derive(Clone)]
 pub struct Verifier(Arc<dyn Fn(Key) -> Result<(), Refusal> + Send + Sync>);
 
@@ -59,7 +62,7 @@ impl Verifier {
         signer: Arc<dyn Signer>,
         provider: Arc<CryptoProvider>,
     ) -> Result<ServerConfig, rustls::Error> {
-        let mut config = ServerConfig::builder_with_provider(provider)
+        let mut config = ServerConfig::builder_with_provider(last_record::asking(&provider))
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(Arc::new(self))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key::certified(signer))));
@@ -74,7 +77,7 @@ impl Verifier {
         signer: Arc<dyn Signer>,
         provider: Arc<CryptoProvider>,
     ) -> Result<ClientConfig, rustls::Error> {
-        let mut config = ClientConfig::builder_with_provider(provider)
+        let mut config = ClientConfig::builder_with_provider(last_record::asking(&provider))
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(self))

@@ -11,12 +11,13 @@ use rustls::{
     SignatureScheme,
 };
 
-use crate::{Verifier, key_in};
+use crate::{Verifier, key_in, last_record};
 
 impl Verifier {
     fn admit(&self, info: &[u8]) -> Result<(), Error> {
         let key = key_in(info).ok_or(CertificateError::BadEncoding)?;
-        (self.0)(key).map_err(|refusal| CertificateError::Other(OtherError(refusal.into())).into())
+        last_record::apart(|| (self.0)(key))
+            .map_err(|refusal| CertificateError::Other(OtherError(refusal.into())).into())
     }
 }
 
@@ -53,7 +54,9 @@ macro_rules! raw_ed25519_keys {
             info: &CertificateDer,
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            check_signature(message, info, signed)
+            let valid = check_signature(message, info, signed)?;
+            let (verifier, info) = (self.clone(), info.to_vec());
+            last_record::keep_asking(move || verifier.admit(&info)).map(|()| valid)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -131,9 +131,21 @@ fn tls_admits_the_team_until_a_revocation_arrives_and_nobody_when_stale() {
     assert_eq!(refusal::<Denial>(&connect(&of_ben, &server)[1]), &Denial::Revoked);
 }
 
-/// rustls asks when the key is shown, and calls nothing of ours when the last message comes.
+fn said<T>(end: &mut rustls::ConnectionCommon<T>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while end.write_tls(&mut bytes).unwrap() > 0 {}
+    bytes
+}
+
+fn hear<T>(end: &mut rustls::ConnectionCommon<T>, mut bytes: &[u8]) -> Result<(), rustls::Error> {
+    while !bytes.is_empty() {
+        end.read_tls(&mut bytes).unwrap();
+        end.process_new_packets()?;
+    }
+    Ok(())
+}
+
 #[test]
-#[should_panic = "the handshake was completed"] // Known issue: bug 66.
 fn a_handshake_that_is_held_across_a_revocation_is_not_completed() {
     #[allow(deprecated, reason = "it lacks post-quantum key exchange, which this does not test")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
@@ -147,18 +159,6 @@ fn a_handshake_that_is_held_across_a_revocation_is_not_completed() {
     config.max_fragment_size = Some(32);
     let mut thief = ClientConnection::new(config.into(), "depot".try_into().unwrap()).unwrap();
 
-    fn said<T>(end: &mut rustls::ConnectionCommon<T>) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        while end.write_tls(&mut bytes).unwrap() > 0 {}
-        bytes
-    }
-    fn hear<T>(end: &mut rustls::ConnectionCommon<T>, mut bytes: &[u8]) -> Result<(), rustls::Error> {
-        while !bytes.is_empty() {
-            end.read_tls(&mut bytes).unwrap();
-            end.process_new_packets()?;
-        }
-        Ok(())
-    }
     hear(&mut server, &said(&mut thief)).unwrap();
     hear(&mut thief, &said(&mut server)).unwrap();
     let last_flight = said(&mut thief);
@@ -166,4 +166,47 @@ fn a_handshake_that_is_held_across_a_revocation_is_not_completed() {
     hear(&mut server, sent).unwrap();
     is_revoked.set(()).unwrap();
     assert!(hear(&mut server, held).is_err(), "the handshake was completed");
+}
+
+/// Two handshakes take turns on one thread, and only the key of the first is revoked.
+#[test]
+fn nor_is_one_that_either_end_holds_at_any_byte() {
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, which this does not test")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let signer = |seed| Arc::new(SecretKey::from_seed([seed; 32]));
+    for thief_is_server in [false, true] {
+        for held in (1..).step_by(7) {
+            let revoked = Arc::new(std::sync::OnceLock::new());
+            let seen = revoked.clone();
+            let verifier =
+                Verifier::new(
+                    move |key| if seen.get() == Some(&key) { Err(Denial::Revoked.into()) } else { Ok(()) },
+                );
+            // The end that waits, and the peer's last flight.
+            let begin = |peer| -> (rustls::Connection, Vec<u8>) {
+                let [at_server, at_client] = if thief_is_server { [peer, 1] } else { [1, peer] };
+                let mut server = verifier.clone().server_config(signer(at_server), provider.clone()).unwrap();
+                let mut client = verifier.clone().client_config(signer(at_client), provider.clone()).unwrap();
+                (server.max_fragment_size, client.max_fragment_size) = (Some(32), Some(32));
+                let mut server = ServerConnection::new(server.into()).unwrap();
+                let mut client = ClientConnection::new(client.into(), "depot".try_into().unwrap()).unwrap();
+                hear(&mut server, &said(&mut client)).unwrap();
+                if thief_is_server {
+                    return (client.into(), said(&mut server));
+                }
+                hear(&mut client, &said(&mut server)).unwrap();
+                (server.into(), said(&mut client))
+            };
+            let hear = |end: &mut rustls::Connection, bytes: &[u8]| match end {
+                rustls::Connection::Client(end) => hear(end, bytes),
+                rustls::Connection::Server(end) => hear(end, bytes),
+            };
+            let mut ends = [2, 3].map(begin);
+            let Some(sent) = ends[0].1.len().checked_sub(held) else { break };
+            ends.iter_mut().for_each(|(end, flight)| hear(end, &flight[..sent]).unwrap());
+            revoked.set(signer(2).key()).unwrap();
+            let keys = ends.map(|(mut end, flight)| hear(&mut end, &flight[sent..]).ok().and(peer_key(&end)));
+            assert_eq!(keys, [None, Some(signer(3).key())], "{thief_is_server} {held}");
+        }
+    }
 }
