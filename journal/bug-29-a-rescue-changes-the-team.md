@@ -37,6 +37,14 @@ Two ways still put a dropped member back. A second check read their mends and th
 
 A story also showed that a move to another team's admin, with `--yes` and no `--scope`, signed the enrollment and then failed on the old team's roster, with no welcome. The earlier release did so too. That roster is no longer offered. Test: `test_moving.AnotherTeam`.
 
-A store that is put back to between the two rosters gets the facts in the very order of a teammate's rescue, so there the member is still offered his place, with a question unless `--yes` is given. `nor_does_a_backup_from_between_…` in `library/device/rescue.rs` is expected to fail.
+A store that was put back to between the two rosters got the facts in the very order of a teammate's rescue, so there the member was still offered his place. That is [fixed below](#a-restored-store).
 
 The replaced test was wrong, since a handover may bring the cut-off member back, and the new one is as strict.
+
+## A restored store
+
+No fact tells the two apart: a roster that replaces a member before the fall has the same bytes as a teammate's rescue after it. So a store notes the rosters that it signs while the team's last one is cut off, in its file `signed-past-a-fall`.
+The device's own rosters since the fall are passed over only if the first of them is in that note, or has too low a version to have been made from the listing. A backup from before lacks the note, so the member counts as dropped.
+
+`nor_does_a_backup_from_between_…` failed before, and has lost its mark. `only_the_store_that_signed_…` gives two stores the same facts in the same order.
+It costs `--team` for the remaining rescues of a team, if the store is restored or provisioned between them. The note keeps the latest 1,024 rosters.

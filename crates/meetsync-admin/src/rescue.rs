@@ -37,7 +37,7 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
     let listed_by = roster.as_ref().filter(|roster| roster.lists(&old)).map(|roster| roster.version);
     let in_force = roster.map(|roster| roster.members).unwrap_or_default();
     let fallen = fallen_members(&trust, &team, &old)?;
-    let was_dropped = was_dropped(&trust, &team, &old, listed_by, device.key())?;
+    let was_dropped = was_dropped(&trust, &team, &old, listed_by, device)?;
     let was_listed = (listed_by.is_some() || fallen.contains(&old)) && !was_dropped;
     let mut members = vec![new];
     for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
@@ -61,7 +61,7 @@ fn was_dropped(
     team: &Scope,
     key: &Key,
     listed_by: Option<u64>,
-    own: Key,
+    device: &Device,
 ) -> Result<bool, Error> {
     if listed_by.is_some() && trust.looks_trusted(key)? {
         return Ok(false);
@@ -69,7 +69,8 @@ fn was_dropped(
     let (view, fall) = (trust.view(), fall_of(trust, key)?);
     let (mut first_listed, mut last_left_out, mut is_listed_live, mut last_since_fall) =
         (None, None, false, None);
-    let mut was_held_before_fall = false;
+    let (mut held_before_fall, mut first_since_fall, mut first_noted) = (None, u64::MAX, None);
+    let (noted, mut are_dated_later) = (device.signed_past_a_fall(), true);
     let (mut rosters, mut read) = (view.rosters(team)?, 0);
     while let Some(chain) = rosters.next_chain()? {
         let is_live = trust.is_live(&chain)?;
@@ -82,23 +83,33 @@ fn was_dropped(
                 return Ok(true);
             }
             let fact = view.read(at)?.fact;
-            // After a wipe the order of arrival misleads, and with a wrong clock the date does, so both must agree.
-            let is_after = |fall: &Record| at > fall.at && fact.date() >= fall.fact.date();
             if fact.as_roster().is_some_and(|roster| roster.members.contains(key)) {
                 first_listed = Some(version.min(first_listed.unwrap_or(version)));
                 is_listed_live |= is_live;
-                was_held_before_fall |= fall.as_ref().is_some_and(|fall| at < fall.at);
-            } else if fact.author() == own && fall.as_ref().is_some_and(is_after) {
+                if fall.as_ref().is_some_and(|fall| at < fall.at) {
+                    held_before_fall = held_before_fall.max(Some(version));
+                }
+            } else if let Some(fall) =
+                fall.as_ref().filter(|fall| fact.author() == device.key() && at > fall.at)
+            {
+                are_dated_later &= fact.date() >= fall.fact.date();
                 last_since_fall = last_since_fall.max(Some(version));
+                first_since_fall = first_since_fall.min(version);
+                if noted.contains(&fact.id()) {
+                    first_noted = Some(version.min(first_noted.unwrap_or(version)));
+                }
             } else {
                 last_left_out = last_left_out.max(Some(version));
             }
         }
     }
     // What this device has signed since the fall, such as the rescue of a teammate, did not build on a fallen roster.
-    // But a wiped store gets the revocation back before any roster, and then cannot tell what was signed since.
-    let last_left_out =
-        last_left_out.max(last_since_fall.filter(|_| is_listed_live || !was_held_before_fall));
+    // But a wiped or restored store gets the revocation back before its own earlier rosters. So the first of them
+    // must have been signed by this very store, or be dated after the fall and too low to have followed the listing.
+    let is_since_fall = held_before_fall.is_some_and(|listed| {
+        (first_since_fall <= listed && are_dated_later) || first_noted == Some(first_since_fall)
+    });
+    let last_left_out = last_left_out.max(last_since_fall.filter(|_| is_listed_live || !is_since_fall));
     Ok(first_listed.is_some() && first_listed <= last_left_out)
 }
 

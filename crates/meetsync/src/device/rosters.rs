@@ -2,13 +2,16 @@
 //! since. An edit therefore names what it was made from, and is stored only while that still stands.
 
 use super::{CallerError, Device, Error, WhenStale};
-use crate::fact::{Basis, Body, Fact, Key, Roster, Scope};
+use crate::fact::{Basis, Body, Fact, FactId, Key, Roster, Scope};
 use crate::trust::{RosterToEdit, Trust};
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
 const MAX_TRIES: usize = 8;
 /// A cut-off roster that is further above the live ones than this is a thief's, and its version is not skipped.
 const MAX_SKIPPED: u64 = 256;
+/// The note of the latest rosters that this store signed while a later one than any live one was cut off.
+const PAST_A_FALL: &str = "signed-past-a-fall";
+const MAX_NOTED: usize = 1024;
 
 impl Device {
     /// What an edit of a team's roster starts from. It works when stale, so never decide by it who may act.
@@ -83,7 +86,29 @@ impl Device {
         let fact = self.sign(via.id, Body::Roster(Roster::new(team.clone(), version, members.to_vec())))?;
         let facts = [vec![fact.clone()], self.copies_of_roster(&fact, &via)?].concat();
         grant()?;
+        self.note_if_past_a_fall(team, &fact)?;
         self.keep_if(&facts, still_stands).map(|()| fact)
+    }
+
+    /// A roster does not say what it was made from. One that a meeting brings back to a restored store looks just
+    /// like one that was signed after the fall of an admin, and so left out that admin's members without dropping them.
+    fn note_if_past_a_fall(&self, team: &Scope, roster: &Fact) -> Result<(), Error> {
+        let trust = self.trust()?;
+        if trust.highest_version_held(team, u64::MAX)? > trust.highest_version(team)? {
+            let mut noted = self.signed_past_a_fall();
+            noted.insert(0, roster.id());
+            noted.truncate(MAX_NOTED);
+            if let Err(error) = self.store().write_note(PAST_A_FALL, &noted) {
+                tracing::warn!(%error, "further rescues into this team may need the team to be named");
+            }
+        }
+        Ok(())
+    }
+
+    /// The latest rosters that this very store signed while the team's last roster was cut off.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn signed_past_a_fall(&self) -> Vec<FactId> {
+        self.store().read_note(PAST_A_FALL).unwrap_or_default()
     }
 
     fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {

@@ -1,5 +1,6 @@
 //! A cut-off device comes back under a fresh key.
 
+use meetsync::WhenStale;
 use meetsync::fact::{RescueProof, Role};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{key, roots, scope, secret};
@@ -73,7 +74,6 @@ fn a_wipe_does_not_make_this_devices_own_removal_pass_for_a_teammates_rescue() {
 }
 
 #[test]
-#[should_panic(expected = "he is offered his place")] // Known issue: bug 29.
 fn nor_does_a_backup_from_between_the_listing_and_that_removal() {
     let [root, ..] = roots();
     let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
@@ -84,6 +84,22 @@ fn nor_does_a_backup_from_between_the_listing_and_that_removal() {
     let phone = backup.holding(&[root.revoke(&stolen)]).holding(&[standby.roster("n", 2, &[&ana])]);
     let successor = phone.successor_roster(scope("n"), ben.key(), key("fresh")).unwrap();
     assert!(successor.was_dropped && !successor.was_listed, "he is offered his place");
+}
+
+/// The roster is the same in both stores, and comes in the same order: it puts another key in the place of Ben's.
+#[test]
+fn only_the_store_that_signed_a_roster_after_the_fall_takes_it_for_a_rescue() {
+    let [root, ..] = roots();
+    let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let [ana, ben] = ["ana", "ben"].map(|name| stolen.enroll(name, Role::Device, "n"));
+    let people = [&stolen, &ana, &ben].map(|member| member.enrollment());
+    let fall = [stolen.roster("n", 1, &[&ana, &ben]), root.revoke(&stolen)];
+    let [phone, backup] = [(); 2].map(|()| Phone::of(&standby).holding(&people).holding(&fall));
+    let signed = [vec![key("ana's")], vec![key("ana's"), key("more")]]
+        .map(|members| phone.sign_roster(scope("n"), None, members, WhenStale::SignAnyway).unwrap());
+    let has_place =
+        |phone: Phone| phone.successor_roster(scope("n"), ben.key(), key("fresh")).unwrap().was_listed;
+    assert_eq!([phone.restart(), backup.holding(&signed)].map(has_place), [true, false]);
 }
 
 #[test]
