@@ -67,13 +67,13 @@ class RestoredAdmin(ProcessTest):
         self.ben = alma.sponsor("ben")
         alma.meet(self.root)
 
-    def move_to(self, sponsor, lost):
+    def move_to(self, sponsor, lost, others=()):
         shutil.rmtree(lost)
         shutil.copytree(self.home / "backup", self.alma.dir, dirs_exist_ok=True)
         request = self.alma.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
         self.alma.ok("accept", sponsor.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
         self.assertEqual(list(self.alma.dir.glob("retired-*")), [])
-        for peer in (sponsor, self.root, self.root):
+        for peer in (sponsor, *others, self.root, self.root):
             self.alma.meet(peer)
         self.assertEqual(self.root.standing(self.ben.key), "trusted", "her team is cut off")
 
@@ -96,8 +96,10 @@ class RestoredAdminWithNoSeals(RestoredAdmin):
             seal.unlink()
 
     @known_issue(28, "her team is cut off")
-    def test_neither_her_folder_nor_her_first_meeting_knows_of_it(self):
-        super().test_neither_her_folder_nor_her_first_meeting_knows_of_it()
+    def test_nor_does_her_second_peer(self):
+        dan = self.cora.serve().sponsor("dan").serve()
+        dan.meet(self.cora)
+        self.move_to(self.cora, lost=self.alma.dir, others=[dan])
 
 
 class AnotherTeam(ProcessTest):

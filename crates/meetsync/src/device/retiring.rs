@@ -2,6 +2,7 @@
 //! secret stayed here, revoking the device's present key would not keep its thief out.
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
 use crate::fact::{Author, Body, Fact, Key, Notice, Proof, Revocation, Role, Signer};
@@ -10,9 +11,17 @@ use crate::trust::{Standing, Trust};
 
 const FILE: &str = "retiring";
 
-/// The revocations that old keys have signed of themselves, each with its notice, until a peer has vouched for the
-/// store. That may be an old copy, from before the key became an admin's.
-pub(super) struct HeldBack(Mutex<Vec<(Key, [Vec<u8>; 2])>>);
+/// The revocations that old keys have signed of themselves, until peers have vouched for the store. That may be an old
+/// copy, from before the key became an admin's.
+pub(super) struct HeldBack(Mutex<Vec<Held>>);
+
+#[derive(Serialize, Deserialize)]
+struct Held {
+    key: Key,
+    /// The revocation and its notice.
+    facts: [Vec<u8>; 2],
+    first_witness: Option<Key>,
+}
 
 impl HeldBack {
     pub fn read(store: &Store) -> Self {
@@ -29,8 +38,8 @@ impl Device {
     /// admin's is never revoked, since its teams would fall. Nor is a key of which the store may not know everything.
     /// Those stay trusted, but nobody can sign with them once the secret is gone.
     ///
-    /// The revocation is signed at once, but takes effect only when a meeting since the start has run to its end,
-    /// and has not shown the key to be an admin's.
+    /// The revocation is signed at once, but takes effect only when meetings with two peers, or one with a root, have
+    /// run to their ends, and have not shown the key to be an admin's.
     pub fn retire(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
         let (trust, own) = (self.trust()?, self.key());
         if *old == own || trust.standing(&own)? != Standing::Trusted {
@@ -52,26 +61,41 @@ impl Device {
             let author = Author { signer: &*self.0.identity.signer, network, via: grant.id };
             let notice = author.sign(date, Body::Notice(Notice { revocation: revocation.clone() }))?;
             let mut held = self.0.held_back.0.lock();
-            let kept = self.0.agreements.lock().kept.clone();
-            if kept.iter().any(|one| one.is_exhaustive && one.generation == trust.view().generation()) {
-                self.keep_if_no_admin(old, &[revocation, notice])?;
-            } else {
-                held.retain(|(key, _)| key != old);
-                held.push((*old, [revocation, notice].map(|fact| fact.bytes().to_vec())));
-                self.store().write_note(FILE, &*held)?;
-            }
+            held.retain(|one| one.key != *old);
+            let facts = [revocation, notice].map(|fact| fact.bytes().to_vec());
+            held.push(Held { key: *old, facts, first_witness: None });
+            self.store().write_note(FILE, &*held)?;
+            drop(held);
+            self.release_held_back()?;
         }
         Ok(true)
     }
 
-    /// Call it when a peer has vouched for the whole store.
+    /// Call it when a peer has vouched for the whole store. One peer is not enough, since the first is most often the
+    /// key's own sponsor, and a promotion by another has gone around it. But a root may be the only other device.
     pub(super) fn release_held_back(&self) -> Result<(), Error> {
         let mut held = self.0.held_back.0.lock();
-        while let Some((old, facts)) = held.last() {
-            let facts: Vec<_> = facts.iter().filter_map(|bytes| Fact::decode(bytes).ok()).collect();
-            self.keep_if_no_admin(old, &facts)?;
-            held.pop();
-            self.store().write_note(FILE, &*held)?;
+        if held.is_empty() {
+            return Ok(());
+        }
+        let (trust, kept) = (self.trust()?, self.0.agreements.lock().kept.clone());
+        let whole =
+            kept.iter().filter(|one| one.is_exhaustive && one.generation == trust.view().generation());
+        for witness in whole.filter_map(|one| one.witness.last()) {
+            let is_root = trust.view().roots().contains(witness);
+            for at in (0..held.len()).rev() {
+                match held[at].first_witness {
+                    Some(first) if first == *witness => continue,
+                    None if !is_root => held[at].first_witness = Some(*witness),
+                    _ => {
+                        let facts: Vec<_> =
+                            held[at].facts.iter().flat_map(|bytes| Fact::decode(bytes)).collect();
+                        self.keep_if_no_admin(&held[at].key, &facts)?;
+                        held.remove(at);
+                    }
+                }
+                self.store().write_note(FILE, &*held)?;
+            }
         }
         Ok(())
     }

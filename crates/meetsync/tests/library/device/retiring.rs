@@ -41,6 +41,25 @@ fn a_store_that_may_be_an_old_copy_revokes_only_once_a_peer_has_vouched_for_it()
 }
 
 #[test]
+fn one_peer_that_is_no_root_is_not_enough_however_often_it_is_met() {
+    let [root, ..] = roots();
+    let [old, new, first, second] =
+        ["old", "new", "first", "second"].map(|name| root.enroll(name, Role::Device, "n"));
+    let promoted = root.enroll_on(0, old.secret.clone(), Role::Admin, scope("n"), Guardians::default());
+    for (news, standing) in [(vec![], Standing::Revoked), (vec![promoted.enrollment()], Standing::Trusted)] {
+        let mut phone = Phone::caught_up(&new).holding(&[old.enrollment()]);
+        assert!(retire(&phone, &old));
+        for _ in 0..2 {
+            assert!(meet(&phone, &Phone::caught_up(&first))[0].witnessed);
+            assert_eq!(phone.standing(old.key()), Standing::Trusted);
+            phone = phone.restart();
+        }
+        meet(&phone, &Phone::caught_up(&second).holding(&news));
+        assert_eq!(phone.standing(old.key()), standing);
+    }
+}
+
+#[test]
 fn nothing_ends_until_the_new_key_is_trusted() {
     let [root, ..] = roots();
     let (old, stolen) = (root.enroll("old", Role::Device, "n"), root.enroll("stolen", Role::Admin, "n"));
