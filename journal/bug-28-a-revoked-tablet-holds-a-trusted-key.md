@@ -34,9 +34,9 @@ One revocation and one notice for each move or rescue of a device, whose subkeys
 
 What is left:
 
-- A device that is stolen between `join` and hearing of its enrollment still holds its old key. `revoke` names that key, but someone must revoke it. The test `revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one` is expected to fail. Not yet tried: sealing the old key's revocation to the sponsor, in the request. That would close this for all but admins.
+- A device that is stolen before it hears of its enrollment, and is [revoked elsewhere than at its new sponsor](#a-device-that-never-heard), keeps its old key.
 - A key that is only erased stays trusted. A backup may hold it. No fact links it to the new key, so whoever revokes it elsewhere by its nickname is only told that an admin may have a new key.
-- A key can still revoke itself although it is an admin's: see the end of the next section.
+- A key can still revoke itself although it is an admin's, [and that is forced](#a-restored-admin).
 
 ## The independent check
 
@@ -66,5 +66,37 @@ The second check agrees that they had to go, and planted six faults in `retiring
 **It costs** a device that moves with a welcome one more meeting before others hear that its old key is revoked. If it is wiped before that, the key is only erased.
 
 **What is left:** a folder that is put back now shows as a copy by [its seals](bug-17-coming-back.md), and then the key is only erased. So `RestoredAdmin` passes in full, and is run again with no seals, as from an earlier release or an image of the disk.
-If such a backup is from before the promotion, and the first peer has not heard of the promotion either, the key still revokes itself. Nothing on either device can tell, so only never revoking would close it.
-`RestoredAdminWithNoSeals.test_neither_her_folder_nor_her_first_meeting_knows_of_it` is expected to fail.
+
+## A device that never heard
+
+Stolen between `join` and hearing of its enrollment, a device still held its old key, and `revoke` only named that.
+
+Now `revoke` and the console show the earlier keys before they ask, and revoke them too (`/v1/earlier-keys`). A sponsor above the old key signs that itself. For any other, the request carries the old key's revocation of itself, sealed to the sponsor, who keeps it sealed until the new key is revoked.
+The device gives it only to an admin whom it trusts, since anyone can make an invitation. Neither side does it for a key that it knows as an admin's: her device may have erased it long ago, and her team would fall. That key is named, as before.
+
+`revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one` failed before, and has lost its mark. New in `cli/fresh_keys.rs`: `a_sponsor_who_is_not_above_…`, `an_admins_earlier_key_is_only_named` and `only_a_trusted_admin_is_entrusted_…`; and one test in `showing.test.js`.
+
+It costs about 260 characters more in a request, and a trusted admin whose invitation was answered can end the old key without enrolling the new one. Revoking a key that was enrolled by mistake ends the device's old key too, as the question says.
+
+**What is left:** only the folder that enrolled the new key knows the old one, so a revocation by a higher admin, by guardians elsewhere or through the bindings ends the new key alone. `revoking_it_elsewhere_than_at_its_sponsor_…` is expected to fail.
+The cure would be a new kind of fact that links the two keys, and was not tried. Nor is the key of an earlier request ended, if that was enrolled too and the device never heard of it.
+
+## A restored admin
+
+With no seals, a backup from before the promotion, and a first peer that had not heard of it, the key still revoked itself and cut off her team.
+
+Now the revocation waits for complete meetings with two different peers, or one with a root. The first peer is most often the key's own sponsor, around whom such a promotion has gone. A root is enough because it may be the only other device.
+`RestoredAdminWithNoSeals.test_neither_her_folder_…` failed before, and has lost its mark. `one_peer_that_is_no_root_is_not_enough_…` is new. It costs a second peer before others hear of the revocation. A device that only ever meets one, and that no root, merely erases its old key.
+
+**That narrows it, and the rest is forced.** Take two worlds. In one, a device's key was never promoted. In the other it was promoted with `--keep-key` and enrolled a team, the whole disk was put back, and none of the peers that it has met since has heard of that.
+The device and those peers hold the same bytes in both. So a rule that ever revokes the key in the first world does so in the second. `test_nor_does_her_second_peer` shows it, and is expected to fail.
+
+Only never revoking would close it, and that old bug is worse. The old key's subkeys, whose secrets are on the tablet, would outlive every revocation but the sponsor's. And its first admin would revoke it by its nickname and not be told that the thief has another key.
+Those give a thief a yes after any move. This needs a promotion of the kind that the guide does not use, and a restore, and gives a no that a rescue cures.
+
+### Tests that were replaced
+
+`test_a_rescue_can_be_shown_again_…` in `test_enrolling.py` had the key revoke itself on the word of its sponsor alone, which is what cut the restored admin's team off. The device now meets a teammate in between, and the assertions are the same.
+One peer could be allowed for a store that has never left the mount in which it was made, as in that test. That was turned down, since every device in use has rebooted.
+
+`the_secret_opens_no_more_of_the_api_…` in `cli/console.rs` lists what the page may post, and now has `/v1/earlier-keys` too. It still compares the whole list.

@@ -19,9 +19,16 @@ Only a key that is new here inherits a nickname or a place, even with `--yes`. F
 ## What it cost
 
 If `enroll` is killed right after it signs a rescue, running it again does not move the nickname. It says so, and `name` does it.
-A thief can still call a newcomer's request, not yet enrolled, its own rescue. The admin is then shown whose key it claims to replace, and which nickname would move.
 
 ## The independent check
 
-The reproductions pass. What is left was reproduced: with `--yes`, a newcomer's request that a thief has wrapped takes the thief's nickname, and `revoke tablet` revokes the newcomer. `a_thief_cannot_call_a_newcomers_request_its_own_rescue` in `cli/fresh_keys.rs` is expected to fail.
-Not yet tried: having the new key sign that it succeeds the old one, which needs a new version of the request.
+The reproductions pass. What is left was reproduced: with `--yes`, a newcomer's request that a thief has wrapped takes the thief's nickname, and `revoke tablet` revokes the newcomer.
+
+## The new key signs too
+
+The request now ends in the new key's signature of the old one (purpose 12, `WholeRequest`). Only with that does the new key inherit a nickname, a label or a place. The ticket keeps its version, since an earlier release skips what follows the fields that it knows.
+
+A request of an earlier release looks just like a wrapped one. It is still enrolled, within the old key's scope and with the same refusal for a revoked old key. But `enroll` and the console say that only the old key has signed, and it gets only what the admin names with `--name`, `--label` and `--team`. The bindings give no `old_key` for it.
+
+`a_thief_cannot_call_a_newcomers_request_its_own_rescue` failed before, and has lost its mark. `nor_can_it_put_its_own_key_…` and `a_rescue_by_an_earlier_release_…` are new.
+It costs about 90 characters in a request, and those options for a device that has not been upgraded. A sponsor of an earlier release can still be fooled.

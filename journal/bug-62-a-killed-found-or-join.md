@@ -18,7 +18,7 @@ Staged files do not make a folder count as used. A key with no settings and no c
 
 ## What it cost
 
-A store that was moved aside stays until someone deletes it. [An interrupted `import`, `provision` or `export`](bug-62-an-interrupted-import-provision-or-export.md) is still open.
+A store that was moved aside stays until someone deletes it. [An interrupted `import`, `provision` or `export`](bug-62-an-interrupted-import-provision-or-export.md) has its own page.
 
 ## The independent check
 

@@ -1,7 +1,5 @@
 # Bug 62, the rest: an interrupted `import`, `provision` or `export`
 
-**Open. Not reached yet:** no fix has been tried in the project.
-
 ## How it showed
 
 At full size, an import that was ended every 6 s and begun again stopped gaining. An interrupted `provision` left `store.new` behind, and an `export` that ran out of room left half a bundle, so the disk stayed full.
@@ -9,12 +7,22 @@ At full size, an import that was ended every 6 s and begun again stopped gaining
 
 ## Cause
 
-An import sends every part again, from the first. Only the next `provision` removes `store.new`. An export writes straight to the file that it was given, and leaves it if it fails.
+An import sent every part again, from the first. Only the next `provision` removed `store.new`. An export wrote straight to the file that it was given, and left it if it failed.
 
 ## Fix
 
-None yet. The known ways are to remember how far a bundle was taken, to clear `store.new` at a start, and to remove a bundle that could not be finished. After the swap `store.new` is the old store, so leftovers that may hold facts are to be moved aside.
+An import notes the hashes of the parts that were stored whole, in the file `importing`, and passes over them when it is run again. If the store lacked them, it would count as caught up at the bundle's end.
+So the note has a checkpoint of the log (`/v1/bundles/checkpoint`), and is void after a wipe, a restore, a repair or a compaction. A part with a refused or pending fact is never noted.
+
+Each start removes `store.new`. Before the swap that is half a copy, and after it a store whose facts were all copied. If the store itself is gone, it is moved aside instead.
+
+An export writes `FILE.unfinished`, and renames that when it is whole. A failure removes it. After a kill the next try writes over it, unless it is no bundle or another export holds it.
 
 ## Test
 
-Three in `processes/test_interrupted.py` are expected to fail. `Filling` in `full_size/test_short_runs.py` is the first case, outside the test command.
+The three in `processes/test_interrupted.py` failed before, and have lost their marks. Three are new: a killed export, another's file, and a store that was put back or wiped between two runs and has grown again. `Filling` in `full_size/test_short_runs.py` is the first case, outside the test command.
+
+## What it cost
+
+One request and one small synced file for each part but the last. Each run still reads and hashes the parts that it passes over, and counts them as held already.
+After a repair or a compaction nothing is passed over until the store has gained a fact. Apps that post parts themselves must keep their own note.

@@ -3,7 +3,7 @@ use std::borrow::Borrow;
 use meetsync::fact::{Fact, Key, Scope};
 use meetsync::{Device, Error};
 
-use crate::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash, vouching};
+use crate::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
     Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverProgress, Inspector,
     Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, explain, export, listing, preview, rescue,
@@ -83,6 +83,11 @@ pub trait DeviceExt: Borrow<Device> {
     /// Call it before exporting or adding the first part of a whole bundle.
     fn start_bundle(&self) -> Result<BundleStart, Error> {
         vouching::start_bundle(self.borrow())
+    }
+
+    /// Where the store stands, and whether it has only gained facts `since` an earlier such checkpoint.
+    fn checkpoint(&self, since: &str) -> Result<StoreCheckpoint, Error> {
+        vouching::checkpoint(self.borrow(), since)
     }
 
     /// Signs for a bundle into which the caller has put every part of an [export](Self::export) since `start`.

@@ -2,7 +2,7 @@
 
 use meetsync_admin::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// A whole bundle whose last part has been exported or added.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -16,6 +16,15 @@ pub struct BundleEnd {
     pub contents: ContentsHash,
     /// For catching up: the bytes in which the bundle ends.
     pub voucher: Option<VoucherBytes>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CheckpointQuery {
+    /// An earlier answer's `checkpoint`.
+    #[serde(default)]
+    pub since: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

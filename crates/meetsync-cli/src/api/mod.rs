@@ -4,6 +4,7 @@ mod access;
 mod browsing;
 mod bundles;
 mod datagrams;
+mod earlier_keys;
 mod error;
 mod facts;
 mod fleet;
@@ -23,8 +24,9 @@ use utoipa::{IntoParams, ToSchema};
 
 pub use access::{AccessQuery, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify};
 pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
-pub use bundles::{BundleEnd, CaughtUp, Vouched, VoucherBytes};
+pub use bundles::{BundleEnd, CaughtUp, CheckpointQuery, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};
+pub use earlier_keys::{EarlierKeys, EndEarlierKeys};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use fleet::{BatchEnrolled, BatchRequest, SuccessorConsentRequest, TakeoverRequest};

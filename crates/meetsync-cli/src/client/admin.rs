@@ -2,7 +2,7 @@
 
 use meetsync::Compaction;
 use meetsync::fact::{Consent, Fact, Key};
-use meetsync_admin::bundle::BundleStart;
+use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
 use meetsync_admin::{ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport};
 
 use super::{Client, Result};
@@ -34,6 +34,14 @@ impl Client {
         Ok(self.post::<api::FactList>("/v1/revocations-for-later", request)?.facts)
     }
 
+    pub fn earlier_keys(&mut self, key: Key) -> Result<api::EarlierKeys> {
+        self.get("/v1/earlier-keys", api::KeyQuery { key })
+    }
+
+    pub fn end_earlier_keys(&mut self, request: &api::EndEarlierKeys) -> Result<api::EarlierKeys> {
+        self.post("/v1/earlier-keys", request)
+    }
+
     pub fn successor_roster(&mut self, query: &api::SuccessorQuery) -> Result<SuccessorRoster> {
         self.get("/v1/successor-roster", query)
     }
@@ -45,6 +53,10 @@ impl Client {
 
     pub fn start_bundle(&mut self) -> Result<BundleStart> {
         self.get("/v1/bundles/start", ())
+    }
+
+    pub fn checkpoint(&mut self, since: &str) -> Result<StoreCheckpoint> {
+        self.get("/v1/bundles/checkpoint", api::CheckpointQuery { since: since.into() })
     }
 
     pub fn vouch_for_bundle(&mut self, end: &api::BundleEnd) -> Result<api::Vouched> {

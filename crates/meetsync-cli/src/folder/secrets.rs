@@ -65,7 +65,7 @@ impl DeviceFolder {
         if self.was_admin(key) { Ok(()) } else { self.replace(&format!("{ADMIN}{key}"), b"") }
     }
 
-    fn was_admin(&self, key: &Key) -> bool {
+    pub fn was_admin(&self, key: &Key) -> bool {
         self.path.join(format!("{ADMIN}{key}")).exists()
     }
 

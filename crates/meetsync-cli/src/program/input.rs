@@ -4,10 +4,8 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use meetsync::fact::Label;
-use meetsync::ticket::{self, Request, Ticket};
+use meetsync::ticket::{self, Ticket, WholeRequest};
 use meetsync_cli::folder::AtPath;
-use serde::{Deserialize, Serialize};
 
 use crate::failure::Result;
 use crate::{picture, qr};
@@ -15,25 +13,9 @@ use crate::{picture, qr};
 /// Room for a photo.
 const MAX_BYTES: u64 = 32 << 20;
 
-/// A request, and after it the label that the device asks for. A reader that knows of no label skips it.
-#[derive(Serialize, Deserialize)]
-pub struct LabelledRequest {
-    pub request: Request,
-    pub label: Option<Label>,
-}
-
-impl Ticket for LabelledRequest {
-    const KIND: &'static str = Request::KIND;
-}
-
-/// A request, with or without a label.
-pub fn request(argument: &str) -> Result<LabelledRequest> {
-    parse_request(&text(argument)?)
-}
-
-pub fn parse_request(text: &str) -> Result<LabelledRequest> {
-    let unlabelled = |_| Request::parse(text).map(|request| LabelledRequest { request, label: None });
-    Ok(LabelledRequest::parse(text).or_else(unlabelled)?)
+/// A request of any release.
+pub fn request(argument: &str) -> Result<WholeRequest> {
+    Ok(WholeRequest::read(&text(argument)?)?)
 }
 
 pub fn ticket<T: Ticket>(argument: &str) -> Result<T> {

@@ -103,8 +103,9 @@ impl Output {
 /// Writes a new file that only the owner can read, and never overwrites one. Either file might be a
 /// revocation that is kept for later.
 pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
-    let file = File::options().write(true).create_new(true).mode(0o600).open(path);
-    Ok(file.and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all())).at(path)?)
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path).at(path)?;
+    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    Ok(written.inspect_err(|_| _ = std::fs::remove_file(path)).at(path)?)
 }
 
 /// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.

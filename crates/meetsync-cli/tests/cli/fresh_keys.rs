@@ -1,7 +1,7 @@
 //! Whoever gets a key's consent can revoke it, so no invitation gets one from an old key unasked.
 
 use meetsync::fact::{Guardians, Key, RescueProof};
-use meetsync::ticket::{Invitation, Request, Ticket};
+use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 
 use crate::harness::*;
 
@@ -153,9 +153,7 @@ fn a_key_that_is_enrolled_inherits_nothing_even_from_an_admin_who_says_yes_to_al
     assert_eq!(root.ok(&["name", "tablet"])["names"]["tablet"], thief.key());
 }
 
-// Known issue: bug 35. Only the old key signs that a request is a rescue, so a thief can say that of a newcomer's.
 #[test]
-#[should_panic(expected = "the newcomer is revoked in the thief's place")]
 fn a_thief_cannot_call_a_newcomers_request_its_own_rescue() {
     let root = Device::founder();
     let (thief, newcomer) = (root.sponsor(&["--name", "tablet"], &[]), Device::new());
@@ -179,9 +177,7 @@ fn revoking_a_device_that_never_heard_of_its_new_key_names_the_old_one() {
     assert_eq!(root.ok(&["revoke", &tablet.key(), "--yes"])["earlier_keys"][0], old);
 }
 
-// Known issue: bug 28. Only the device ends its old key, so a theft before it hears of the new one leaves that open.
 #[test]
-#[should_panic(expected = "the old key is still trusted")]
 fn revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one() {
     let root = Device::founder();
     let tablet = root.member();
@@ -190,4 +186,97 @@ fn revoking_a_device_that_never_heard_of_its_new_key_ends_the_old_one() {
     root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
     root.ok(&["revoke", &tablet.key(), "--yes"]);
     assert!(root.expect(STALE, &["explain", &old])["standing"] != "trusted", "the old key is still trusted");
+}
+
+fn standing(judge: &Device, key: &str) -> String {
+    let explained: serde_json::Value =
+        serde_json::from_str(&judge.plain(&["--json", "explain", key]).stdout).unwrap();
+    text(&explained["standing"])
+}
+
+/// The root, a tablet's first key, the tablet, and a sponsor who is not above that key and has enrolled its second.
+fn moved_unawares(role: &str) -> (Device, String, Device, Device) {
+    let root = Device::founder();
+    let (tablet, sol) = (root.sponsor(&[], &["--role", role]), root.sponsor(&[], &["--role", "admin"]));
+    let (old, hub) = (tablet.key(), root.serve());
+    [&tablet, &sol].iter().for_each(|device| device.meet(&hub));
+    let join = ["join", &invitation_of(&sol), "--yes"];
+    let request = text(&tablet.ok(&join)["request"]);
+    assert_eq!(tablet.ok(&join)["request"], request);
+    sol.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    assert_eq!(standing(&sol, &old), "trusted");
+    (root, old, tablet, sol)
+}
+
+#[test]
+fn a_sponsor_who_is_not_above_the_old_key_ends_it_too_and_says_so_first() {
+    let (root, old, tablet, sol) = moved_unawares("device");
+    let (exit, asked) = answering(&sol, &["revoke", &tablet.key()], "y\n");
+    assert!(exit == YES && asked.contains(&format!("and its earlier key {old:.8}")), "{asked}");
+    sol.meet(&root.serve());
+    assert_eq!(standing(&root, &old), "revoked");
+}
+
+#[test]
+fn an_admins_earlier_key_is_only_named() {
+    let (root, old, tablet, sol) = moved_unawares("admin");
+    assert_eq!(sol.ok(&["revoke", &tablet.key(), "--yes"])["not_revoked"][0], old);
+
+    let alma = root.sponsor(&[], &["--role", "admin"]);
+    let old = alma.key();
+    let request = text(&alma.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    assert_eq!(root.ok(&["revoke", &alma.key(), "--yes"])["not_revoked"][0], old);
+    assert_eq!(standing(&root, &old), "trusted");
+}
+
+#[test]
+fn only_a_trusted_admin_is_entrusted_with_the_old_keys_revocation() {
+    let root = Device::founder();
+    let [phone, tablet] = [(); 2].map(|()| root.member());
+    let is_entrusted = |sponsor| {
+        let request = text(&phone.ok(&["join", &invitation_of(sponsor), "--yes"])["request"]);
+        WholeRequest::read(&request).unwrap().succession().unwrap().sealed_revocation.is_some()
+    };
+    assert_eq!([&tablet, &root].map(is_entrusted), [false, true]);
+}
+
+// Known issue: bug 28. No fact links a device's keys, so only the sponsor of the new one knows of the old one.
+#[test]
+#[should_panic(expected = "the old key is still trusted")]
+fn revoking_it_elsewhere_than_at_its_sponsor_ends_the_old_key_too() {
+    let (root, old, tablet, sol) = moved_unawares("device");
+    let hub = root.serve();
+    sol.meet(&hub);
+    root.ok(&["revoke", &tablet.key(), "--yes"]);
+    (0..2).for_each(|_| sol.meet(&hub));
+    assert!(standing(&root, &old) != "trusted", "the old key is still trusted");
+}
+
+#[test]
+fn nor_can_it_put_its_own_key_into_anothers_rescue() {
+    let root = Device::founder();
+    let (thief, phone) = (root.sponsor(&["--name", "tablet"], &[]), root.member());
+    let request = text(&phone.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+    let (mut forged, stolen) = (WholeRequest::read(&request).unwrap(), thief.folder().secret().unwrap());
+    forged.request.rescue =
+        RescueProof::sign(&stolen, forged.request.network, forged.request.consent.key).ok();
+    root.ok(&["enroll", &forged.to_text(), "--even-if-stale", "--yes"]);
+    assert_eq!(root.ok(&["name", "tablet"])["names"]["tablet"], thief.key());
+}
+
+#[test]
+fn a_rescue_by_an_earlier_release_inherits_what_the_admin_names_and_no_more() {
+    for options in [&[][..], &["--name", "tablet", "--team", "team"]] {
+        let root = Device::founder();
+        let tablet =
+            root.sponsor(&["--name", "tablet"], &["--scope", "team", "--team", "team", "--new-team"]);
+        let old = tablet.key();
+        let request = text(&tablet.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+        let earlier = Request::parse(&request).unwrap().to_text();
+        let enrolled = root.ok(&[&["enroll", &earlier, "--even-if-stale", "--yes"], options].concat());
+        let named = if options.is_empty() { old } else { tablet.key() };
+        assert_eq!(root.ok(&["name", "tablet"])["names"]["tablet"], named);
+        assert_eq!(enrolled["roster"].is_null(), options.is_empty());
+    }
 }

@@ -61,6 +61,22 @@ fn pending_facts_neither_stop_provisioning_nor_are_lost_by_it() {
 }
 
 #[test]
+fn provisioning_keeps_the_revocation_in_a_notice_with_a_wrong_via() {
+    let root = Device::founder();
+    let (phone, stolen, snapshot) = (root.member(), root.member().as_member(), root.path("snapshot"));
+    root.ok(&["snapshot", &snapshot]);
+    let mut courier = root.member().as_member();
+    courier.chain.clear();
+    let notice = courier.notice(&stolen.revoke(&stolen));
+    phone.plain(&["add", "--hex", &hex::encode(notice.bytes())]);
+
+    phone.ok(&["provision", &snapshot]);
+    // The second copy would bring it back.
+    std::fs::remove_dir_all(phone.dir.join("store.revocations")).unwrap();
+    assert_eq!(phone.expect(STALE, &["explain", &stolen.key().to_string()])["standing"], "revoked");
+}
+
+#[test]
 fn a_snapshot_by_a_key_that_the_device_knows_as_revoked_is_refused() {
     let root = Device::founder();
     let (phone, stolen) = (root.member(), root.member());

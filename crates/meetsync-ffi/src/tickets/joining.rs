@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, RescueProof};
-use meetsync::ticket::{self, Ticket, Welcome};
+use meetsync::fact::{Consent, Fact, FactId, Guardians, Key};
+use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
 use meetsync::{Identity, Standing};
 
 use crate::error::{MeetsyncError, Result};
@@ -22,7 +22,8 @@ pub struct Request {
     pub consent: Consent,
     /// What it would like to be called. Nothing signs this.
     pub name: Option<String>,
-    /// In a rescue, the key that it had before, which has signed the new one.
+    /// In a rescue, the key that it had before, if each key has signed for the other. In a request of
+    /// an earlier release only the old one has, as a thief can for anyone's request, so it is not given.
     pub old_key: Option<Key>,
 }
 
@@ -75,8 +76,11 @@ impl Signer {
         let (network, sponsor) = (invitation.network(), invitation.sponsor());
         let name = name.map(TryInto::try_into).transpose().map_err(MeetsyncError::invalid)?;
         let consent = self.consent(network, sponsor, guardians)?;
-        let rescue = old.map(|old| RescueProof::sign(&*old.0, network, self.key())).transpose()?;
-        Ok(ticket::Request { network, sponsor, consent, name, rescue }.to_text())
+        let mut whole = WholeRequest::from(ticket::Request { network, sponsor, consent, name, rescue: None });
+        if let Some(old) = old {
+            whole.sign_rescue(&*old.0, &*self.0)?;
+        }
+        Ok(whole.to_text())
     }
 
     /// Checks that a welcome enrolls this key, and gives the credentials in it, for `Device.join`. A key
@@ -100,7 +104,8 @@ impl Device {
     /// key, which its thief may ask for, unless `even_if_revoked`.
     #[uniffi::method(default(even_if_revoked = false))]
     pub fn read_request(&self, text: String, even_if_revoked: bool) -> Result<Request> {
-        let request = ticket::Request::parse(&text)?;
+        let whole = WholeRequest::read(&text)?;
+        let (is_mutual, request) = (whole.succession().is_some(), whole.request);
         let old_key = request.check(self.network(), self.key())?;
         if let Some(old) = old_key.filter(|_| !even_if_revoked)
             && self.explain(old, None)?.standing == Standing::Revoked
@@ -110,6 +115,7 @@ impl Device {
                  only if the device is back in safe hands, and in front of you"
             )));
         }
+        let old_key = old_key.filter(|_| is_mutual);
         Ok(Request { consent: request.consent, name: request.name.map(|name| name.to_string()), old_key })
     }
 

@@ -62,6 +62,18 @@ impl Store {
         view.check().map(|()| Checkpoint { lineage, log_checksum, end: view.end, unread_before })
     }
 
+    /// A text that ends in `end`, and is the same again only while the log is the same up to there.
+    #[cfg(feature = "internals")]
+    pub fn checkpoint_text(&self, view: &View, end: Option<Position>) -> Result<Option<String>> {
+        let (lineage, end) = (self.lineage(), end.unwrap_or(view.end));
+        // As in `has_passed`, only a later commit tells two repairs apart.
+        if end <= lineage.rebuilt_at || end > view.end {
+            return Ok(None);
+        }
+        let (last, earlier) = view.log.checksums_before(end)?;
+        view.check().map(|()| Some(format!("{lineage}-{earlier:x}-{last:x}-{end:x}")))
+    }
+
     /// Whether the store still holds all that it held at `checkpoint`.
     pub fn has_passed(&self, view: &View, checkpoint: &Checkpoint) -> Result<bool> {
         // Two repairs of copies of one store have the same lineage, and only later commits tell them apart.

@@ -7,6 +7,7 @@
 //! ignored, so a later release can append fields that are safe to skip, and keep the version.
 
 mod nickname;
+mod succession;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use crate::fact::{
     Signature, Signer,
 };
 pub use nickname::Nickname;
+pub use succession::{Succession, WholeRequest};
 
 const PREFIX: &str = "meetsync-";
 const VERSION: u8 = 3;
@@ -127,7 +129,8 @@ pub struct Request {
 }
 
 impl Request {
-    /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the device's old key.
+    /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the key that claims the new one
+    /// as its successor. Anyone can claim that of another's request, so see [`WholeRequest::succession`].
     pub fn check(&self, network: NetworkId, sponsor: Key) -> Result<Option<Key>, TicketError> {
         match self.rescue {
             _ if (self.network, self.sponsor) != (network, sponsor) => {

@@ -1,6 +1,5 @@
 //! Carrying facts by a side channel: a USB stick, a radio packet, a QR code, a sheet of paper.
 
-use std::fs::File;
 use std::io::{BufRead, Cursor, Write};
 use std::path::Path;
 
@@ -18,7 +17,8 @@ use serde_json::json;
 use super::describe::{self, MAX_SHOWN, count};
 use super::facts;
 use super::importing::Importer;
-use super::{Context, consequences};
+use super::resuming::TakenParts;
+use super::{Context, consequences, unfinished};
 use crate::args::Export;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -51,9 +51,8 @@ fn export_all(context: &Context, path: &Path) -> Result<Exit> {
         context.output.advise(&format!("Wrote {}.", count(written.facts, "fact")));
         written
     } else {
-        let mut file = File::create_new(path).at(path)?;
-        let written @ Written { facts, vouched } = write_all(&mut client, end, &mut file, path)?;
-        let bytes = file.sync_all().and(file.metadata()).at(path)?.len();
+        let (written @ Written { facts, vouched }, bytes) =
+            unfinished::write_bundle(path, |file| write_all(&mut client, end, file, path))?;
         let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
         context.output.result(&json!({ "facts": facts, "bytes": bytes, "vouched": vouched }), &text)?;
         context.output.advise("On the other device, run `meetsync import` with that file.");
@@ -192,15 +191,28 @@ fn import_one(
     let mut reader = bundle::Reader::new(source).map_err(|_| not_a_bundle())?;
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
+    let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
     for part in reader.by_ref() {
         let part = part.map_err(|error| {
             let stored = count(importer.summary.stored, "new fact");
             Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
         })?;
-        importer.add_part(&part, &progress)?;
+        // Only now, so that a bundle of one part needs no note.
+        if let Some(last) = last.take() {
+            taken.add(last, &mut importer.client);
+        }
+        let hash = bundle::part_hash(&part);
+        if taken.has(&hash) {
+            importer.summary.already_held += fact_file::entries(&part).count() as u64;
+        } else {
+            let before = importer.misgivings();
+            importer.add_part(&part, &progress)?;
+            last = (importer.misgivings() == before).then_some(hash);
+        }
         done += part.len() as u64;
         progress.set(done, size.max(done));
     }
+    taken.finish();
     let (Some(start), Some((contents, voucher)), 0) =
         (start, reader.attestation(), importer.summary.refused + importer.summary.pending)
     else {

@@ -5,17 +5,17 @@ use std::io::{self, IsTerminal};
 use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::{Basis, Body, Key, Role, Scope};
-use meetsync::ticket::{Nickname, Request};
+use meetsync::ticket::{Nickname, Request, WholeRequest};
 use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
-use meetsync_cli::folder::Names;
+use meetsync_cli::folder::{EarlierKey, Names};
 use serde_json::json;
 
 use super::settling::Dispute;
 use super::{Context, KeyNames, allowances, describe, naming, rosters};
 use crate::args::{Enroll, KeyName};
 use crate::failure::{Exit, Failure, Result};
-use crate::input::{self, LabelledRequest};
+use crate::input;
 
 /// What is known here of the key that a device had before it asked to be rescued.
 struct OldKey {
@@ -36,14 +36,20 @@ impl OldKey {
 }
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
-    let LabelledRequest { request, label } = input::request(&args.request)?;
+    let whole = input::request(&args.request)?;
+    let succession = whole.succession().cloned();
+    let WholeRequest { request, label, .. } = whole;
     let old = check(context, &request, args)?;
     check_team(context, args, &request, old.as_ref())?;
     let (key, names) = (request.consent.key, context.folder.names()?);
-    // Every member holds the consent of a key that is enrolled, and a thief can call any such key its successor. So
-    // only a new key inherits a nickname, or a place in a team.
+    // A thief can call any key its successor. So a nickname, or a place in a team, goes only to a key that has signed
+    // for that too, and is new: an old request may be shown again.
     let is_new = context.client()?.explain(key, None)?.standing == Standing::Unknown;
-    let giver = old.as_ref().filter(|_| is_new);
+    let earlier = old.as_ref().filter(|_| is_new);
+    let inherits = is_new && succession.is_some();
+    // The admin can say what the new key has not.
+    let giver =
+        earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.key)));
     let name = choose_name(context, &names, args, &request, giver)?;
 
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
@@ -58,9 +64,15 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
             check_scope_is_no_wider(old, scope.as_ref(), &own)?;
         }
         context.output.advise(&rescue_notice(&context.names(), old, role));
+        if succession.is_none() {
+            context.output.advise(
+                "But ONLY THE OLD KEY says so: the device runs an earlier release, or this is another's request. \
+                 It gets the old key's nickname, label and place only by --name, --label and --team.",
+            );
+        }
     }
     let joins = team_to_join(context, args, key, old.as_ref())?;
-    let label = args.label.clone().or(label).or_else(|| was?.label.clone());
+    let label = args.label.clone().or(label).or_else(|| succession.as_ref().and(was)?.label.clone());
     let even_if_stale = args.even_if_stale;
     // A revocation or a removal may come while the admin compares the keys.
     let confirm = |terms: &EnrollRequest| {
@@ -92,8 +104,10 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         if !args.yes {
             confirm(&request)?;
         }
-        if let Some(old) = giver {
-            context.folder.write_earlier_key(&key, &old.key)?;
+        if let Some(old) = earlier {
+            let sealed_revocation =
+                succession.and_then(|signed| signed.sealed_revocation).unwrap_or_default();
+            context.folder.write_earlier_key(&key, &EarlierKey { key: old.key, sealed_revocation })?;
         }
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
@@ -104,9 +118,10 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         give_name(context, &names, name, key)?;
     }
     let names = context.folder.names()?;
-    if let Some(kept) = old.as_ref().filter(|_| !is_new).and_then(|old| names.of(&old.key)) {
+    if let Some(kept) = old.as_ref().filter(|_| !inherits).and_then(|old| names.of(&old.key)) {
+        let why = if is_new { "has not signed for it" } else { "was enrolled before" };
         context.output.advise(&format!(
-            "`{kept}` still means the old key, since this one was enrolled before. `meetsync name` can change that."
+            "`{kept}` still means the old key, since this one {why}. `meetsync name` can change that."
         ));
     }
     if let Body::Enrollment(enrollment) = &enrolled.enrollment.body
@@ -115,7 +130,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.output.advise(&allowances::forecast(enrollment, &spelling(&names, &key)));
     }
     let (successor, roster) = match (&old, &args.team) {
-        (Some(_), None) if !is_new => (None, None),
+        (Some(_), None) if !inherits => (None, None),
         (Some(old), _) => rosters::again_if_changed(|was_shown| {
             *was_shown = !args.yes && args.team.is_none();
             offer_successor(context, args, old, key, request.scope.as_ref())

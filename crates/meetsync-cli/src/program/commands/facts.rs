@@ -31,7 +31,7 @@ type RawFact = std::result::Result<Vec<u8>, FormatError>;
 #[derive(Default, Serialize)]
 pub struct AddSummary {
     pub stored: u64,
-    already_held: u64,
+    pub already_held: u64,
     pub pending: u64,
     pub refused: u64,
     refusals: Vec<RefusedFact>,

@@ -62,6 +62,11 @@ impl Importer {
         self.store(&fact_file::encode(commit.facts), commit.suspects)
     }
 
+    /// A part that changes these must be sent again by a later import, to be counted again.
+    pub fn misgivings(&self) -> (u64, u64, Option<usize>) {
+        (self.summary.refused, self.summary.pending, self.room)
+    }
+
     fn has_room_for(&self, strays: usize) -> bool {
         self.room.is_none_or(|room| strays <= room)
     }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meetsync::Standing;
-use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, RescueProof, Role, Signer};
-use meetsync::ticket::{Invitation, Request, Ticket};
+use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, Role, Signer};
+use meetsync::platform::{Clock, SystemClock};
+use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 use meetsync_cli::api::{ConsentRequest, ErrorCode};
 use meetsync_cli::{Client, ClientError, Credentials};
 use serde_json::json;
@@ -17,7 +18,7 @@ use serde_json::json;
 use super::{Context, FOLDER_WAIT, describe, joining, own_key};
 use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
-use crate::input::{self, LabelledRequest};
+use crate::input;
 
 pub fn join(context: &Context, args: &Join) -> Result<Exit> {
     let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
@@ -73,11 +74,16 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
     };
     let consent = consent.map_err(|error| describe::offer_override(context, error))?;
     context.output.advise("The sponsor knows this key already, so `enroll` will need --even-if-known.");
-    show(context, Request { network, sponsor, consent, name: args.name.clone(), rescue: None }, args)
+    show(context, Request { network, sponsor, consent, name: args.name.clone(), rescue: None }.into(), args)
 }
 
 /// For a device that has no store yet.
-fn first_request(context: &Context, args: &Join, invitation: &Invitation, charter: Fact) -> Result<Request> {
+fn first_request(
+    context: &Context,
+    args: &Join,
+    invitation: &Invitation,
+    charter: Fact,
+) -> Result<WholeRequest> {
     let (folder, guardians) = (&context.folder, choose_guardians(context, args, invitation)?);
     own_key::made_if_missing(folder)?;
     let _lock = folder.lock()?;
@@ -99,7 +105,7 @@ fn first_request(context: &Context, args: &Join, invitation: &Invitation, charte
 }
 
 /// For a device that has a store. If it has been enrolled, that key vouches for the new one.
-fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<Request> {
+fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<WholeRequest> {
     let status = context.client()?.status()?.device;
     if invitation.charter()?.id() != status.network {
         return Err(joining::in_another_network());
@@ -129,7 +135,9 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     let enrolled = if is_enrolled { Some(current.clone()) } else { replaced_signer(context)? };
     // Before the key changes, since it fails on a bad choice of guardians.
     let mut made = request(&*current)?;
-    if is_enrolled || !is_repeated(context, &made)? {
+    let last = context.folder.last_request()?.filter(|last| last.request.consent == made.request.consent);
+    let mut signer = current.clone();
+    if is_enrolled || last.is_none() {
         if is_enrolled && !args.yes {
             context.output.confirm(&format!(
                 "As far as this device knows, its key is {}. It will use a new one, which is good for nothing \
@@ -142,9 +150,24 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         made = request(&new)?;
         context.folder.replace_secret(&new)?;
         tell_of_new_key(context, current.key());
+        signer = Arc::new(new);
     }
-    let key = made.consent.key;
-    made.rescue = enrolled.map(|old| RescueProof::sign(&*old, status.network, key)).transpose()?;
+    let key = signer.key();
+    match (last.filter(|last| last.request.consent.key == key && last.succession().is_some()), enrolled) {
+        // What it entrusts bears a date, and the request must be the same when it is shown again.
+        (Some(last), _) => {
+            let name = made.request.name.take();
+            made = last;
+            made.request.name = name;
+        }
+        (None, Some(old)) => {
+            made.sign_rescue(&*old, &*signer)?;
+            if may_entrust(context, old.key(), invitation.sponsor)? {
+                made.entrust_revocation(&*old, SystemClock.date())?;
+            }
+        }
+        (None, None) => {}
+    }
     context.folder.write_request(&made)?;
     if status.key != key && context.embedded.get().is_none() {
         restart_daemon(context, key)?;
@@ -152,9 +175,23 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     Ok(made)
 }
 
+/// Whether the `sponsor` is to get the revocation of `old`. Anyone can make an invitation.
+fn may_entrust(context: &Context, old: Key, sponsor: Key) -> Result<bool> {
+    let sponsor = context.client()?.explain(sponsor, None)?;
+    let mut roles = sponsor.chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
+    Ok(sponsor.standing == Standing::Trusted
+        && roles.any(|link| link.role == Role::Admin)
+        && !was_admin(context, old)?)
+}
+
+fn was_admin(context: &Context, key: Key) -> Result<bool> {
+    let chains = context.client()?.explain(key, None)?.chains;
+    Ok(context.folder.was_admin(&key)
+        || chains.iter().filter_map(|chain| chain.links.last()).any(|link| link.role == Role::Admin))
+}
+
 fn what_becomes_of(context: &Context, old: Key) -> Result<&'static str> {
-    let chains = context.client()?.explain(old, None)?.chains;
-    Ok(if chains.iter().filter_map(|chain| chain.links.last()).any(|link| link.role == Role::Admin) {
+    Ok(if was_admin(context, old)? {
         "The old key's secret is then erased. Those whom it enrolled stay as they are, and the new key cannot revoke \
          them until `meetsync handover` has moved them to it."
     } else {
@@ -167,8 +204,8 @@ fn is_root(credentials: &Credentials, key: &Key) -> bool {
 }
 
 /// Whether the key has given this very consent before. A request that was lost can then be shown again.
-fn is_repeated(context: &Context, request: &Request) -> Result<bool> {
-    Ok(context.folder.last_request()?.is_some_and(|last| last.consent == request.consent))
+fn is_repeated(context: &Context, made: &WholeRequest) -> Result<bool> {
+    Ok(context.folder.last_request()?.is_some_and(|last| last.request.consent == made.request.consent))
 }
 
 fn tell_of_new_key(context: &Context, old: Key) {
@@ -197,14 +234,15 @@ fn request(
     &Invitation { sponsor, .. }: &Invitation,
     guardians: Guardians,
     args: &Join,
-) -> Result<Request> {
+) -> Result<WholeRequest> {
     let consent = Consent::sign(secret, network, sponsor, guardians)?;
-    Ok(Request { network, sponsor, consent, name: args.name.clone(), rescue: None })
+    Ok(Request { network, sponsor, consent, name: args.name.clone(), rescue: None }.into())
 }
 
-fn show(context: &Context, request: Request, Join { label, carry, .. }: &Join) -> Result<Exit> {
-    let (consent, sponsor) = (request.consent.clone(), request.sponsor);
-    let text = LabelledRequest { request, label: label.clone() }.to_text();
+fn show(context: &Context, mut made: WholeRequest, Join { label, carry, .. }: &Join) -> Result<Exit> {
+    let (consent, sponsor) = (made.request.consent.clone(), made.request.sponsor);
+    made.label = label.clone();
+    let text = made.to_text();
     context.output.advise(&format!(
         "This device's key is {}\nOn the sponsor's device, {}, run `meetsync enroll` with this. Then meet that device.",
         consent.key,

@@ -7,7 +7,7 @@ use meetsync::{CallerError, RevocationPlan, Standing};
 use meetsync_admin::UrgentChoice;
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_cli::ClientError;
-use meetsync_cli::api::{ApiError, ErrorCode, RevokeRequest};
+use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, RevokeRequest};
 use serde_json::json;
 
 use super::{Context, consequences, describe};
@@ -52,41 +52,53 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
 
 fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit> {
     let (key, names, mut client) = (request.key, context.names(), context.client()?);
+    // Nothing about them may hold up this revocation, or be reported as its failure.
+    let earlier = client.earlier_keys(key).unwrap_or_else(|error| {
+        tracing::warn!(%error, "could not look for earlier keys of that device");
+        EarlierKeys::default()
+    });
     if !args.yes {
-        context.output.confirm(&format!("Revoke {}? It cannot be undone.", names.label(&key)))?;
+        let others =
+            earlier.to_end.iter().map(|old| format!(", and its earlier key {}", names.label(old))).join("");
+        context.output.confirm(&format!("Revoke {}{others}? It cannot be undone.", names.label(&key)))?;
     }
     let revocation = client.revoke(request)?;
     let mut text =
         format!("Revoked {}\nThe revocation is the fact {}", names.full_label(&key), revocation.id);
-    let earlier = trusted_earlier_keys(context, key);
-    for key in &earlier {
+    let all = [&earlier.to_end[..], &earlier.left].concat();
+    let mut left = all.clone();
+    if !earlier.to_end.is_empty() {
+        match client.end_earlier_keys(&EndEarlierKeys { key, keys: earlier.to_end }) {
+            Ok(now) => left = [now.to_end, now.left].concat(),
+            Err(error) => tracing::warn!(%error, "could not end the earlier keys of that device"),
+        }
+    }
+    let ended = all.iter().filter(|old| !left.contains(old)).copied().collect_vec();
+    for key in &ended {
+        text += &format!("\nRevoked its earlier key {}", names.full_label(key));
+    }
+    for key in &left {
         text += &format!(
-            "\nIts device had an EARLIER KEY, which is STILL TRUSTED: {}\nUnless the device heard of its new key, it \
+            "\nIts device had an EARLIER KEY, which is NOT REVOKED: {}\nUnless the device heard of its new key, it \
              still has that secret. See `meetsync revoke {key:.16} --preview`, and have that key revoked too.",
             names.full_label(key)
         );
     }
-    let value = json!({ "revoked": true, "revocation": revocation, "earlier_keys": earlier });
+    let value =
+        json!({ "revoked": true, "revocation": revocation, "earlier_keys": all, "not_revoked": left });
     context.output.result(&value, &text)?;
     context.output.advise(
         "It is in force here. Other devices learn of it as they meet: meet as many as you can.\n\
          For those out of range, `meetsync export --urgent` makes a text or a QR code.",
     );
     if args.carry.is_qr() {
-        let facts = client.export_urgent(&UrgentChoice { keys: vec![key], ..Default::default() })?.facts;
+        let facts = client
+            .export_urgent(&UrgentChoice { keys: [vec![key], ended].concat(), ..Default::default() })?
+            .facts;
         let bytes = bundle::encode(&facts).map_err(Failure::System)?;
         context.output.qr(&Bundle { bytes }.to_text(), &args.carry)?;
     }
     Ok(Exit::Yes)
-}
-
-/// They are not revoked unasked, since this device may not know of a team that hangs from one. The revocation is
-/// signed by now, so a failure here must not be reported as its failure.
-fn trusted_earlier_keys(context: &Context, key: Key) -> Vec<Key> {
-    let standing = |key: Key| Some(context.client().ok()?.explain(key, None).ok()?.standing);
-    let mut earlier = context.folder.earlier_keys(key).unwrap_or_default();
-    earlier.retain(|key| standing(*key).is_none_or(|standing| standing == Standing::Trusted));
-    earlier
 }
 
 fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {

@@ -48,6 +48,9 @@ pub struct Node {
 impl Node {
     pub fn open(folder: &DeviceFolder, config: Config) -> Result<Self, FolderError> {
         let lock = folder.lock()?;
+        if let Err(error) = folder.clear_new_store() {
+            tracing::warn!(%error, "could not clear what an interrupted `provision` left");
+        }
         let Identity { signer, charter, chain, members_secret } = folder.identity()?;
         let credentials = Credentials { charter, chain, members_secret };
         let device = folder.open_device(config.settings(), &mut output::ProgressDisplay::of_conversion())?;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use meetsync::fact::{Basis, Consent, Key, Label, NetworkId, Role, Roster, Scope};
+use meetsync::ticket::WholeRequest;
 use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
@@ -14,7 +15,7 @@ use serde::Serialize;
 use super::sheet::{self, SheetRow};
 use crate::commands::{Context, describe};
 use crate::failure::{Failure, Result};
-use crate::input::{self, LabelledRequest};
+use crate::input;
 use crate::output::ProgressDisplay;
 
 #[derive(Default)]
@@ -103,7 +104,7 @@ impl Plan {
                 _ => Err(Failure::usage("several files have that name")),
             };
             match read {
-                Ok(LabelledRequest { request, label }) => {
+                Ok(WholeRequest { request, label, .. }) => {
                     entries.push(PlannedEnrollment {
                         consent: request.consent,
                         label: row.label.clone().or(label),
@@ -134,8 +135,8 @@ impl Plan {
     }
 }
 
-fn read_request(path: &Path, row: &SheetRow, network: NetworkId, own: Key) -> Result<LabelledRequest> {
-    let labelled = input::parse_request(&input::text_in(File::open(path).at(path)?, path)?)?;
+fn read_request(path: &Path, row: &SheetRow, network: NetworkId, own: Key) -> Result<WholeRequest> {
+    let labelled = WholeRequest::read(&input::text_in(File::open(path).at(path)?, path)?)?;
     let request = &labelled.request;
     if request.check(network, own)?.is_some() {
         Err(Failure::usage(

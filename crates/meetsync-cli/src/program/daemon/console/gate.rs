@@ -15,6 +15,7 @@ const READS: &[&str] = &[
     "conflicts",
     "coverage",
     "devices",
+    "earlier-keys",
     "events",
     "explain",
     "facts",
@@ -29,7 +30,7 @@ const READS: &[&str] = &[
     "successor-roster",
     "team",
 ];
-const POSTS: &[&str] = &["/v1/revocations", "/v1/rosters", "/v1/summaries"];
+const POSTS: &[&str] = &["/v1/earlier-keys", "/v1/revocations", "/v1/rosters", "/v1/summaries"];
 
 const WRONG_SECRET: &str = "the console's secret is missing or wrong; run `meetsync console` for a new link";
 

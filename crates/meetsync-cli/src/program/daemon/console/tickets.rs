@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Guardians, Key};
-use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket};
+use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket, WholeRequest};
 use meetsync::{Device, Error};
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_admin::fact_file;
@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use crate::daemon::Node;
 use crate::daemon::routes::plumbing::{Json, LimitedBody, Reply, answer, respond};
 use crate::failure::{Failure, Result};
-use crate::input::{self, LabelledRequest};
+use crate::input;
 use crate::qr::Qr;
 
 #[derive(Deserialize)]
@@ -35,7 +35,9 @@ pub async fn scan(State(node): State<Arc<Node>>, LimitedBody(bytes): LimitedBody
         let unreadable = |failure| ErrorCode::NotFound.because(failure);
         let text = input::text_in(&bytes[..], Path::new("the picture")).map_err(unreadable)?;
         let mut contents = contents(&node.device, &text).map_err(refusal)?;
-        if let Ok(old) = Key::deserialize(&contents["old"]) {
+        if let Ok(old) = Key::deserialize(&contents["old"])
+            && contents["inherits"] == true
+        {
             // `enroll` moves this nickname to the new key, so the page must say so.
             contents["old_name"] = json!(node.folder.names().unwrap_or_default().of(&old));
         }
@@ -55,9 +57,10 @@ fn contents(device: &Device, text: &str) -> Result<Value> {
             json!({ "sponsor": invitation.sponsor, "guardians": invitation.guardians })
         }
         Request::KIND => {
-            let LabelledRequest { request, label } = input::request(text)?;
+            let whole = input::request(text)?;
+            let WholeRequest { request, label, .. } = &whole;
             let old = request.check(device.network(), device.key())?;
-            json!({ "key": request.consent.key, "guardians": request.consent.guardians, "name": request.name, "label": label, "old": old })
+            json!({ "key": request.consent.key, "guardians": request.consent.guardians, "name": request.name, "label": label, "old": old, "inherits": whole.succession().is_some() })
         }
         Petition::KIND => {
             let plan = Petition::parse(text)?.plan_in(device.network())?;
@@ -99,8 +102,8 @@ pub async fn invitation(State(node): State<Arc<Node>>) -> Reply {
 pub async fn own_request(State(node): State<Arc<Node>>) -> Reply {
     answer(node, |node| {
         let request = node.folder.last_request().map_err(|error| ErrorCode::Failed.because(error))?;
-        let request = request.filter(|request| request.consent.key == node.device.key());
-        Ok(request.map(|request| json!({ "ticket": request.to_text(), "sponsor": request.sponsor })))
+        let request = request.filter(|whole| whole.request.consent.key == node.device.key());
+        Ok(request.map(|whole| json!({ "ticket": whole.to_text(), "sponsor": whole.request.sponsor })))
     })
     .await
 }

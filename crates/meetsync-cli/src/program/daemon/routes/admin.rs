@@ -3,10 +3,11 @@
 use std::sync::atomic::Ordering;
 
 use axum::extract::State;
-use meetsync_admin::bundle::BundleStart;
+use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
 use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
 use meetsync_cli::api::{
-    BundleEnd, CaughtUp, ExportQuery, KeyList, PrefixQuery, SuccessorQuery, Vouched, VoucherBytes,
+    BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, KeyList, PrefixQuery, SuccessorQuery, Vouched,
+    VoucherBytes,
 };
 
 use super::Shared;
@@ -57,6 +58,17 @@ pub async fn export(State(node): Shared, Query(ExportQuery { after }): Query<Exp
 #[utoipa::path(get, path = "/v1/bundles/start", responses((status = OK, body = BundleStart)))]
 pub async fn start_bundle(State(node): Shared) -> Reply {
     answer(node, |node| Ok(node.device.start_bundle()?)).await
+}
+
+/// Whether an import can go on where it stopped.
+#[utoipa::path(
+    get, path = "/v1/bundles/checkpoint", params(CheckpointQuery), responses((status = OK, body = StoreCheckpoint))
+)]
+pub async fn checkpoint(
+    State(node): Shared,
+    Query(CheckpointQuery { since }): Query<CheckpointQuery>,
+) -> Reply {
+    answer(node, move |node| Ok(node.device.checkpoint(&since)?)).await
 }
 
 /// Signs for a bundle that holds every part of an export.

@@ -5,6 +5,7 @@ mod admin;
 mod arguments;
 mod browsing;
 mod datagrams;
+mod earlier_keys;
 mod facts;
 mod fleet;
 mod labelling;
@@ -77,9 +78,11 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(admin::keys))
         .routes(routes!(admin::unenrolled))
         .routes(routes!(admin::successor_roster))
+        .routes(routes!(earlier_keys::earlier_keys, earlier_keys::end_earlier_keys))
         .routes(routes!(admin::export))
         .routes(routes!(admin::export_urgent))
         .routes(routes!(admin::start_bundle))
+        .routes(routes!(admin::checkpoint))
         .routes(routes!(admin::vouch_for_bundle))
         .routes(routes!(admin::catch_up_from_bundle))
         .routes(routes!(admin::restart))

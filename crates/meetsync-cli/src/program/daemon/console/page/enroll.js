@@ -22,7 +22,7 @@ export const addDevice = () =>
 
 const field = (text, input) => el("label.field", text, input);
 
-export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name: oldName, ticket }) =>
+export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits, old_name: oldName, ticket }) =>
   step(old ? "Rescue it?" : "Add it to the team?", async () => {
     const [own, [known, was]] = await Promise.all([ownPlace(), summaries(old ? [key, old] : [key])]);
     if (!isAdmin(own)) throw new Error("only a trusted admin can add a device");
@@ -33,7 +33,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name:
         actions(cancel("Close")),
       ];
     const label = el("input", {
-      value: was?.label ?? asked ?? name ?? "",
+      value: (inherits ? was.label : null) ?? asked ?? name ?? "",
       placeholder: "Such as: Ana's tablet",
       dir: "auto",
     });
@@ -82,6 +82,13 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, old_name:
     }
     return [
       was && formerKey(was),
+      was &&
+        !inherits &&
+        banner(
+          "warn",
+          "Only the old key says that this is its device",
+          "It runs an earlier release, or this is another's request. So it does not get the old key's name.",
+        ),
       el("div.subject", el("strong", "Its new key"), wholeKey(key)),
       field("Name, which everyone will see", label),
       oldName

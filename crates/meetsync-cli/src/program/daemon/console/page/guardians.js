@@ -47,9 +47,9 @@ const showPetition = (plan) =>
     ),
   ]);
 
-const finish = (plan) => [
+const finish = async (plan) => [
   banner("good", "Enough guardians have agreed", "One step is left."),
-  confirmRevocation(plan, Object.values(answersTo(plan))),
+  await confirmRevocation(plan, Object.values(answersTo(plan))),
 ];
 
 export const takeCosignature = ({ plan, cosignature }) =>
@@ -58,7 +58,7 @@ export const takeCosignature = ({ plan, cosignature }) =>
       throw new Error("this answer is for the device that asked. Scan it there");
     if (!others(plan).includes(cosignature.signer)) throw new Error("this answer is not from one of its guardians");
     sessionStorage.setItem(place(plan), JSON.stringify({ ...answersTo(plan), [cosignature.signer]: cosignature }));
-    return missing(plan) > 0 ? showPetition(plan) : [await whatFalls(plan.key), finish(plan)];
+    return missing(plan) > 0 ? showPetition(plan) : [await whatFalls(plan.key), await finish(plan)];
   });
 
 const UNTRUSTED_ASKERS = {

@@ -45,7 +45,7 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
   );
 }
 
-export const showRevoked = (key) =>
+export const showRevoked = (key, earlierKeys = []) =>
   step("It is revoked", async () => {
     const { revocations } = await get("reach", { key });
     const done = () => {
@@ -56,6 +56,10 @@ export const showRevoked = (key) =>
     return [
       keyList([key]),
       banner("good", "This device no longer trusts it", "The others do, until the news reaches them."),
+      earlierKeys.length > 0 && [
+        banner("bad", "It had earlier keys, which are not revoked", "It may still hold them, so have them revoked too."),
+        keyList(earlierKeys),
+      ],
       el("h3", "What to do now"),
       steps(
         "Bring this device onto the same Wi-Fi or hotspot as your teammates'. Each one that it meets passes the news on.",

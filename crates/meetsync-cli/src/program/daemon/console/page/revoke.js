@@ -71,16 +71,30 @@ export const askToRevoke = (key) =>
       get("revocation-plan", { key }).catch((error) => ({ error })),
     ]);
     if (plan.error) return [about, await cannotRevoke(key, plan.error), actions(cancel("Close"))];
-    return [about, plan.cosignatures_needed > 0 ? offerPetition(plan) : confirmRevocation(plan, [])];
+    return [about, plan.cosignatures_needed > 0 ? offerPetition(plan) : await confirmRevocation(plan, [])];
   });
 
-export const confirmRevocation = (plan, cosignatures) =>
-  confirmation({
-    statements: ["This is the right device, and I know that this cannot be undone."],
-    tone: "bad",
-    verb: "Revoke for good",
-    work: () => post("revocations", { key: plan.key, plan, cosignatures }).then(() => showRevoked(plan.key)),
-  });
+export async function confirmRevocation(plan, cosignatures) {
+  const { key } = plan;
+  // Nothing about earlier keys may hold up this revocation.
+  const earlier = await get("earlier-keys", { key }).catch(() => ({ to_end: [], left: [] }));
+  async function work() {
+    await post("revocations", { key, plan, cosignatures });
+    const { to_end, left } = earlier.to_end.length
+      ? await post("earlier-keys", { key, keys: earlier.to_end }).catch(() => earlier)
+      : earlier;
+    showRevoked(key, [...to_end, ...left]);
+  }
+  return [
+    earlier.to_end.length > 0 && [el("h3", "Its earlier keys are revoked with it"), keyList(earlier.to_end)],
+    confirmation({
+      statements: ["This is the right device, and I know that this cannot be undone."],
+      tone: "bad",
+      verb: "Revoke for good",
+      work,
+    }),
+  ];
+}
 
 async function cannotRevoke(key, error) {
   if (error.code !== "not_entitled") return failure("This device cannot revoke it", error);
