@@ -13,17 +13,21 @@ A peer's revocation counted only if its key was known. Past 256, declined keys w
 If a declined group has a valid live chain for the key, its revocation waits in [the spare](bug-02-declined-revocations-wait-in-the-spare.md), and is stored when there is room. Such entries are the first to make way, and leave no mark, since an honest backlog on a tight disk can have thousands.
 The spare knows its keys singly and drops the deepest first, so a thief's junk does not push out its own revocation.
 
+A full *subtree* declined the two as well. Storing that revocation would let a thief add any number, since no enrollment has paid for it. So it waits in a list of 256 that is shared down the tree (`ingest/unpaid.rs`), and is stored in the commit that enrolls its key, under any sponsor.
+A peer that knows the subtree to be full still sends up to eight enrollments of revoked keys in a meeting.
+
 ## Test
 
-`a_key_whose_enrollment_and_revocation_…` and `a_crowd_of_declined_revocations_…` in `thieves/wrong_yes/declined.rs`.
+`a_key_whose_enrollment_and_revocation_…` and `a_crowd_of_declined_revocations_…` in `thieves/wrong_yes/declined.rs`. For the full subtree, `and_in_a_full_one` in `passed_over.rs`, which was an expected failure, and `meetings/no_room/unpaid.rs`.
 
 ### Tests that were replaced
 
 `checker/judge/travel.py` allowed a peer's revocation to arrive only beside a live enrollment. In a run with a tight disk, and in the next, it now allows that of any key that was enrolled anywhere. The operator's revocations of such a run count as the operator's in the next.
+`what_remains_in_a_full_subtree_…` in `thieves/carried/attacks.rs` pinned the yes. It is now `a_key_that_never_fitted_a_full_subtree_…`, and demands the revocation.
 
 ## What it cost
 
-Nothing that was measured. What is left: a full *subtree* still takes neither the enrollment nor the revocation, a tight disk keeps at most 256 of these, and a key that the spare has dropped can still get a meeting, though no yes.
+Nothing that was measured. What is left: a full subtree keeps at most 256 of these, in one file with no second copy (`more_revocations_than_a_full_subtrees_list_holds_…` is expected to fail: some bound is forced by promise 8), and such a key still gets meetings. A tight disk keeps at most 256 of these, and a key that the spare has dropped can still get a meeting, though no yes.
 
 ## The independent check
 
@@ -39,5 +43,5 @@ The old rule in `checker/judge/travel.py` was wrong. The new one is wider than t
 The simulator's check of a replayed meeting was wrong in seed 84011882: it counted what `Device::meet` stores from the spare, before any byte is read, as brought by the recording. It now asks that those are revocations which the device may have declined, and judges the rest as before.
 A second check agrees. The old check fails that seed for 26 revocations that are stored before the recording begins, and every rule still holds for what comes after.
 It was wrong in seed 72000035 too: it let a recording bring four revocations, and an announcement has room for five, as the documents say. It now allows five, and asks that each was in that announcement, which it did not before.
-Expected failures in `thieves/wrong_yes/passed_over.rs` show the full subtree, and the meeting of a key that the spare has dropped.
+An expected failure in `thieves/wrong_yes/passed_over.rs` shows the meeting of a key that the spare has dropped.
 A further check agrees that a recording may bring five revocations: an announcement had room for five in `d65c0dc` too. By reading, its last mend of the spare has no fault.

@@ -16,10 +16,16 @@ Declining a fact ended only the agreements of that moment. A friend that held th
    A yes for a key's chain needs no room, because no declined fact can undo it.
 2. **A declined roster or admin's enrollment is awaited** (`ingest/awaited.rs`, `fact_awaited`), until it comes, is cut off or outdated, or has had room for one period of uptime. Meetings and maintenance both count that time: at first only meetings did, and a device that was restarted after each never gave up (seeds 2014 and 70001046). Only a fact inside the subtree that had no room is awaited.
 3. **Revoking a thief makes room.** Cut-off facts count against an admin only beyond one further allowance. The index keeps their cost as one more running total.
+   That figure is halved for each admin above with the same kind of allowance. A deputy used to be forgiven as much as its team, so one that filled the team, revoked the puppet that did it and filled it again left no room after its own revocation.
+4. **No key is denied whose enrollment a full subtree has declined.** Those enrollments are awaited too, in 64 places of their own, and a no for that key is refused as `fact_awaited`: also for a cut-off or unlisted key, but not for a revoked one. No other answer changes.
+5. **A peer holds back no roster and no admin's enrollment, up to eight in a meeting** (`Outbox::shows`). The full device then stores it, or awaits it on its own evidence. Rosters go highest first.
+   Awaiting on the peer's word was rejected: a liar could prolong any refusal, and after a raise a device would wait for peers that have nothing it lacks, which `search.rs` forbids.
+6. **What is cut off is measured once in a commit**, and again only if a revocation in that commit cuts more off. It was measured for each fact that did not fit, so a million facts beyond an allowance [took 524 s](../results/cost-of-the-fixes.md#the-two-that-did-not-finish).
 
 ## Test
 
 `meetings/no_room/`: the scenes and the random search that showed the bug, and `lasting.rs`, `sponsors.rs` and `awaited.rs`. The simulator's check `Room` demands each refusal and allows no other, with four planted bugs: `answers-without-room`, `denies-without-room`, `answers-on-a-full-disk` and `cut-off-never-forgiven`.
+For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `denials.rs` and `…full_on_one_device_only…`; for point 5, `a_roster_is_not_held_back…` and the test after it; and for point 6, `measuring.rs`, in which 1,400 facts beyond an allowance took 50,361 reads, against 1,342 within one. Each was seen to fail without its fix.
 
 ## What it cost
 
@@ -27,13 +33,17 @@ Declining a fact ended only the agreements of that moment. A friend that held th
 - **A stolen admin can put twice its allowance on a disk**, by revoking its own puppets. That cannot be told from an honest admin who revokes a thief. A stolen device's bound is as it was.
 - The index has a new layout (format 14). The first question about a team after a commit searches the large subtrees, and each asks the disk for its free space. Neither was timed.
 - The warning still comes at three quarters. So one live stolen team can bring a region that had 188 to 192 of its 256 MB to a refusal with no earlier warning. Revoking it ends that.
+- A stolen tablet whose subkeys were declined leaves the status partly stale until it is revoked. Each meeting beside a full subtree can send up to 64 KiB of rosters in vain, and each that is declined ends the older agreements there.
+- An honest deputy is forgiven half an allowance, not a whole one. The million facts were not timed again.
 
 ### What is left
 
-Each has a test in `scenes.rs` that is expected to fail.
+Each has a test that is expected to fail.
 
-- **A no for want of an enrollment.** A tablet is full on one device only, which denies the tablet's new subkey while another trusts it. This is forced. The device takes a bounded number of bytes below that tablet, so it cannot know which unknown keys are enrolled there. It must deny such a key, or refuse to deny any, and then one stolen tablet stops an answer about every key. The same goes for a cut-off key that is enrolled again in a full team. The device that lacks the fact says no, never yes.
-- **A roster that a peer held back is not awaited after a raise.** The device has only the peer's word that there is one, and a liar could say the same. It is behind like any other until it meets a holder.
+- **A no for a subkey beyond the list** (`…more_subkeys_than_the_list_holds…` in `denials.rs`), or for one that a peer held back. This is forced. The device keeps a bounded number of bytes about a tablet, which can enroll any number of keys, so two sets of them must leave it in one state. For a key in one set only, it must deny both or refuse both.
+  If it never denies wrongly, a tablet can so make it refuse about almost any unknown key, which `a_stolen_tablet_stops_no_answer_outside…` forbids. The device that lacks the fact says no, never yes.
+- **A roster that the meeting never found is not awaited after a raise** (`…never_found_among_much_junk…` in `scenes.rs`). Where both sides are full and very much differs, the leader does not search. The same goes for the ninth roster. The device is behind, as after a cut meeting, until it meets a holder.
+  This is not forced. It needs the rosters' spans of a left-out subtree to be reconciled by themselves, which was not tried.
 
 Not forced, and not done: an admin's allowance of under 150 KB can decline a roster before the refusal begins (point 2 then still applies), and the list of awaited facts lasts only until a restart if the disk cannot write it.
 
@@ -47,6 +57,9 @@ Not forced, and not done: an admin's allowance of under 150 KB can decline a ros
 | the simulator's `Allowance` | Its accounts follow point 3 | To the byte, but with small caps on the backlog anything between forgiven and not |
 | the simulator's healing | A declined fact's only copy may be lost | It lets one period pass, once, and only if a status says `fact_awaited` |
 | `checker/judge`: `freshness.py`, `reasons.py`, `travel.py` | They did not know the two reasons, or point 3 | `may_lack_room` judges each such refusal |
+| `scenes.rs`, `a_roster_that_was_held_back_is_awaited_after_a_raise` | It demanded a refusal, but its roster is small enough to fit once it is sent | `a_roster_is_not_held_back…`: version 8 for that roster, the refusal for one that does not fit, and version 7 only if there is none |
+| the simulator's `Allowance` and `Room` | They follow the halving, and point 4 | To the byte. `fact_awaited` is allowed for a key only in place of a no, and only if a live enrollment of it by that signer may have been declined |
+| `checker/judge/reasons.py` | It allowed `fact_awaited` to `trusted` for any unknown key, and for no other | Also for a key that can still be trusted, and of which the device lacks an enrollment by that signer |
 
 ## The independent check
 It ran the random search on 400 seeds, and on 200 of a variant with revoked deputies, raises and mixed allowances. No roster's verdict split. Two seeds of the variant ended while an enrollment that no device held was still awaited, as the rule says. These broke:
@@ -58,15 +71,10 @@ It ran the random search on 400 seeds, and on 200 of a variant with revoked depu
   A meeting now first stores it (`lasting.rs`). A second check found that a restart undid that mend, since only memory knew that one was waiting. The spare itself now says so, which has had no check of its own (`a_revocation_that_was_passed_over_before_a_restart_…` in `thieves/spare_faults.rs`).
   One that a wholly full or failing disk has declined still travels only once maintenance has stored it, and meanwhile the device is no witness for that key.
 
-**Left:** a stolen deputy can fill its team, revoke the puppet that did it, and fill it again. Its own revocation then makes no room. The team, and the denial of unknown keys, stay refused until one raise or a compaction of each device.
-Forgiving more does not help while a deputy is forgiven as much as its sponsor. `sponsors.rs` has it as a test that is expected to fail, beside one of the raise.
+It also found the deputy that fills its team twice (point 3). The halving, points 4 to 6 and the last three replaced tests came after these checks.
 
 The replaced tests were wrong, and their successors are as strict. Fifteen faults were planted in the rule, with up to 1,000 seeds each. The simulator caught thirteen, the four planted bugs among them, and the two refitted ones besides.
 It does not catch a device that awaits nothing, which `scenes.rs` demands, nor one that leaves out the 1/64, which now has a test.
 The history checker accepted `no_room` for any team's admin that had signed anything. It now demands that three quarters of the allowance were signed below it.
 
 A further check read the last mend and found no fault. It ran no attack of its own on it, beyond 3,000 fresh seeds.
-
-## A cost that was measured later
-
-What is forgivable is measured again for each fact that does not fit an admin's allowance. So handing a device a million facts beyond one [took 524 s](../results/cost-of-the-fixes.md#the-two-that-did-not-finish) on a busy machine. Measuring it once in a commit should end that, and has not been tried.

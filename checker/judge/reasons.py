@@ -78,11 +78,19 @@ def may_be_revoked(history, key):
 
 
 def may_lack_room(history, call, before, after):
-    """Only an answer about a team, or the denial of an unknown key, needs room: on the disk, and below a live admin who may sign for that team."""
+    """Only an answer about a team, or the denial of an unknown key, needs room: on the disk, and below a live admin who may sign for that team.
+    Any no may wait for an enrollment of its key that a subtree had no room for."""
     key, team, staleness = call.args.get("key"), call.args.get("team"), call.staleness
     is_unknown = key is not None and before.standing(key) == "unknown"
     top = staleness.get("subtree") or staleness.get("signer")
-    if call.op == "trusted" and not is_unknown or top and before.finished(top):
+    if top and before.finished(top):
+        return False
+    if call.op == "trusted" and staleness["reason"] == "fact_awaited":
+        # No client need have read the enrollment of an unknown key.
+        lacked = (id for id in history.catalog.enrollments.get(key, ()) if not before.holds(id))
+        if not is_unknown and (before.finished(key) or all(history.views[id]["author"] != top for id in lacked)):
+            return False
+    elif call.op == "trusted" and not is_unknown:
         return False
     if staleness["reason"] == "fact_awaited":
         above = {top}.union(*history.catalog.lineages(top))

@@ -1,9 +1,10 @@
-//! Remembers the rosters and the enrollments of admins that were declined for want of room. Once room is made,
-//! the store no longer shows that they are missing, so their teams stay unanswered until they have come.
+//! Remembers the rosters and the enrollments that were declined for want of room. Once room is made, the store no
+//! longer shows that they are missing. So their teams stay unanswered until they have come, and their keys are not denied.
 //!
 //! A fact's only copy may be lost, so it is given up when there has been room for it for one period. The list
 //! only shortens the time in which a device is behind without knowing it: losing it splits no verdict for good.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,11 +13,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
-use crate::fact::{Body, Fact, FactId, Role, Scope};
+use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
 use crate::store::{Result, Store, Subtree, View, busiest_subtree};
 use crate::trust::validity;
 
 const FILE: &str = "awaited";
+/// So many facts that could change a roster, and as many other enrollments.
 const MAX_AWAITED: usize = 64;
 /// The time that has been waited is saved about so often in a period.
 const SAVES_PER_PERIOD: u32 = 64;
@@ -25,11 +27,25 @@ const SAVES_PER_PERIOD: u32 = 64;
 pub(crate) struct Awaited {
     id: FactId,
     pub chain: Subtree,
-    scope: Scope,
-    /// `None` for an admin's enrollment.
-    version: Option<u64>,
+    kind: Kind,
     /// How long there has been room for it, at least.
     waited: Option<Duration>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Roster {
+        team: Scope,
+        version: u64,
+    },
+    Admin {
+        key: Key,
+        scope: Scope,
+    },
+    /// The enrollment of a device or a subkey.
+    Member {
+        key: Key,
+    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -57,11 +73,32 @@ impl AwaitedFacts {
 impl Awaited {
     /// Whether it could change which roster of `team` is in force, if that is now version `lowest`.
     pub fn matters_to(&self, team: &Scope, lowest: u64) -> bool {
-        self.version.map_or(self.scope.holds(team), |version| self.scope == *team && version >= lowest)
+        match &self.kind {
+            Kind::Roster { team: its_team, version } => its_team == team && *version >= lowest,
+            Kind::Admin { scope, .. } => scope.holds(team),
+            Kind::Member { .. } => false,
+        }
+    }
+
+    /// The key that it enrolls.
+    pub fn key(&self) -> Option<Key> {
+        match self.kind {
+            Kind::Roster { .. } => None,
+            Kind::Admin { key, .. } | Kind::Member { key } => Some(key),
+        }
+    }
+
+    fn version(&self) -> Option<u64> {
+        if let Kind::Roster { version, .. } = self.kind { Some(version) } else { None }
+    }
+
+    fn is_of_member(&self) -> bool {
+        matches!(self.kind, Kind::Member { .. })
     }
 
     fn is_missing(&self, view: &View) -> Result<bool> {
-        Ok(view.get(&self.id)?.is_none() && view.first_revoked(&self.chain)?.is_none())
+        let keys = self.key().map_or_else(|| self.chain.clone(), |key| self.chain.child(key));
+        Ok(view.get(&self.id)?.is_none() && view.first_revoked(&keys)?.is_none())
     }
 }
 
@@ -82,15 +119,18 @@ impl Ledger {
     pub(super) fn await_facts<'f>(&self, facts: impl Iterator<Item = (&'f Fact, &'f Subtree)>) -> Result<()> {
         let mut new = Vec::new();
         for (fact, without_room) in facts {
-            let (scope, version) = match fact.body() {
-                Body::Roster(roster) => (roster.team.clone(), Some(roster.version)),
-                Body::Enrollment(terms) if terms.role == Role::Admin => (terms.scope.clone(), None),
+            let kind = match fact.body() {
+                Body::Roster(roster) => Kind::Roster { team: roster.team.clone(), version: roster.version },
+                Body::Enrollment(terms) if terms.role == Role::Admin => {
+                    Kind::Admin { key: terms.key, scope: terms.scope.clone() }
+                }
+                // A full disk declines a whole backlog of those, and denies no unknown key meanwhile.
+                Body::Enrollment(terms) if !without_room.is_empty() => Kind::Member { key: terms.key },
                 _ => continue,
             };
             let view = self.store().view()?;
             if view.missing(fact)?.is_none() && validity::check(&view, &self.charter, fact)?.is_ok() {
-                let fact =
-                    Awaited { id: fact.id(), chain: view.chain_of(fact)?, scope, version, waited: None };
+                let fact = Awaited { id: fact.id(), chain: view.chain_of(fact)?, kind, waited: None };
                 new.extend((without_room.holds(&fact.chain) && fact.is_missing(&view)?).then_some(fact));
             }
         }
@@ -118,8 +158,16 @@ impl Ledger {
         let passed = now.checked_sub(before.as_of).unwrap_or(now).max(since_start);
         let (full, is_disk_full) = (self.without_room(view)?, self.store().is_low_on_space());
         let mut list = List { facts: Vec::new(), as_of: now };
+        // Those are only the admins, and a subkey is signed by a device.
+        let mut is_signer_full = HashMap::new();
+        for signer in before.facts.iter().filter(|fact| fact.is_of_member()).map(|fact| &fact.chain).unique()
+        {
+            is_signer_full.insert(signer, self.options.allowances.level(view, signer)?.lacks_room());
+        }
         for fact in &before.facts {
-            let has_room = !is_disk_full && !full.iter().any(|subtree| subtree.holds(&fact.chain));
+            let has_room = !is_disk_full
+                && !full.iter().any(|subtree| subtree.holds(&fact.chain))
+                && is_signer_full.get(&fact.chain) != Some(&true);
             let waited =
                 has_room.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
             if waited.is_none_or(|waited| waited < period) && fact.is_missing(view)? {
@@ -148,15 +196,16 @@ impl Ledger {
 
 impl List {
     fn add(&mut self, fact: Awaited) {
-        let all = &mut self.facts;
+        let (all, is_of_member) = (&mut self.facts, fact.is_of_member());
         if all.iter().all(|old| old.id != fact.id) {
             all.push(fact);
         }
-        if all.len() > MAX_AWAITED {
-            let busiest = busiest_subtree(all.iter().map(|fact| &fact.chain));
-            let inside = all.iter().positions(|fact| busiest.holds(&fact.chain));
+        let alike = all.iter().positions(|fact| fact.is_of_member() == is_of_member).collect_vec();
+        if alike.len() > MAX_AWAITED {
+            let busiest = busiest_subtree(alike.iter().map(|at| &all[*at].chain));
+            let inside = alike.into_iter().filter(|at| busiest.holds(&all[*at].chain));
             // The newest of the lowest, so that a flood does not have the list written again and again.
-            let least = inside.rev().min_by_key(|at| all[*at].version).expect("the busiest has an entry");
+            let least = inside.rev().min_by_key(|at| all[*at].version()).expect("the busiest has an entry");
             all.remove(least);
         }
     }

@@ -98,6 +98,12 @@ impl Ledger {
             }
         }
         self.note_revocations_of(&checked, &deliveries);
+        let is_unpaid = |(group, delivery): (&Checked, &Delivery)| {
+            !group.revocations.is_empty() && matches!(delivery.obstacle, Some(Obstacle::OverAllowance(_)))
+        };
+        if checked.iter().zip(&deliveries).any(is_unpaid) {
+            self.save_unpaid()?;
+        }
         let anywhere = Subtree::default();
         let left = checked.iter().zip(&deliveries).flat_map(|(group, delivery)| {
             let without_room = match &delivery.obstacle {
@@ -178,6 +184,9 @@ impl CommitBuilder<'_> {
                     _ => {}
                 }
             }
+        }
+        if let Some(Obstacle::OverAllowance(_)) = delivery.obstacle {
+            self.ledger.keep_unpaid(&self.transaction, group)?;
         }
         for fact in new {
             (delivery.new, delivery.new_bytes) = (delivery.new + 1, delivery.new_bytes + fact.bytes().len());

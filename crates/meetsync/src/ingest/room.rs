@@ -20,7 +20,7 @@ pub(super) struct WithoutRoom(StoreVersion, Arc<[Subtree]>);
 
 impl AllowanceUse {
     /// The first condition matters only to an allowance of under 150 KB, which would otherwise never have room.
-    fn lacks_room(self) -> bool {
+    pub(super) fn lacks_room(self) -> bool {
         self.is_nearly_full() && self.used + MAX_COST > self.allowance - self.allowance / SLACK_PART
     }
 }

@@ -34,7 +34,7 @@ enum Staleness {
     NoRoom {
         subtree: Option<Key>,
     },
-    /// The device had no room for a roster or an admin's enrollment that `signer` signed, and still lacks it.
+    /// The device had no room for a roster or an enrollment that `signer` signed, and still lacks it.
     FactAwaited {
         signer: Key,
     },

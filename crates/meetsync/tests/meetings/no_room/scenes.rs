@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use meetsync::Outcome;
-use meetsync::fact::Role;
+use meetsync::fact::{Fact, Role};
 use meetsync_testkit::network::{bytes_held, count_held, give};
 use meetsync_testkit::{Member, Network};
 
@@ -180,7 +180,6 @@ fn a_new_device_catches_up_from_a_witness_that_has_declined_a_roster() {
 
 /// Junk below a revoked subkey fills the tablet's subtree on one device only.
 #[test]
-#[should_panic(expected = "left: [Some(false), Some(true)]")] // Known issue: bug 16.
 fn a_tablet_that_is_full_on_one_device_only_splits_no_verdict_about_its_own_subkey() {
     let net = Network::new();
     let thief = &net.teams[0][5];
@@ -195,17 +194,67 @@ fn a_tablet_that_is_full_on_one_device_only_splits_no_verdict_about_its_own_subk
     assert_ne!([&west, &east].map(|node| node.trusts(&new.key())), [Some(false), Some(true)]);
 }
 
-/// The carrier knows that the subtree is full, and so never sends the roster.
-#[test]
-#[should_panic(expected = "left: Some(7)")] // Known issue: bug 16.
-fn a_roster_that_was_held_back_is_awaited_after_a_raise() {
+/// A carrier is told that the team's subtree is full, and holds `news` and so many bytes of junk there. Returns the
+/// version in force once the allowance is raised.
+fn version_after_a_carrier_of(
+    junk_bytes: usize,
+    news: impl Fn(&Network, &Member) -> Vec<Fact>,
+) -> Option<u64> {
     let net = Network::new();
     let admin = &net.teams[0][0];
     let history = [junk(&net, admin, TEAM_BYTES - 8000), vec![roster(admin, 7, &[], 0)]].concat();
     let [west, east] = [16, 17].map(|team| Node::new(&net, team, &history));
     west.hear(&junk(&net, admin, 20_000));
-    west.hear(&[roster(admin, 8, &[], 0)]);
+    west.hear(&[junk(&net, admin, junk_bytes), news(&net, admin)].concat());
     assert_eq!(west.version(&admin.scope), None);
+    give(&west, &[raise(&net.coordinators[0], admin)]);
+    west.meet(&east);
+    west.version(&admin.scope)
+}
+
+#[test]
+fn a_roster_is_not_held_back_and_so_is_in_force_or_awaited_after_a_raise() {
+    for junk_bytes in [0, 100_000] {
+        let after =
+            |bytes| version_after_a_carrier_of(junk_bytes, |_, admin| vec![roster(admin, 8, &[], bytes)]);
+        assert_eq!([after(0), after(20_000)], [Some(8), None]);
+        assert_eq!(version_after_a_carrier_of(junk_bytes, |_, _| Vec::new()), Some(7));
+    }
+}
+
+#[test]
+fn nor_is_the_enrollment_of_a_deputy_who_has_signed_one() {
+    let news = |net: &Network, admin: &Member| {
+        let deputy = net.enroll(admin, Role::Admin);
+        vec![deputy.enrollment(), roster(&deputy, 8, &[], 20_000)]
+    };
+    assert_eq!(version_after_a_carrier_of(0, news), None);
+}
+
+#[test]
+fn the_highest_of_many_rosters_is_among_the_few_that_are_sent() {
+    let news = |_: &Network, admin: &Member| {
+        let old = (0..100).map(|size| roster(admin, 6, &[], 32 * size));
+        old.chain([roster(admin, 8, &[], 20_000)]).collect()
+    };
+    assert_eq!(version_after_a_carrier_of(0, news), None);
+}
+
+/// Where both are full and much differs, nobody looks for what differs.
+#[test]
+#[should_panic(expected = "left: Some(7)")] // Known issue: bug 16.
+fn a_roster_that_was_never_found_among_much_junk_is_awaited_after_a_raise() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let [ours, theirs] = [(); 2].map(|()| (0..3100).flat_map(|_| junk(&net, admin, 1)).collect::<Vec<_>>());
+    let [west, east, carrier] = [(16, &ours), (17, &ours), (19, &theirs)].map(|(team, junk)| {
+        let node = Node::new(&net, team, &[roster(admin, 7, &[], 0)]);
+        give(&node, junk);
+        node
+    });
+    west.meet(&carrier);
+    give(&carrier, &[roster(admin, 8, &[], 0)]);
+    west.meet(&carrier);
     give(&west, &[raise(&net.coordinators[0], admin)]);
     west.meet(&east);
     assert_eq!(west.version(&admin.scope), None);

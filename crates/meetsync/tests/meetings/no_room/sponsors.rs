@@ -134,7 +134,6 @@ fn after_a_deputy_that_filled_its_team_twice(is_raised: bool) -> [(Option<u64>, 
 }
 
 #[test]
-#[should_panic(expected = "left: [(None, None), (None, None)]")] // Known issue: bug 16.
 fn revoking_a_deputy_that_has_filled_its_team_twice_ends_the_silence() {
     assert_eq!(after_a_deputy_that_filled_its_team_twice(false), [(Some(7), Some(false)); 2]);
 }
@@ -142,4 +141,24 @@ fn revoking_a_deputy_that_has_filled_its_team_twice_ends_the_silence() {
 #[test]
 fn one_raise_ends_that_silence_on_every_device() {
     assert_eq!(after_a_deputy_that_filled_its_team_twice(true), [(Some(7), Some(false)); 2]);
+}
+
+/// A deputy is forgiven less than its sponsor, but enough for one thief of its own.
+#[test]
+fn an_honest_deputy_has_room_again_once_its_own_stolen_deputy_is_revoked() {
+    for rounds in 1..=3 {
+        let net = Network::new();
+        let admin = &net.teams[0][0];
+        let deputy = net.enroll(admin, Role::Admin);
+        let thief = net.enroll(&deputy, Role::Admin);
+        let puppets: Vec<Member> = (1..rounds).map(|_| net.enroll(&thief, Role::Admin)).collect();
+        let history: Vec<Fact> = puppets.iter().chain([&thief]).flat_map(|key| key.chain.clone()).collect();
+        let west = Node::new(&net, 16, &history);
+        for (signer, revoker) in puppets.iter().map(|puppet| (puppet, &thief)).chain([(&thief, &deputy)]) {
+            west.hear(&[signer.chain.clone(), junk(&net, signer, 2 * TEAM_BYTES)].concat());
+            give(&west, &[net.revoke(revoker, signer)]);
+        }
+        west.hear(&[deputy.enrollment(), roster(&deputy, 8, &[], 30_000)]);
+        assert_eq!(west.version(&admin.scope), Some(8), "after {rounds} rounds");
+    }
 }

@@ -146,7 +146,7 @@ fn what_remains_past_the_cap_a_witness_that_lacks_the_revocation_gives_a_yes() {
 
 /// The peer has no room for the key's enrollment, and so none for its revocation.
 #[test]
-fn what_remains_in_a_full_subtree_a_key_that_never_fitted_is_enrolled_elsewhere() {
+fn a_key_that_never_fitted_a_full_subtree_gets_no_yes_when_it_is_enrolled_elsewhere() {
     let net = Network::new();
     let phone = &net.teams[0][4];
     let junk = (0..70).map(|_| net.sign(phone, Body::Unknown { kind: 200, bytes: vec![0; 100] }));
@@ -160,7 +160,7 @@ fn what_remains_in_a_full_subtree_a_key_that_never_fitted_is_enrolled_elsewhere(
     give(&peer, &[again.enrollment()]);
     assert!(!says_yes(&peer, &keys[0]), "a yes on the holder's word");
     meet(&holder(&net, 22, &[]), &peer);
-    assert!(says_yes(&peer, &keys[0]));
+    assert!(is_revoked(&peer, &keys[0]) && !says_yes(&peer, &keys[0]));
 }
 
 /// An accomplice hands over whatever it likes, and the dead thief goes on signing for it.

@@ -30,7 +30,6 @@ fn control_a_new_keys_revocation_is_taken_in_a_subtree_with_room() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 3.
 fn and_in_a_full_one() {
     meet_a_carrier_after(70);
 }

@@ -86,9 +86,9 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       ];
     case "fact_awaited":
       return [
-        "It had no room for a roster or an admin’s enrollment that ",
+        "It had no room for a roster or an enrollment that ",
         keyLink(signer),
-        " signed, and still lacks it. Bring it near a device that has it.",
+        " signed, and still lacks it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact.",
       ];
     case "enrolled_since":
       return [

@@ -1,0 +1,54 @@
+//! What it costs to find that a fact does not fit. Measuring what is cut off in a subtree reads the index.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Body, Fact, Role};
+use meetsync::{Allowances, Device, Settings};
+use meetsync_testkit::network::{give, maintain, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network};
+
+const TEAM_BYTES: usize = 2_000_000;
+
+fn small_facts(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
+    (0..count).map(|_| net.sign(by, Body::Unknown { kind: 200, bytes: Vec::new() })).collect()
+}
+
+fn device(net: &Network, disk: &Arc<FaultyDisk>, history: &[Fact]) -> Device {
+    drop(net.device_on(disk.clone(), &net.teams[16][4], &[]));
+    let allowances = Allowances { team_bytes: TEAM_BYTES as u64, ..Allowances::default() };
+    let device = net.restart(disk.clone(), &net.teams[16][4], Settings { allowances, ..settings() });
+    give(&device, history);
+    maintain(&device);
+    device
+}
+
+/// Handing in facts beyond an allowance once took half a millisecond each.
+#[test]
+fn a_fact_beyond_an_allowance_costs_no_more_reads_than_one_that_fits() {
+    let net = Network::new();
+    let (full, other) = (&net.teams[0][0], &net.teams[3][0]);
+    let disk = Arc::<FaultyDisk>::default();
+    let device = device(&net, &disk, &small_facts(&net, full, TEAM_BYTES / 130));
+    let reads = |by: &Member| {
+        let revoked = (0..200).map(|_| net.enroll(by, Role::Device));
+        let pairs = revoked.flat_map(|key| [key.enrollment(), net.revoke(by, &key)]);
+        let facts: Vec<Fact> = pairs.chain(small_facts(&net, by, 1000)).collect();
+        disk.reads_during(|| give(&device, &facts))
+    };
+    let (within, beyond) = (reads(other), reads(full));
+    assert!(beyond < within + 400, "{beyond} reads beyond the allowance, and {within} within one");
+}
+
+/// The one measurement must not go on counting once the commit itself has cut more off.
+#[test]
+fn a_revocation_makes_room_for_the_rest_of_its_own_commit() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let deputy = net.enroll(admin, Role::Admin);
+    let history = [vec![deputy.enrollment()], small_facts(&net, &deputy, TEAM_BYTES / 130)].concat();
+    let device = device(&net, &Arc::default(), &history);
+    let facts = small_facts(&net, admin, 2);
+    let groups = [&facts[0], &net.revoke(admin, &deputy), &facts[1]].map(|fact| vec![fact.clone()]);
+    let deliveries = device.ledger().deliver(&groups, || ()).unwrap();
+    assert_eq!(deliveries.iter().map(|delivery| delivery.new).collect::<Vec<_>>(), [0, 1, 1]);
+}

@@ -1,0 +1,81 @@
+//! Revocations that come with enrollments which a full subtree declines.
+
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{Member, Network};
+
+use super::stage::{DEVICE_BYTES, Node, junk, raise};
+
+/// Leaves no room below `tablet` for an enrollment.
+fn fill(net: &Network, node: &Node, tablet: &Member) {
+    let small = (0..60).flat_map(|_| junk(net, tablet, 200));
+    give(node, &junk(net, tablet, DEVICE_BYTES - 8000).into_iter().chain(small).collect::<Vec<_>>());
+}
+
+/// New subkeys, and for each its enrollment with its revocation.
+fn revoked_subkeys(net: &Network, tablet: &Member, count: usize) -> (Vec<Member>, Vec<Vec<Fact>>) {
+    let keys: Vec<Member> = (0..count).map(|_| net.enroll(tablet, Role::Subkey)).collect();
+    let groups = keys.iter().map(|key| vec![key.enrollment(), net.revoke(tablet, key)]).collect();
+    (keys, groups)
+}
+
+#[test]
+fn the_enrollment_alone_gets_no_yes_after_a_restart_and_a_raise_and_its_carrier_is_told() {
+    for is_known_full in [false, true] {
+        let net = Network::new();
+        let (tablet, mut west) = (&net.teams[0][4], Node::new(&net, 16, &[]));
+        fill(&net, &west, tablet);
+        if is_known_full {
+            west.hear(&junk(&net, tablet, 20_000));
+        }
+        let (keys, groups) = revoked_subkeys(&net, tablet, 1);
+        west.hear(&groups[0]);
+        assert_eq!(count_held(&west, &groups[0]), 0);
+        west.restart();
+        give(&west, &[raise(&net.teams[0][0], tablet)]);
+        let carrier = west.hear(&[keys[0].enrollment()]);
+        assert_eq!(west.trusts(&keys[0].key()), Some(false));
+        assert!(is_revoked(&west, &keys[0]) && is_revoked(&carrier, &keys[0]));
+    }
+}
+
+#[test]
+fn so_it_is_with_a_key_that_was_known_only_as_cut_off() {
+    let net = Network::new();
+    let (tablet, moved) = (&net.teams[0][4], &net.teams[1][3]);
+    let west = Node::new(&net, 16, &[net.depose(1)]);
+    fill(&net, &west, tablet);
+    let again = net.enroll_again(tablet, moved, Role::Subkey);
+    west.hear(&[again.enrollment(), net.revoke(tablet, &again)]);
+    give(&west, &[net.enroll_again(&net.teams[2][0], moved, Role::Device).enrollment()]);
+    assert!(is_revoked(&west, moved));
+}
+
+/// Says whether an honest tablet's subkey and the last of a thief's are revoked, once they are enrolled.
+fn after_a_flood_of(count: usize) -> [bool; 2] {
+    let net = Network::new();
+    let (honest, thief, mut west) = (&net.teams[0][4], &net.teams[0][5], Node::new(&net, 16, &[]));
+    [honest, thief].into_iter().for_each(|tablet| fill(&net, &west, tablet));
+    let ((junk_keys, flood), (keys, group)) =
+        (revoked_subkeys(&net, thief, count), revoked_subkeys(&net, honest, 1));
+    let all = [&flood[..count / 2], &group, &flood[count / 2..]].concat();
+    west.ledger().deliver(&all, || ()).unwrap();
+    assert_eq!(count_held(&west, &all.concat()), 0);
+    west.restart();
+    [&keys[0], &junk_keys[count - 1]].map(|key| {
+        give(&west, &[key.enrollment()]);
+        is_revoked(&west, key)
+    })
+}
+
+#[test]
+fn a_flood_of_them_adds_nothing_to_the_store_and_pushes_out_no_other_tablets() {
+    assert_eq!(after_a_flood_of(200), [true; 2]);
+    assert!(after_a_flood_of(600)[0]);
+}
+
+#[test]
+#[should_panic(expected = "it trusts a key whose revocation it was sent")] // Known issue: bug 3.
+fn more_revocations_than_a_full_subtrees_list_holds_are_kept() {
+    assert!(after_a_flood_of(600)[1], "it trusts a key whose revocation it was sent");
+}

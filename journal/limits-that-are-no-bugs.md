@@ -1,0 +1,17 @@
+# Limits that are no bugs
+
+## Allowances and pending facts
+
+Each of these ends in a refusal that names its reason and a cure that works, or is a stated bound.
+
+**Honest growth fills a region (P3).** It does, at 256 MB or 16% of the rest of the store. A device warns at three quarters, refuses as `no_room` near the end, and one raise by a root ends that everywhere (`a_roster_below_a_full_coordinator_…` in `meetings/no_room/scenes.rs`).
+The wrong answers that it used to open were bugs [15](bug-15-full-subtrees.md) and [16](bug-16-no-room.md). An allowance cannot grow with a region's devices: a stolen coordinator can enroll any number, and sign the very facts that an honest one would. Only a key above it can tell the two apart, and that is the raise.
+
+**Thieves fill their sponsor's subtree (P4).** A sponsor's bound holds for all that is below it, or a stolen admin would get round it with puppets. So enough stolen tablets can fill a team, and no other. The warnings name them.
+Since bug 16, revoking them makes room with no compaction (`tablets_that_fill_their_team_…` in `no_room/limits.rs`). Once more than an allowance is cut off, it takes a raise or `compact`, as the refusal says. A compaction by itself would let a thief that revokes its puppets have every device rewrite its log, and end its agreements, at will.
+
+**Padded revocations (P8).** `the_largest_revocations_…` in `no_room/limits.rs` now runs what was only arithmetic: the thief reaches between 3 and 3.4 times its allowance, as promise 8 says. The flood search's 350% was [its judge's mistake](bug-68-five-doubtful-checks.md).
+A revocation must be taken whatever its size, and may use another consent than the enrollment does. So the factor could go only if every enrollment paid for the largest, 1,271 bytes. An honest subtree would then hold under a third as many keys, which is just what dividing the allowances by 3.4 gives.
+
+**A stranger's file fills the cap on pending facts of unknown keys (P9).** It does (`strangers_a_devices_subkeys_…` in `library/store/pending.rs`), if the operator hands it in. A further such fact is refused, not acknowledged, and the refusal says to add what it names first, after which it does not wait at all.
+No revocation, no known key's fact and no meeting is held up. The junk cannot be dropped, since it was acknowledged and cannot be told from an honest fact whose chain is late.
