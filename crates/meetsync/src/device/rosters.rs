@@ -1,9 +1,11 @@
 //! Signing rosters. A roster lists every member, so one that is built on an old list undoes whatever has changed
 //! since. An edit therefore names what it was made from, and is stored only while that still stands.
 
+use itertools::Itertools;
+
 use super::{CallerError, Device, Error, WhenStale};
 use crate::fact::{Basis, Body, Fact, FactId, Key, Roster, Scope};
-use crate::trust::{RosterToEdit, Trust};
+use crate::trust::{Grant, RosterToEdit, Trust, readmission};
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
 const MAX_TRIES: usize = 8;
@@ -84,7 +86,14 @@ impl Device {
         // A key store may ask a person, who can take any time. So the store is not locked meanwhile, and all is
         // checked again.
         let fact = self.sign(via.id, Body::Roster(Roster::new(team.clone(), version, members.to_vec())))?;
-        let facts = [vec![fact.clone()], self.copies_of_roster(&fact, &via)?].concat();
+        let rosters = [vec![fact.clone()], self.copies_of_roster(&fact, &via)?].concat();
+        // Without a basis, the caller may never have seen the removal that it undoes.
+        let readmission = if basis.is_some() { self.readmission(team, &via, members)? } else { None };
+        let mut facts = Vec::new();
+        for (body, via) in readmission.iter().cartesian_product(rosters.iter().filter_map(Fact::via)) {
+            facts.push(self.sign(via, body.clone())?);
+        }
+        facts.extend(rosters);
         grant()?;
         self.note_if_past_a_fall(team, &fact)?;
         self.keep_if(&facts, still_stands).map(|()| fact)
@@ -109,6 +118,14 @@ impl Device {
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
     pub(crate) fn signed_past_a_fall(&self) -> Vec<FactId> {
         self.store().read_note(PAST_A_FALL).unwrap_or_default()
+    }
+
+    /// What says that an edit puts back knowingly those whom another admin has dropped, if it puts back any.
+    fn readmission(&self, team: &Scope, via: &Grant, members: &[Key]) -> Result<Option<Body>, Error> {
+        let trust = self.trust()?;
+        let Some(edited) = trust.apparent_roster(team)? else { return Ok(None) };
+        let keys = trust.would_bring_back(team, &edited, &via.subtree(), members)?;
+        Ok((!keys.is_empty()).then(|| readmission::body(team, edited.version, &keys)))
     }
 
     fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {

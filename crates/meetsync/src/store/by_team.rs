@@ -84,10 +84,14 @@ impl View {
     pub fn contested_teams(&self, first: &Scope) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
         let mut scan = self.index.scan(&schema::contested())?;
         scan.skip_to(&schema::contested().with(first))?;
-        Ok(std::iter::from_fn(move || {
-            let team = team_at(scan.rest()?.0)?;
-            Some(scan.skip_group(team.as_str().len() + 1).map(|()| team))
-        }))
+        Ok(teams_of(scan))
+    }
+
+    /// The teams that have rosters, by name, from `first` on.
+    pub fn teams_from(&self, first: &Scope) -> Result<impl Iterator<Item = Result<Scope>> + use<'_>> {
+        let mut scan = self.index.scan(&schema::rosters())?;
+        scan.skip_to(&schema::rosters().with(first))?;
+        Ok(teams_of(scan))
     }
 
     /// The teams that have rosters in `chain` or below it, by name. Only names that begin like `scope` are read.
@@ -134,6 +138,13 @@ impl View {
         // No roster has the empty chain, so the scan starts outside every subtree.
         RosterScan::new(self, &team, team.clone().with(&Subtree::default()).into_bytes())
     }
+}
+
+fn teams_of(mut scan: Scan<'_>) -> impl Iterator<Item = Result<Scope>> {
+    std::iter::from_fn(move || {
+        let team = team_at(scan.rest()?.0)?;
+        Some(scan.skip_group(team.as_str().len() + 1).map(|()| team))
+    })
 }
 
 /// The team with which an entry's fields begin.

@@ -21,11 +21,13 @@ const MAX_TEAMS: usize = 128;
 pub struct Memos {
     pub rosters: Cache<Scope, Box<Search>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
+    /// The same for the unsettled conflicts: teams with no conflict, and with one live signer at most.
+    pub undisputed: Mutex<Option<ConflictFreeRanges>>,
 }
 
 impl Default for Memos {
     fn default() -> Self {
-        Self { rosters: Cache::new(MAX_TEAMS), conflict_free: Mutex::default() }
+        Self { rosters: Cache::new(MAX_TEAMS), conflict_free: Mutex::default(), undisputed: Mutex::default() }
     }
 }
 

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use parking_lot::Mutex;
+
 use super::Trust;
 use super::memo::{ConflictFreeRanges, LogPoint, WORTH_KEEPING};
 use crate::fact::Scope;
@@ -13,6 +15,8 @@ use crate::store::Result;
 
 /// Each roster of a new team can split a range, and a thief can make up any number of teams.
 const MAX_RANGES: usize = 8192;
+
+type Cache = Mutex<Option<ConflictFreeRanges>>;
 
 impl ConflictFreeRanges {
     /// The end of the cached range that directly follows `team`, if there is one.
@@ -56,10 +60,29 @@ impl Trust<'_> {
     pub(super) fn visit_contested(
         &self,
         first: &Scope,
+        visit: impl FnMut(&Scope) -> Result<Visit>,
+    ) -> Result<()> {
+        self.visit(&self.memos.conflict_free, first, |first| self.view.contested_teams(first), visit)
+    }
+
+    /// The same for the teams in which a removal may have been undone, which needs no two lists of one version.
+    pub(super) fn visit_disputed(
+        &self,
+        first: &Scope,
+        visit: impl FnMut(&Scope) -> Result<Visit>,
+    ) -> Result<()> {
+        self.visit(&self.memos.undisputed, first, |first| self.view.teams_from(first), visit)
+    }
+
+    fn visit<Teams: Iterator<Item = Result<Scope>>>(
+        &self,
+        cache: &Cache,
+        first: &Scope,
+        teams_from: impl Fn(&Scope) -> Result<Teams>,
         mut visit: impl FnMut(&Scope) -> Result<Visit>,
     ) -> Result<()> {
-        let mut conflict_free = self.cached_conflict_free()?;
-        let mut teams = self.view.contested_teams(first)?;
+        let mut conflict_free = self.cached_conflict_free(cache)?;
+        let mut teams = teams_from(first)?;
         // Where the current range without conflicts began, and about how many teams it has.
         let mut range: Option<(Scope, usize)> = None;
         while let Some(team) = teams.next().transpose()? {
@@ -75,19 +98,18 @@ impl Trust<'_> {
                 }
             }
             if let Some(end) = conflict_free.end_after(&team) {
-                teams = self.view.contested_teams(&end)?;
+                teams = teams_from(&end)?;
             }
         }
-        let mut kept = self.memos.conflict_free.lock();
+        let mut kept = cache.lock();
         if kept.as_ref().is_none_or(|kept| kept.as_of <= conflict_free.as_of) {
             *kept = Some(conflict_free).filter(|conflict_free| !conflict_free.ranges.is_empty());
         }
         Ok(())
     }
 
-    fn cached_conflict_free(&self) -> Result<ConflictFreeRanges> {
-        let kept =
-            self.memos.conflict_free.lock().clone().filter(|kept| kept.as_of.is_shortly_before(&self.view));
+    fn cached_conflict_free(&self, cache: &Cache) -> Result<ConflictFreeRanges> {
+        let kept = cache.lock().clone().filter(|kept| kept.as_of.is_shortly_before(&self.view));
         let mut conflict_free = kept.unwrap_or_else(|| ConflictFreeRanges {
             as_of: LogPoint::of(&self.view),
             ranges: BTreeMap::new(),

@@ -4,79 +4,44 @@
 use itertools::Itertools;
 
 use super::signers::LiveSigners;
-use super::{Conflict, Trust};
+use super::{Conflict, Document, Trust};
 use crate::fact::{Key, Scope};
-use crate::store::{Listing, Result};
-
-/// A removal that was undone is looked for among this many of a team's latest versions.
-const MAX_VERSIONS: usize = 64;
-
-struct SignedList {
-    signer: Key,
-    members: Vec<Key>,
-}
+use crate::store::Result;
 
 impl Trust<'_> {
-    /// A conflict that still needs an admin, in a team whose `latest` conflict is below the version in force.
-    pub(super) fn overridden_conflict(&self, latest: Conflict) -> Result<Option<Conflict>> {
-        match self.undone_removal(&latest.team)? {
-            None if self.is_hidden_by_its_maker(&latest)? => Ok(Some(latest)),
-            found => Ok(found),
+    /// What still needs an admin, in a team whose `latest` conflict, if it has any, is below the version in force.
+    pub(super) fn overridden_conflict(
+        &self,
+        team: &Scope,
+        latest: Option<Conflict>,
+    ) -> Result<Option<Conflict>> {
+        match (self.undone_removal(team)?, latest) {
+            (None, Some(latest)) => {
+                Ok(self.maker_who_hides(&latest)?.map(|maker| Conflict { made_by: Some(maker), ..latest }))
+            }
+            (undone, _) => Ok(undone),
         }
     }
 
-    /// The highest conflict in which one list dropped a member whom every later roster has listed. An admin who
-    /// edits twice while away from another signs such a roster without having seen the removal.
-    fn undone_removal(&self, team: &Scope) -> Result<Option<Conflict>> {
-        let window = self.window(self.view.rosters(team)?, u64::MAX, MAX_VERSIONS)?;
-        let mut versions = window.iter().rev();
-        let Some((_, in_force)) = versions.next() else { return Ok(None) };
-        let mut next = self.signed_list(&in_force[0])?;
-        let (mut always_listed, mut in_conflict) = (next.members.clone(), Vec::new());
-        for (version, listings) in versions {
-            if listings.len() > 1 {
-                in_conflict.push((*version, listings));
-                continue;
-            }
-            // The last roster that both sides shared.
-            let shared = self.signed_list(&listings[0])?;
-            always_listed.retain(|key| shared.members.binary_search(key).is_ok());
-            if always_listed.is_empty() {
-                break;
-            }
-            for (version, listings) in in_conflict.drain(..) {
-                let lists: Vec<_> = listings.iter().map(|listing| self.signed_list(listing)).try_collect()?;
-                // An edit changes something. Whoever signs one of the lists again has chosen between them.
-                if lists.iter().any(|list| list.members == next.members) {
-                    break;
-                }
-                let brought_back = self.dropped_by_others(&lists, &always_listed, &next.signer)?;
-                if !brought_back.is_empty() {
-                    return Ok(Some(Conflict { brought_back, ..self.conflict(team, version, listings)? }));
-                }
-            }
-            next = shared;
-        }
-        Ok(None)
-    }
-
-    /// Those of `members` that one of the lists lacks. A list by `settler` does not count, since she knew of it.
-    fn dropped_by_others(&self, lists: &[SignedList], members: &[Key], settler: &Key) -> Result<Vec<Key>> {
-        let lists = lists.iter().filter(|list| list.signer != *settler).collect_vec();
-        let mut dropped = Vec::new();
-        for key in members {
-            if lists.iter().any(|list| list.members.binary_search(key).is_err()) && !self.is_revoked(key)? {
-                dropped.push(*key);
+    /// Whether two keys have live rosters of the team. One key alone undoes no removal unseen.
+    pub(super) fn has_several_signers(&self, team: &Scope) -> Result<bool> {
+        let (mut signers, mut first) = (LiveSigners::new(self, self.view.rosters(team)?), None);
+        while let Some(is_live) = signers.advance()? {
+            let signer = signers.chain().last().copied();
+            if is_live && *first.get_or_insert(signer) != signer {
+                return Ok(true);
             }
         }
-        Ok(dropped)
+        Ok(false)
     }
 
-    /// Whether one key signed two of the lists, and nobody outside its subtree has signed a higher version. A root
+    /// A key that is behind two of the lists, while nobody outside its subtree has signed a higher version. A root
     /// has nobody above it to do that.
-    fn is_hidden_by_its_maker(&self, conflict: &Conflict) -> Result<bool> {
-        let makers = conflict.documents.iter().map(|document| document.signer).duplicates();
-        let mut makers = makers.filter(|maker| !self.view.roots().contains(maker)).collect_vec();
+    fn maker_who_hides(&self, conflict: &Conflict) -> Result<Option<Key>> {
+        let makers: Vec<_> =
+            conflict.documents.iter().map(|one| self.maker(one, &conflict.team)).try_collect()?;
+        let mut makers =
+            makers.into_iter().duplicates().filter(|maker| !self.view.roots().contains(maker)).collect_vec();
         let mut signers = LiveSigners::new(self, self.view.rosters(&conflict.team)?);
         while !makers.is_empty()
             && let Some(is_live) = signers.advance()?
@@ -87,11 +52,15 @@ impl Trust<'_> {
                 makers.retain(|maker| signers.chain().contains(maker));
             }
         }
-        Ok(!makers.is_empty())
+        Ok(makers.pop())
     }
 
-    fn signed_list(&self, listing: &Listing) -> Result<SignedList> {
-        let (roster, fact) = self.view.roster_at(listing.at)?;
-        Ok(SignedList { signer: fact.author(), members: roster.members })
+    /// A list's signer, or the admin of just this team who is above it: her thief can make any number of admins. A
+    /// coordinator does not count, since two honest admins of a team are below one too.
+    fn maker(&self, document: &Document, team: &Scope) -> Result<Key> {
+        let via = self.fact(&document.id)?.and_then(|fact| fact.via());
+        let ancestry = via.map(|via| self.ancestry(&via)).transpose()?.unwrap_or_default();
+        let mut admins = ancestry.iter().filter_map(|fact| fact.as_enrollment());
+        Ok(admins.find(|admin| admin.scope == *team).map_or(document.signer, |admin| admin.key))
     }
 }

@@ -30,7 +30,8 @@ impl InForce {
     }
 }
 
-/// A version for which live rosters list different members.
+/// A version for which live rosters list different members. Among the unsettled conflicts, also one whose only list
+/// dropped members who were brought back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
@@ -42,6 +43,9 @@ pub struct Conflict {
     /// Only among the unsettled conflicts: the members whom one list dropped, and a higher version has put back.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub brought_back: Vec<Key>,
+    /// Only among the unsettled conflicts: the key whose subtree has signed two of the lists, and all higher versions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub made_by: Option<Key>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +142,6 @@ impl Trust<'_> {
             Ok(Document { id: fact.id(), signer: fact.author() })
         };
         let documents = listings.iter().map(document).collect::<Result<_>>()?;
-        Ok(Conflict { team: team.clone(), version, documents, brought_back: Vec::new() })
+        Ok(Conflict { team: team.clone(), version, documents, brought_back: Vec::new(), made_by: None })
     }
 }

@@ -1,5 +1,5 @@
 //! The conflicts that still need an admin. A conflict is settled while a higher version is in force, unless
-//! that has only [overridden](super::overridden) it.
+//! that has only [overridden](super::overridden) it. An [undone](super::undone) removal counts as one.
 
 use super::negative_cache::Visit;
 use super::window::MAX_WINDOW;
@@ -7,8 +7,8 @@ use super::{Conflict, ConflictCursor, Trust};
 use crate::fact::Scope;
 use crate::store::Result;
 
-/// A page ends early after this many teams whose conflicts are all settled, since a thief can make any number
-/// of them. They are not cached, because any revocation may unsettle one.
+/// A page ends early after this many teams that have several signers or settled conflicts, since a thief can make any
+/// number of them. They are not cached, because any revocation may unsettle one.
 const MAX_SETTLED_TEAMS: usize = 4096;
 
 impl Trust<'_> {
@@ -22,7 +22,7 @@ impl Trust<'_> {
         let first = only.max(from.map(|from| &from.team)).cloned().unwrap_or_default();
         let limit = limit.min(MAX_WINDOW - 1);
         let (mut conflicts, mut next, mut settled_teams) = (Vec::new(), None, 0);
-        self.visit_contested(&first, |team| {
+        self.visit_disputed(&first, |team| {
             if next.is_some() || only.is_some_and(|only| only != team) {
                 return Ok(Visit::Enough);
             }
@@ -32,10 +32,13 @@ impl Trust<'_> {
             }
             let mut highest = Vec::new();
             self.add_conflicts(team, u64::MAX, 1, &mut highest)?;
-            let Some(highest) = highest.pop() else { return Ok(Visit::NoConflict) };
+            let highest = highest.pop();
+            if highest.is_none() && !self.has_several_signers(team)? {
+                return Ok(Visit::NoConflict);
+            }
             let top = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
-            if self.highest_version(team)? > Some(highest.version) {
-                match self.overridden_conflict(highest)? {
+            if self.highest_version(team)? > highest.as_ref().map(|conflict| conflict.version) {
+                match self.overridden_conflict(team, highest)? {
                     Some(conflict) if conflict.version <= top => conflicts.push(conflict),
                     _ => settled_teams += 1,
                 }

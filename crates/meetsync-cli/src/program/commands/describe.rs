@@ -114,16 +114,24 @@ pub fn conflicts(
     let mut text = String::new();
     for conflict @ Conflict { version, team, .. } in &page.conflicts {
         let what = if is_settled(conflict) { "Settled conflict" } else { "Conflict" };
-        text += &format!("{what}: version {version} of {team} has different lists of members\n");
+        let has = if conflict.documents.len() > 1 { "different lists of members" } else { "been overridden" };
+        text += &format!("{what}: version {version} of {team} has {has}\n");
         for document in &conflict.documents {
             text +=
                 &format!("  signed by {} in the fact {}\n", names.full_label(&document.signer), document.id);
         }
         if !conflict.brought_back.is_empty() {
             text += &format!(
-                "  One of them dropped {}, and a later version has UNDONE that.\n  `meetsync roster remove {team} KEY` \
+                "  {} dropped {}, and a later version has UNDONE that.\n  `meetsync roster remove {team} KEY` \
                  settles it. If the key does belong, add it again afterwards.\n",
+                if conflict.documents.len() > 1 { "One of them" } else { "It" },
                 some(names, &conflict.brought_back, usize::MAX)
+            );
+        } else if let Some(maker) = &conflict.made_by {
+            text += &format!(
+                "  Two of them come from {}, or from admins below it, as a thief's would. If it is not stolen, have an \
+                 admin who is not below it sign the next roster.\n",
+                names.full_label(maker)
             );
         } else if !is_settled(conflict) && !conflict.documents.iter().map(|one| one.signer).all_unique() {
             text += "  One key signed two of them, as a thief would. If it is not stolen, have an admin who is not below it sign the next roster.\n";

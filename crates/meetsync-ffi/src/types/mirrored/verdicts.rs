@@ -35,6 +35,8 @@ struct Conflict {
     documents: Vec<Document>,
     /// Only among the unsettled conflicts: the members whom one list dropped, and a higher version has put back.
     brought_back: Vec<Key>,
+    /// Only among the unsettled conflicts: the key whose subtree has signed two of the lists, and all higher versions.
+    made_by: Option<Key>,
 }
 
 #[uniffi::remote(Record)]

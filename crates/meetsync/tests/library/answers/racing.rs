@@ -27,7 +27,9 @@ struct Expected {
     teams: Vec<Team>,
     conflicts: Vec<(Scope, u64)>,
     unsettled: Vec<(Scope, u64)>,
-    /// The conflicts in which a list lacks a member of the roster in force, or one key signed two lists.
+    /// The conflicts in which a list lacks a member of the roster in force, or one key or team admin's subtree signed
+    /// two lists. Also other versions whose list lacks such a member, if a lower roster has it and another key has
+    /// signed a higher one.
     may_be_overridden: BTreeSet<(Scope, u64)>,
 }
 
@@ -50,14 +52,34 @@ impl Expected {
         }
         let (mut may_be_overridden, mut first_lists) = (BTreeSet::new(), BTreeMap::new());
         let in_force: BTreeMap<_, _> = lists.keys().map(|team| (team, model.roster(team))).collect();
-        for (author, roster) in model.live().filter_map(|fact| Some((fact.author(), fact.as_roster()?))) {
-            let first = first_lists.entry((&roster.team, roster.version, author)).or_insert(&roster.members);
-            let mut members = in_force[&roster.team].iter().flat_map(|(_, members)| members);
-            if **first != roster.members || members.any(|key| !roster.members.contains(key)) {
-                may_be_overridden.insert((roster.team.clone(), roster.version));
+        let rosters = model.valid.values().filter_map(|fact| Some((fact, fact.as_roster()?)));
+        let (mut first_listed, mut latest) = (BTreeMap::new(), BTreeMap::<_, BTreeMap<_, u64>>::new());
+        for (fact, roster) in rosters.clone() {
+            for key in &roster.members {
+                let version = first_listed.entry((&roster.team, key)).or_insert(roster.version);
+                *version = roster.version.min(*version);
+            }
+            if model.is_live(fact) {
+                let version = latest.entry(&roster.team).or_default().entry(fact.author()).or_default();
+                *version = roster.version.max(*version);
             }
         }
-        may_be_overridden.retain(|(team, version)| lists[team][version].len() > 1);
+        for (fact, roster @ Roster { team, version, .. }) in rosters.filter(|(fact, _)| model.is_live(fact)) {
+            let chain = model.chain(fact).collect_vec();
+            let is_teams_admin =
+                |len: &usize| model.grants_at(&chain[..*len]).any(|grant| grant.scope == *team);
+            let maker = (2..=chain.len()).find(is_teams_admin).map_or(fact.author(), |len| chain[len - 1]);
+            let first = first_lists.entry((team, version, maker)).or_insert(&roster.members);
+            let members = in_force[team].iter().flat_map(|(_, members)| members);
+            let mut lacking = members.filter(|key| !roster.lists(key));
+            let may_be = if lists[team][version].len() > 1 {
+                **first != roster.members || lacking.next().is_some()
+            } else {
+                lacking.any(|key| first_listed[&(team, key)] < *version)
+                    && latest[team].iter().any(|(signer, last)| *signer != fact.author() && last > version)
+            };
+            may_be_overridden.extend(may_be.then(|| (team.clone(), *version)));
+        }
         let team = |team: Scope| {
             let roster = model.roster(&team);
             let members = roster.as_ref().map_or(&[][..], |(_, members)| members);

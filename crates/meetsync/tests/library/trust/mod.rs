@@ -2,6 +2,7 @@
 
 mod agreement;
 mod conflicts;
+mod edits_apart;
 mod judge;
 mod laws;
 mod model;

@@ -1,7 +1,7 @@
 //! Two admins edit a roster while they are apart. The highest version wins, but not unseen.
 
 use meetsync::WhenStale::SignAnyway;
-use meetsync::fact::{Fact, Key, Role};
+use meetsync::fact::{Body, Fact, Key, Role};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::{Member, key, roots, scope};
 
@@ -102,14 +102,12 @@ fn a_removal_is_flagged_when_the_other_admin_has_not_heard_of_a_revocation() {
 }
 
 #[test]
-#[should_panic(expected = "undone in silence")] // Known issue: bug 31.
 fn a_removal_is_flagged_when_its_admin_never_held_the_revoked_admins_rosters() {
     assert!(!Team::new().apart_at_a_revocation(false).is_empty(), "undone in silence");
 }
 
 /// Both have heard of the revocation. Only cora holds the thief's roster, so only she skips its version.
 #[test]
-#[should_panic(expected = "undone in silence")] // Known issue: bug 31.
 fn a_removal_is_flagged_when_only_the_other_admin_held_a_thiefs_roster() {
     let team = Team::new();
     let (revocation, thiefs) = ([team.root.revoke(&team.alma)], [team.roster(&team.alma, 2, "dan")]);
@@ -124,7 +122,6 @@ fn a_removal_is_flagged_when_only_the_other_admin_held_a_thiefs_roster() {
 }
 
 #[test]
-#[should_panic(expected = "the flag has lapsed")] // Known issue: bug 31.
 fn an_undone_removal_is_flagged_however_many_versions_follow() {
     let team = Team::new();
     let coras = (2..70).map(|version| team.roster(&team.cora, version, &format!("ben m{version}")));
@@ -133,7 +130,6 @@ fn an_undone_removal_is_flagged_however_many_versions_follow() {
 }
 
 #[test]
-#[should_panic(expected = "the thief has settled it")] // Known issue: bug 25.
 fn a_thief_does_not_settle_a_conflict_with_an_admin_of_its_own_making() {
     let team = Team::new();
     let (thief, puppet) = (&team.sam, team.sam.enroll("puppet", Role::Admin, TEAM));
@@ -143,4 +139,141 @@ fn a_thief_does_not_settle_a_conflict_with_an_admin_of_its_own_making() {
         !team.flagged(&[&[puppet.enrollment()], &lists[..]].concat()).is_empty(),
         "the thief has settled it"
     );
+}
+
+/// A stolen coordinator's puppets sign just what two of her teams' honest admins would.
+#[test]
+#[should_panic(expected = "the thief has settled it")] // Known issue: bug 25.
+fn a_stolen_coordinator_does_not_settle_a_conflict_between_admins_of_its_own_making() {
+    let (team, lower) = (Team::new(), "t/u");
+    let thief = &team.sam;
+    let [one, other] = ["one", "other"].map(|name| thief.enroll(name, Role::Admin, lower));
+    let lists = [one.roster(lower, 1, &[&one]), other.roster(lower, 1, &[&other]), one.roster(lower, 2, &[])];
+    let facts = [&[one.enrollment(), other.enrollment()], &lists[..]].concat();
+    assert!(!team.flagged(&facts).is_empty(), "the thief has settled it");
+}
+
+#[test]
+fn a_conflict_between_a_thiefs_puppets_waits_for_an_admin_outside_its_subtree() {
+    let team = Team::new();
+    let [one, other] = ["one", "other"].map(|name| team.sam.enroll(name, Role::Admin, TEAM));
+    let mut facts = vec![one.enrollment(), other.enrollment()];
+    facts.extend(
+        [(&one, 2, "ben ana"), (&other, 2, "ben dan"), (&one, 3, "ben")]
+            .map(|(by, version, names)| team.roster(by, version, names)),
+    );
+    assert_eq!(team.flagged(&facts), [(2, vec![])]);
+    facts.push(team.roster(&team.cora, 4, "ben"));
+    assert_eq!(team.flagged(&facts), []);
+}
+
+/// Cora edits the roster that she holds, and adds ben. Returns all that she then holds.
+fn puts_ben_back(team: &Team, held: &[Fact]) -> Vec<Fact> {
+    let cora = team.phone(&team.cora, held);
+    let edit = cora.roster_to_edit(&scope(TEAM)).unwrap();
+    let members = [edit.in_force.unwrap().members, vec![key("ben")]].concat();
+    cora.edit_roster(scope(TEAM), edit.basis, None, members, SignAnyway).unwrap();
+    cora.trust().unwrap().view().records().map(|record| record.unwrap().fact).collect()
+}
+
+#[test]
+fn a_member_who_is_put_back_knowingly_is_not_flagged_and_that_excuses_no_later_removal() {
+    let team = Team::new();
+    let removal = [team.roster(&team.sam, 2, ""), team.roster(&team.alma, 3, "ana")];
+    let mut facts = puts_ben_back(&team, &removal);
+    assert_eq!(team.flagged(&facts), []);
+    let unseen = [&removal[..], &[team.roster(&team.cora, 4, "ana ben")]].concat();
+    assert_eq!(team.flagged(&unseen), [(2, vec![key("ben")])], "the same rosters, without her word");
+
+    facts.extend([team.roster(&team.sam, 5, "ana"), team.roster(&team.cora, 6, "ana ben dan")]);
+    assert_eq!(team.flagged(&facts), [(5, vec![key("ben")])]);
+}
+
+#[test]
+fn an_edit_that_puts_back_nobody_whom_another_dropped_signs_only_its_roster() {
+    let team = Team::new();
+    let own = [team.roster(&team.cora, 2, ""), team.roster(&team.sam, 3, "ana")];
+    let facts = puts_ben_back(&team, &own);
+    assert!(!facts.iter().any(|fact| matches!(fact.body(), Body::Unknown { .. })));
+    assert_eq!(team.flagged(&facts), []);
+}
+
+#[test]
+fn only_the_word_of_the_admin_who_put_a_member_back_counts() {
+    let team = Team::new();
+    let removal = team.roster(&team.sam, 2, "");
+    let mut facts = puts_ben_back(&team, std::slice::from_ref(&removal));
+    facts.retain(|fact| fact.as_roster().is_none());
+    facts.extend([removal, team.roster(&team.alma, 3, "ben")]);
+    assert_eq!(team.flagged(&facts), [(2, vec![key("ben")])]);
+}
+
+/// Cora began at version 3, since she held a roster that is cut off. So no version has both lists of the fork.
+#[test]
+fn a_removal_is_flagged_when_the_two_admins_versions_only_partly_meet() {
+    let team = Team::new();
+    let sams = [team.roster(&team.sam, 2, ""), team.roster(&team.sam, 3, "dan")];
+    let coras = [team.roster(&team.cora, 3, "ben ana"), team.roster(&team.cora, 4, "ben ana eva")];
+    assert_eq!(team.flagged(&[sams, coras].concat()), [(2, vec![key("ben")])]);
+}
+
+#[test]
+fn a_removal_is_flagged_when_the_member_was_added_by_a_list_in_conflict() {
+    let team = Team::new();
+    let (sam, cora) = (&team.sam, &team.cora);
+    let mut facts = vec![team.roster(cora, 2, "ben ana"), team.roster(&team.alma, 2, "ben dan")];
+    facts.extend([team.roster(cora, 3, "ben ana eva"), team.roster(cora, 4, "ben ana eva fay")]);
+    assert_eq!(team.flagged(&facts), [], "alma never had ana to drop");
+    facts.push(team.roster(sam, 3, "ben"));
+    assert_eq!(team.flagged(&facts), [(3, vec![key("ana")])]);
+}
+
+/// A successor signs the leaver's last list again, and a window of versions is read at a time.
+#[test]
+fn neither_a_copy_nor_a_long_history_changes_what_is_flagged() {
+    let team = Team::new();
+    for (by, copier) in [(&team.sam, &team.cora), (&team.cora, &team.sam)] {
+        let facts = [team.roster(by, 2, ""), team.roster(by, 3, "ben"), team.roster(copier, 3, "ben")];
+        assert_eq!(team.flagged(&facts), []);
+    }
+    let (ben, admins) = (team.member("ben"), [&team.cora, &team.alma]);
+    let later = (3..2200).map(|version| admins[version as usize % 2].roster(TEAM, version, &[&ben]));
+    let facts = Vec::from_iter(later.chain([team.roster(&team.sam, 2, "")]));
+    assert_eq!(team.flagged(&facts), [(2, vec![key("ben")])]);
+}
+
+/// A run of teams with nothing to flag is remembered, and so is one with no conflict.
+#[test]
+fn an_undone_removal_is_found_among_teams_that_were_passed_before() {
+    let team = Team::new();
+    let (sam, cora, ben) = (&team.sam, &team.cora, team.member("ben"));
+    let name = |number: usize| format!("t/{number:03}");
+    let lists = (0..200)
+        .flat_map(|n| [1, 2].map(|version| sam.roster(&name(n), version, &[&ben][version as usize - 1..])));
+    let phone = team.phone(&team.root, &Vec::from_iter(lists));
+    let flagged = || phone.inspect().unwrap().unsettled_conflicts(None, None, 10).unwrap().conflicts.len();
+    assert_eq!(flagged(), 0);
+    phone.add(&[cora.roster(&name(150), 3, &[&ben])]);
+    assert!(phone.conflicts(None, None, 10).unwrap().conflicts.is_empty());
+    assert_eq!((flagged(), flagged()), (1, 1));
+}
+
+/// Both edit a roster of alma's, the only one to list zoe, and hear of alma's revocation afterwards.
+fn apart_before_a_revocation(holds_almas: bool) -> Vec<(u64, Vec<Key>)> {
+    let team = Team::new();
+    let mut facts = vec![team.roster(&team.sam, 3, "ben"), team.root.revoke(&team.alma)];
+    facts.extend([team.roster(&team.cora, 3, "ben zoe ana"), team.roster(&team.cora, 4, "ben zoe ana dan")]);
+    facts.extend(holds_almas.then(|| team.roster(&team.alma, 2, "ben zoe")));
+    team.flagged(&facts)
+}
+
+#[test]
+fn a_removal_stays_flagged_when_the_roster_that_was_edited_is_cut_off() {
+    assert_eq!(apart_before_a_revocation(true), [(3, vec![key("zoe")])]);
+}
+
+#[test]
+#[should_panic(expected = "undone in silence")] // Known issue: bug 31.
+fn a_removal_is_flagged_where_no_earlier_roster_with_the_member_is_held() {
+    assert!(!apart_before_a_revocation(false).is_empty(), "undone in silence");
 }

@@ -112,7 +112,10 @@ async function allowances(warnings) {
 export const conflictRow = ({ team, version, documents }) =>
   row(
     [teamLink(team), `, version ${version}`],
-    ["Different lists signed by ", keyLinks([...new Set(documents.map(({ signer }) => signer))])],
+    [
+      documents.length > 1 ? "Different lists signed by " : "A later version has undone a removal by ",
+      keyLinks([...new Set(documents.map(({ signer }) => signer))]),
+    ],
     badge("warn", "Conflict"),
   );
 

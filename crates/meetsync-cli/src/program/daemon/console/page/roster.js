@@ -21,8 +21,8 @@ export const overridden = ({ version, brought_back }) =>
       )
     : banner(
         "warn",
-        `One key signed two lists as version ${version}`,
-        "A thief would do that. If it is not stolen, have another admin sign the next roster.",
+        `One key signed two lists as version ${version}, or had admins below it do so`,
+        "A thief would do that. If it is not stolen, have an admin who is not below it sign the next roster.",
       );
 
 export const editRoster = (team) =>

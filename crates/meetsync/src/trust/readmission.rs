@@ -1,0 +1,43 @@
+//! The fact by which an admin says that she has put dropped members back knowingly. Without it they are
+//! [flagged](super::undone).
+//!
+//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+
+use super::Trust;
+use crate::fact::{Body, Fact, Key, Scope};
+use crate::store::address::notices_and_unknown;
+use crate::store::{Result, Subtree};
+
+const KIND: u8 = 6;
+/// An honest admin has far fewer notices and facts of this kind.
+const MAX_READ: usize = 16 * 1024;
+
+/// `edited` is the version that she saw, and that lacks the `keys`. They are in order.
+pub fn body(team: &Scope, edited: u64, keys: &[Key]) -> Body {
+    let mut bytes = [team.as_str().as_bytes(), &[0], &edited.to_be_bytes()].concat();
+    bytes.extend(keys.iter().flat_map(|key| key.0));
+    Body::Unknown { kind: KIND, bytes }
+}
+
+/// Visits each time that the last key of `signer` has put members back in `team`: the version edited, and the keys.
+pub fn visit(
+    trust: &Trust,
+    signer: &Subtree,
+    team: &Scope,
+    mut visit: impl FnMut(u64, &[Key]),
+) -> Result<()> {
+    for item in trust.view().items(&notices_and_unknown(signer), MAX_READ)? {
+        if let Some((edited, keys)) = parse(&trust.view().read(item.at)?.fact, team) {
+            visit(edited, &keys);
+        }
+    }
+    Ok(())
+}
+
+fn parse(fact: &Fact, team: &Scope) -> Option<(u64, Vec<Key>)> {
+    let Body::Unknown { kind: KIND, bytes } = fact.body() else { return None };
+    let (edited, keys) =
+        bytes.strip_prefix(team.as_str().as_bytes())?.strip_prefix(&[0])?.split_first_chunk()?;
+    let (keys, []) = keys.as_chunks() else { return None };
+    Some((u64::from_be_bytes(*edited), keys.iter().copied().map(Key).collect()))
+}
