@@ -17,6 +17,10 @@ pub fn body(successor: Key, consent: &Consent) -> Body {
     Body::Unknown { kind: KIND, bytes: [&successor.0[..], &consent.signature.0].concat() }
 }
 
+pub fn is_consent(fact: &Fact) -> bool {
+    parse(fact).is_some()
+}
+
 /// The successor, and the signature of the consent.
 fn parse(fact: &Fact) -> Option<(Key, Signature)> {
     let Body::Unknown { kind: KIND, bytes } = fact.body() else { return None };

@@ -40,17 +40,25 @@ pub struct FactsToCopy {
 }
 
 impl FactsToCopy {
-    /// This device's own. Rosters and notices are looked for only under `grants`.
-    pub fn own(trust: &Trust, author: &Key, grants: &[Grant]) -> Result<Self, Error> {
-        Self::of(trust, author, grants, usize::MAX)
+    /// This device's own. Rosters and notices are looked for only under `grants`. What it signed under those that
+    /// are `cut_off` counts as if it were live.
+    pub fn own(trust: &Trust, author: &Key, grants: &[Grant], cut_off: &[Grant]) -> Result<Self, Error> {
+        Self::of(trust, author, grants, cut_off, usize::MAX)
     }
 
     /// The same for a leaver, whose key may have been stolen.
     pub fn of_leaver(trust: &Trust, leaver: &Key, grants: &[Grant]) -> Result<Self, Error> {
-        Self::of(trust, leaver, grants, MAX_UNLISTED)
+        Self::of(trust, leaver, grants, &[], MAX_UNLISTED)
     }
 
-    fn of(trust: &Trust, author: &Key, grants: &[Grant], mut room: usize) -> Result<Self, Error> {
+    fn of(
+        trust: &Trust,
+        author: &Key,
+        grants: &[Grant],
+        cut_off: &[Grant],
+        mut room: usize,
+    ) -> Result<Self, Error> {
+        let cut_off_chains: BTreeSet<_> = cut_off.iter().map(Grant::subtree).collect();
         let (mut to_copy, mut revoked) = (Self::default(), BTreeSet::new());
         let mut count_unlisted = |facts: usize| {
             room.checked_sub(facts)
@@ -65,7 +73,7 @@ impl FactsToCopy {
             let chain = trust.view().chain_of(&fact)?;
             if trust.is_revoked(&enrollment.key)? {
                 revoked.extend((enrollment.role != Role::Subkey).then_some(enrollment.key));
-            } else if trust.is_live(&chain)? {
+            } else if trust.is_live(&chain)? || cut_off_chains.contains(&chain) {
                 to_copy.held.entry(chain.child(enrollment.key)).or_default().push(enrollment.clone());
                 let distinct = to_copy.enrollments.entry(enrollment.key).or_default();
                 if distinct.iter().all(|(other, _)| other != enrollment) {
@@ -74,7 +82,7 @@ impl FactsToCopy {
                 }
             }
         }
-        to_copy.rosters = current_rosters(trust, grants)?;
+        to_copy.rosters = current_rosters(trust, &[grants, cut_off].concat())?;
         for ((one, _), (next, _)) in to_copy.rosters.iter().tuple_windows() {
             if one.team == next.team {
                 count_unlisted(1 + next.members.len() / MEMBERS_PER_FACT)?;
@@ -85,6 +93,11 @@ impl FactsToCopy {
                 to_copy
                     .noticed
                     .extend(trust.view().read(item.at)?.fact.revoked_key().map(|key| (chain.clone(), key)));
+            }
+        }
+        for chain in &cut_off_chains {
+            for at in trust.view().positions_ever_in(&notices_and_unknown(chain), usize::MAX)? {
+                revoked.extend(trust.view().read(at)?.fact.revoked_key());
             }
         }
         revoked.extend(to_copy.noticed.iter().map(|(_, key)| key));
@@ -143,9 +156,11 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<Vec<(Roster, Date)
         let latest: Vec<_> = scans.iter_mut().map(|scan| scan.next_listing()).try_collect()?;
         let Some(highest) = latest.iter().flatten().map(|listing| listing.version).max() else { continue };
         // The latest counts even below the version in force, which may be a thief's.
-        let lowest = highest.min(trust.apparent_roster(&team)?.map_or(0, |roster| roster.version));
+        let in_force = trust.apparent_roster(&team)?.map_or(0, |roster| roster.version);
         let mut seen = HashSet::new();
-        for (scan, mut next) in scans.iter_mut().zip(latest) {
+        for ((scan, mut next), chain) in scans.iter_mut().zip(latest).zip(&chains) {
+            // Under a chain that is cut off, the older ones would only bring back members who were dropped.
+            let lowest = if trust.is_live(chain)? { highest.min(in_force) } else { highest };
             while let Some(listing) = next.filter(|listing| listing.version >= lowest) {
                 if seen.insert((listing.version, listing.members)) {
                     let fact = trust.view().read(listing.at)?.fact;

@@ -4,6 +4,7 @@
 //! and then each key below signs its own facts again under the new chain. The copies say exactly what the
 //! originals say, so they change no verdict until the leaver is revoked.
 
+mod chains;
 mod consent;
 mod facts_to_copy;
 mod plan;
@@ -15,18 +16,14 @@ use itertools::Itertools;
 use super::answers::AnswerContext;
 use super::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
-use crate::fact::{Author, Basis, Body, Consent, Enrollment, Fact, Key, Role, Scope};
+use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
-use crate::trust::{Grant, Trust};
+use crate::trust::{Grant, Standing, Trust};
+use chains::Chains;
+pub(super) use consent::is_consent;
 use facts_to_copy::{Draft, FactsToCopy};
 pub use plan::{HandedEnrollment, Takeover};
 
-/// A device signs its facts again under at most this many chains, counting those that are cut off. Two stolen
-/// admins can make up any number of chains, and each would have it sign everything once more. Chains as an
-/// admin come first, so by promoting a device they can use this number up twice.
-const MAX_CHAINS_FOLLOWED: usize = 16;
-/// A stolen sponsor can enroll a key any number of times.
-const MAX_GRANTS_READ: usize = 256;
 const FACTS_PER_COMMIT: usize = 1024;
 
 impl Device {
@@ -47,7 +44,7 @@ impl Device {
         let own = grant_to_hand_over(&self.trust()?, &self.key(), leaver, &successor)?;
         let consent = self.consent(invitation, own.guardians.clone(), when_stale, ask_owner)?;
         // Under the key's other chains too, since this one may be cut off before the successor's has come.
-        let chains = live_chains(&self.trust()?, &own.key)?;
+        let chains = Chains::of(&self.trust()?, &own.key)?.live;
         let others = chains.iter().filter_map(|grants| {
             grants.iter().find(|grant| grant.chain != own.chain && grant.guardians == own.guardians)
         });
@@ -106,18 +103,22 @@ impl Device {
     /// Signs this device's live enrollments and current rosters under each chain that a handover has given it, and
     /// says how many that were. Call it after the store has changed: see [`Device::on_change`].
     ///
+    /// That includes what the leaver's revocation has cut off, if it came first.
+    ///
     /// With one chain it costs one look-up. What the device would not answer for yet waits for a later call.
     pub fn follow_handovers(&self) -> Result<usize, Error> {
         let own = self.key();
-        if handed_chains(&self.trust()?, &own)?.is_empty() {
+        let first_look = self.trust()?;
+        if Chains::of(&first_look, &own)?.handed(&first_look)?.is_empty() {
             return Ok(0);
         }
         let Some(context) = unless_stale(self.answer_context())? else { return Ok(0) };
         let trust = &context.trust;
-        let to_copy = FactsToCopy::own(trust, &own, &live_chains(trust, &own)?.concat())?;
-        let mut signed = 0;
-        for grants in handed_chains(trust, &own)? {
-            self.renew_consent(trust, &grants)?;
+        let (chains, mut signed) = (Chains::of(trust, &own)?, 0);
+        for grants in chains.handed(trust)? {
+            self.renew_consent(trust, &chains, &grants)?;
+            let cut_off = chains.cut_off_before(trust, &grants[0])?;
+            let to_copy = FactsToCopy::own(trust, &own, &chains.live.concat(), &cut_off)?;
             let mut drafts = Vec::new();
             for (body, date) in to_copy.bodies() {
                 if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
@@ -137,11 +138,11 @@ impl Device {
     /// [`Device::follow_handovers`] may come after the leaver's revocation, which would then undo a removal.
     pub(super) fn copies_of_roster(&self, roster: &Fact, via: &Grant) -> Result<Vec<Fact>, Error> {
         let trust = self.trust()?;
-        if handed_chains(&trust, &via.key)?.is_empty() {
+        let (chains, body) = (Chains::of(&trust, &via.key)?, roster.body());
+        if chains.handed(&trust)?.is_empty() {
             return Ok(Vec::new());
         }
-        let (chains, body) = (live_chains(&trust, &via.key)?, roster.body());
-        let others = chains.iter().filter(|grants| grants[0].chain != via.chain);
+        let others = chains.live.iter().filter(|grants| grants[0].chain != via.chain);
         others
             .filter_map(|grants| grants.iter().find(|grant| permits(grant, body)))
             .map(|grant| self.sign_draft(Draft { via: grant.id, date: roster.date(), body: body.clone() }))
@@ -151,15 +152,16 @@ impl Device {
     /// Whether a handover has given `key` a chain without `leaver`, so that it signs its facts again by itself.
     #[doc(hidden)]
     pub fn is_handed_over(&self, key: &Key, leaver: &Key) -> Result<bool, Error> {
-        Ok(handed_chains(&self.trust()?, key)?.iter().any(|grants| !grants[0].chain.contains(leaver)))
+        let trust = self.trust()?;
+        Ok(Chains::of(&trust, key)?.handed(&trust)?.iter().any(|grants| !grants[0].chain.contains(leaver)))
     }
 
     /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,
-    /// and is then lost in a compaction or a wipe.
-    fn renew_consent(&self, trust: &Trust, grants: &[Grant]) -> Result<(), Error> {
+    /// and is then lost in a wipe.
+    fn renew_consent(&self, trust: &Trust, chains: &Chains, grants: &[Grant]) -> Result<(), Error> {
         if let Some(&successor) = grants[0].chain.last()
             && consent::is_missing(trust, &grants[0].subtree(), successor)?
-            && let Some(consent) = published_consent(trust, &self.key(), successor)?
+            && let Some(consent) = chains.consent_to(trust, successor)?
             && let Some(grant) = grants.iter().find(|grant| grant.guardians == consent.guardians)
         {
             self.sign_drafts(vec![Draft {
@@ -174,7 +176,7 @@ impl Device {
     fn draft_takeover(&self, leaver: &Key) -> Result<Vec<Draft>, Error> {
         let context = self.answer_context()?;
         let (trust, own) = (&context.trust, self.key());
-        let mut grants = live_chains(trust, &own)?.concat();
+        let mut grants = Chains::of(trust, &own)?.live.concat();
         grants.retain(|grant| grant.role == Role::Admin && !grant.subtree().contains(leaver));
         if grants.is_empty() || *leaver == own || !context.verdict(leaver, None)?.value {
             return Err(Error::Caller(CallerError::NotEntitled));
@@ -182,7 +184,7 @@ impl Device {
         let leavers_grants = trust.live_grants(leaver)?;
         let (theirs, ours) = (
             FactsToCopy::of_leaver(trust, leaver, &leavers_grants)?,
-            FactsToCopy::own(trust, &own, &grants)?,
+            FactsToCopy::own(trust, &own, &grants, &[])?,
         );
         let (mut drafts, mut keys_with_news) = (Vec::new(), HashSet::new());
         for (mut body, date) in theirs.bodies() {
@@ -254,43 +256,6 @@ fn grant_to_hand_over(trust: &Trust, key: &Key, leaver: &Key, successor: &Key) -
     Ok(own)
 }
 
-/// The chains that a handover has given `key`: under a successor to which it has consented, or under a
-/// sponsor that has itself been handed over. An ordinary second sponsor does not count, since nobody agreed
-/// to move the keys below.
-fn handed_chains(trust: &Trust, key: &Key) -> Result<Vec<Vec<Grant>>, Error> {
-    let (chains, mut handed) = (live_chains(trust, key)?, Vec::new());
-    for one in chains.iter().filter(|_| chains.len() > 1) {
-        let Some(sponsor) = one[0].chain.last() else { continue };
-        if chains.iter().any(|other| other != one && other[0].chain.last() == Some(sponsor))
-            || published_consent(trust, key, *sponsor)?.is_some()
-        {
-            handed.push(one.clone());
-        }
-    }
-    Ok(handed)
-}
-
-/// The consent of `key` to `successor`, under any of its chains. One that is cut off counts too: of two leavers in
-/// a row, the second may be revoked first.
-fn published_consent(trust: &Trust, key: &Key, successor: Key) -> Result<Option<Consent>, Error> {
-    let grants: Vec<Grant> = trust.all_grants(key)?.take(MAX_GRANTS_READ).try_collect()?;
-    let chains = grants.iter().map(Grant::subtree).unique().take(MAX_CHAINS_FOLLOWED);
-    Ok(chains.map(|chain| consent::find(trust, &chain, successor)).flatten_ok().next().transpose()?)
-}
-
-/// The live grants of a key that is not revoked, by chain. Two enrollments under the same keys are one chain.
-/// No inner list is empty.
-fn live_chains(trust: &Trust, key: &Key) -> Result<Vec<Vec<Grant>>, Error> {
-    let grants: Vec<Grant> = trust.all_grants(key)?.take(MAX_GRANTS_READ).try_collect()?;
-    let mut followed = Vec::new();
-    for chain in grants.iter().map(|grant| &grant.chain).unique().take(MAX_CHAINS_FOLLOWED) {
-        if trust.is_live(&chain.child(*key))? {
-            followed.push(grants.iter().filter(|grant| grant.chain == *chain).cloned().collect());
-        }
-    }
-    Ok(followed)
-}
-
 fn permits(grant: &Grant, body: &Body) -> bool {
     match body {
         Body::Enrollment(Enrollment { key, role, scope, .. }) => may_enroll(grant, key, *role, scope),
@@ -317,8 +282,14 @@ fn is_sure_of(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<boo
 }
 
 /// The same for this device's own facts. A key that it has just enrolled does not wait for a meeting, which may bring
-/// the leaver's revocation and cut that key off. The copy gives no yes before such a meeting either.
+/// the leaver's revocation and cut that key off. The copy gives no yes before such a meeting either. Nor
+/// does that of a key which is cut off already, and of whose revocation no witness would have told.
 fn may_follow_with(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<bool, Error> {
+    if let Body::Enrollment(one) = body
+        && context.trust.standing(&one.key)? == Standing::CutOff
+    {
+        return Ok(unless_stale(context.require(grant, None))?.is_some());
+    }
     match (is_sure_of(context, grant, body), body) {
         (Err(Error::Stale(Staleness::EnrolledSince { key })), Body::Enrollment(one)) => Ok(key == one.key),
         (is_sure, _) => Ok(unless_stale(is_sure)? == Some(true)),

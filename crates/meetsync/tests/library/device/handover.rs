@@ -155,8 +155,13 @@ fn a_device_that_hears_of_the_revocation_first_still_gets_its_new_chain() {
         meet(phone, peer);
         assert!(phone.is_allowed(&tablet.key(), &scope(TEAM)).unwrap());
     }
-    // What was cut off stays so: its revocation may have been left behind.
-    assert_eq!((tablet.follow_handovers().unwrap(), tablet.standing(key("app"))), (0, Standing::CutOff));
+    // It signs again what was cut off, and says no yes for that before a witness could tell of its revocation.
+    assert_eq!(tablet.standing(key("app")), Standing::CutOff);
+    assert_eq!((tablet.follow_handovers().unwrap(), tablet.standing(key("app"))), (1, Standing::Trusted));
+    assert!(matches!(tablet.is_trusted(&key("app")), Err(Error::Stale(_))));
+    let app = region.tablet.enroll("app", Role::Subkey, TEAM);
+    meet(&tablet, &admin.holding(&[region.root.revoke(&app)]));
+    assert!(!tablet.is_trusted(&key("app")).unwrap());
 }
 
 #[test]
@@ -506,7 +511,6 @@ fn a_device_follows_although_its_consent_was_cut_off_before_its_new_chain_came()
 }
 
 #[test]
-#[should_panic(expected = "it does not follow")] // Known issue: bug 34.
 fn a_device_follows_although_its_only_consent_was_cut_off_and_compacted_away() {
     assert!(follows_after_her_consent_was_cut_off(false, true), "it does not follow");
 }
@@ -626,4 +630,117 @@ fn a_roster_under_any_number_of_chains_is_copied_only_so_often_and_makes_no_conf
         assert!(!successor.is_allowed(&key("stolen"), &team).unwrap());
         assert_eq!(successor.roster(&team).unwrap().unwrap().version, 3);
     }
+}
+
+/// The admin has been taken over, but hears of that and of the leaver's revocation at one time.
+fn hears_of_the_revocation_first(region: &Region, meanwhile: impl Fn(&Phone)) -> (Phone, Phone) {
+    let (successor, admin) = (region.phone(&region.successor), region.phone(&region.admin));
+    region.consent(&admin).unwrap();
+    meet(&admin, &successor);
+    take_over(&successor, &region.leaver.key(), &[admin.key()]).unwrap();
+    meanwhile(&admin);
+    give(&successor, &[region.root.revoke(&region.leaver)]);
+    for _ in 0..3 {
+        meet_and_follow(&admin, &successor);
+    }
+    (successor, admin)
+}
+
+#[test]
+fn what_a_device_signed_before_it_heard_of_its_new_chain_outlasts_the_leaver() {
+    let (region, team) = (Region::new(), scope(TEAM));
+    let (successor, admin) = hears_of_the_revocation_first(&region, |admin| {
+        let late = Consent::sign(&secret("late"), admin.network(), admin.key(), Guardians::default());
+        admin.enroll(late.unwrap(), Role::Device, None, WhenStale::Refuse).unwrap();
+        admin.sign_roster(team.clone(), None, vec![key("tablet"), key("late")], WhenStale::Refuse).unwrap();
+    });
+    for phone in [&admin, &successor] {
+        let allowed = ["tablet", "late", "stolen"].map(|name| phone.is_allowed(&key(name), &team).unwrap());
+        assert_eq!(allowed, [true, true, false]);
+    }
+    let facts = successor.arrivals(0, usize::MAX).unwrap().facts;
+    let rosters = facts.iter().filter(|fact| fact.as_roster().is_some_and(|one| one.team == team));
+    assert_eq!(rosters.count(), 3, "the two that it held, and a copy of her last alone");
+    assert_eq!(admin.follow_handovers().unwrap(), 0);
+}
+
+#[test]
+fn a_late_copy_brings_back_no_key_whose_revocation_was_cut_off_with_it() {
+    let mut region = Region::new();
+    // Only her notice would have carried this one.
+    let stranger = region.admin.enroll("stranger", Role::Admin, TEAM).enroll("below", Role::Device, TEAM);
+    region.facts.extend(stranger.chain.clone());
+    let (successor, admin) = hears_of_the_revocation_first(&region, |admin| {
+        for name in ["stolen", "below"] {
+            admin.revoke(&admin.plan_revocation(key(name)).unwrap(), Vec::new()).unwrap();
+        }
+    });
+    assert!(successor.is_trusted(&key("tablet")).unwrap());
+    assert!(!is_enrolled_below(&admin, key("stolen"), key("successor")));
+    assert_eq!(["stolen", "below"].map(|name| successor.standing(key(name))), [Standing::Revoked; 2]);
+}
+
+#[test]
+fn what_was_cut_off_under_a_chain_that_was_not_handed_over_stays_so() {
+    let mut region = Region::new();
+    let former = region.root.enroll("former", Role::Admin, "n");
+    let old = former.enroll("admin", Role::Admin, TEAM);
+    region.facts.extend(old.enroll("old tablet", Role::Device, TEAM).chain);
+    region.facts.extend([old.roster(TEAM, 9, &[&old]), region.root.revoke(&former)]);
+    let (successor, admin) = hears_of_the_revocation_first(&region, |_| {});
+    assert_eq!(admin.standing(key("old tablet")), Standing::CutOff);
+    assert_eq!(successor.roster(&scope(TEAM)).unwrap().unwrap().version, 2);
+}
+
+/// The chains that a thief of the leaver's key and an accomplice make up, before the successor's comes.
+#[test]
+fn a_stolen_leaver_keeps_no_device_from_following_by_made_up_chains() {
+    let mut region = Region::new();
+    let accomplice = region.root.enroll("accomplice", Role::Admin, "n");
+    for number in 0..40 {
+        let puppet = accomplice.enroll(&format!("puppet {number}"), Role::Admin, "n");
+        let admin = puppet.enroll("leaver", Role::Admin, "n").enroll_guarded(
+            "admin",
+            Role::Admin,
+            TEAM,
+            Guardians::new([key("tablet")], 1),
+        );
+        // As her device would have signed it.
+        region.facts.extend(admin.enroll("tablet", Role::Device, TEAM).chain);
+    }
+    both_follow(&region);
+}
+
+#[test]
+fn a_stolen_leaver_keeps_no_device_from_following_by_enrolling_it_again_and_again() {
+    let mut region = Region::new();
+    let again = (1..=300).map(|date| region.leaver.amend_on(date, &region.admin, |_| {}).enrollment());
+    region.facts.extend(Vec::from_iter(again));
+    both_follow(&region);
+}
+
+fn both_follow(region: &Region) {
+    let ((successor, admin), tablet) = (region.taken_over(), region.phone(&region.tablet));
+    for _ in 0..2 {
+        meet_and_follow(&admin, &successor);
+        meet_and_follow(&tablet, &admin);
+    }
+    assert!(is_enrolled_below(&admin, key("tablet"), key("successor")), "the admin does not follow");
+    assert!(is_enrolled_below(&tablet, key("app"), key("successor")), "the tablet does not follow");
+}
+
+/// The revocation comes by itself, as in a datagram or a meeting that is cut short.
+#[test]
+#[should_panic(expected = "an honest key is denied")] // Known issue: bug 83.
+fn a_key_that_was_handed_over_is_not_denied_before_its_copy_comes() {
+    let region = Region::new();
+    let outsider = region.phone(&region.root.enroll("outsider", Role::Device, "s"));
+    meet(&outsider, &region.phone(&region.root));
+    let (successor, admin) = region.taken_over();
+    admin.follow_handovers().unwrap();
+    meet(&admin, &successor);
+    let revocation = [region.root.revoke(&region.leaver)];
+    assert!(successor.holding(&revocation).is_trusted(&key("tablet")).unwrap());
+    let answer = outsider.holding(&revocation).is_trusted(&key("tablet"));
+    assert!(!matches!(answer, Ok(false)), "an honest key is denied");
 }

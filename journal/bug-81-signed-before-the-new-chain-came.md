@@ -1,0 +1,29 @@
+# Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
+
+## How it showed
+
+An admin consented to a successor, and went away. She enrolled a tablet and dropped a member. At her next meeting she heard both that she had been taken over and that the leaver was revoked. She was trusted, but her whole team stayed cut off, and so did her roster.
+
+## Cause
+
+A device copied only its live facts, since the revocation of a cut-off key may have been left behind.
+
+## Fix
+
+It also copies what it signed under a cut-off chain, if that very chain was handed over to the new one: it has the same sponsor, or holds the device's consent to the new sponsor (`handover/chains.rs`). Revoked keys stay behind, its cut-off notices are copied first, and of its rosters only the last of each team.
+
+These are the facts of a device that had followed in time, and then met nobody for a while. So other devices get into no state that they could not reach before. The device itself gives no yes for such a key until a later meeting, in which a witness would tell of its revocation ([bug 14](bug-14-late-enrollments.md)).
+
+## Test
+
+`what_a_device_signed_before_it_heard…`, `a_late_copy_brings_back_no_key…` and `what_was_cut_off_under_a_chain_that_was_not…` in `library/device/handover.rs`. All three failed before.
+
+### Tests that were replaced
+
+`a_device_that_hears_of_the_revocation_first…` demanded that the tablet's subkey stays cut off, which is the bug. It now demands exactly one copy, a refusal for that key until the next meeting, and a no if that witness holds its revocation.
+
+## What it cost
+
+A key that is cut off below a handed-over admin may come back by itself. So a stolen tablet must be revoked even then, and the old key of a rescued one comes back if it was not. A late roster wins by its version, like any that is delayed. A device that was handed over goes on looking through its own facts after each change, also once the leaver is revoked.
+
+What is left: a device that is compacted or wiped in between has nothing to copy, and its keys need a rescue.

@@ -1,0 +1,23 @@
+# Bug 83: a handed-over key is denied until its copy comes
+
+## How it showed
+
+A device got the leaver's revocation before the successor's copies. It denied an honest tablet, which the successor's device trusted.
+
+## Cause
+
+A no for a cut-off key rests on the revocation alone, and revocations travel first.
+
+## Fix
+
+None: it is forced. That device holds exactly the facts and agreements that it would hold if the leaver had been stolen and nobody had taken over. There it must say no, also after a datagram or a meeting that a flood has cut short ([promise 3](../docs/promises.md#3-a-revocation-is-always-taken-and-final-and-nothing-below-a-revoked-key-travels)). Any rule gives both the same answer.
+
+Making that no wait for a complete meeting would trade it for a refusal in every theft. Nor would it end the denials, since the witness may lack the copies too, or the admin may not have signed them yet. It was not built.
+
+## Test
+
+`a_key_that_was_handed_over_is_not_denied…` in `library/device/handover.rs` is expected to fail. `a_device_that_hears_of_the_revocation_first…` shows that one meeting with a holder of the copies ends it.
+
+## What it cost
+
+Nothing. The denial is never a yes, and since [bug 81](bug-81-signed-before-the-new-chain-came.md) it also ends if the admin had not yet followed.
