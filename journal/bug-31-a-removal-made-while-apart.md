@@ -26,6 +26,8 @@ A new roster's version also follows cut-off versions, up to 256 above the live o
 
 `library/trust/edits_apart.rs` has three admins edit at random, and knows which roster each edit was made from. Seed 2075 broke the new rule as first written: an admin who later edited the list that had undone his removal counted as having chosen it. Now only the signers of the very next version count.
 
+By hand, with real daemons: a fact of kind 6 went through a device of `d65c0dc` in complete meetings, and all four devices had one digest and no flag. A member whom that release put back was flagged.
+
 ## Tests that were replaced
 
 - `checker/judge/rules.py::next_version` required the highest live version and one. It requires the new number, as exactly.
