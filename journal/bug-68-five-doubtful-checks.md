@@ -77,7 +77,7 @@ The alarm of `droppable` has not come again, so its cause is inferred. Two hones
 
 ## What a damaged peer brought
 
-A `full` run at `c86000c` broke "only accepted facts are sent" three times. A device had met a peer just before it was killed and a file of its log was deleted. The repair kept what that meeting had brought, as pending, and those facts arrived with their `via`, which a client handed in.
+A `full` run at `c86000c` broke "only accepted facts are sent" three times. A device had met a peer just before it was killed and a file of its log was deleted. The repair kept what that meeting had brought, as pending, and those facts arrived when their `via` came back.
 The judge allows for that, but only for what the peer's listings show, and this peer was running on a damaged disk, whose listings do not count. That was the check's mistake.
 
 If the peer has no listing after the meeting, `taken_unseen` in `judge/travel.py` now takes all that it showed in that run, what its device listed next, and, if it was damaged, what it listed before. It still refuses a fact that no such peer had, and any without a meeting.
