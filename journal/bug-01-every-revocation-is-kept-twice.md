@@ -15,7 +15,9 @@ The second copy took only the keys that were known as roots, admins or devices. 
 - The copy's checkpoints are marked, so one of an earlier release matches no store. Maintenance then fills the copy with what the store held before.
 - By default the copy has no cap. It is read, restored from and rewritten a megabyte at a time, and a rewrite no longer leaves each revocation in it twice.
 - A revocation that the copy cannot take goes to the spare ([bug 2](bug-02-declined-revocations-wait-in-the-spare.md)).
-- If the spare overflows too, or an app sets a cap and the copy comes near it, a device that may have lost a revocation has to catch up again.
+- If the spare's slots run out, [it keeps the keys](bug-02-declined-revocations-wait-in-the-spare.md#beyond-the-slots). Beyond those it notes the latest, and a store that turns out to lack that gives no yes until it is declared current.
+  Refusing to acknowledge such revocations was rejected: they are in force, and a second disk must not keep them out.
+- If an app sets a cap and the copy comes near it, a device that may have lost a revocation has to catch up again.
 
 ## Test
 
@@ -37,7 +39,7 @@ The copy takes about 215 bytes for each revocation, so 65 MB for 300,000, and a 
 A start after a wipe verifies and stores all of the copy before it answers.
 With 300,000 revocations and nothing else, on two threads of a busy machine in the dev profile, that took 19 s and 23 MB. Rewriting the copy then took 11 s and 65 MB, filling a lost one 3 s, and an ordinary start 6 ms.
 
-What is left: until the start that converts a store has ended, the store alone has the older subkeys' revocations. On a disk with no room for the copy, it alone has all but 256 of the new ones.
+What is left: until the start that converts a store has ended, the store alone has the older subkeys' revocations. On a disk with no room for the copy, it alone has all but 256 of the new ones, so after a wipe the others are refused and cannot be passed on.
 
 ## The independent check
 
@@ -47,5 +49,5 @@ It also ran seven threads against disks that failed at random, and then wiped th
 - **A revocation was acknowledged with no second copy**, in at least 1 of 30 threaded runs. Between its commit and its copying, one thread failed to copy it and another rewrote the file. A commit now notices such a lapse, and adds its revocations itself. 150 runs then lost none. Test: `a_revocation_that_another_thread_…` in `thieves/spare_faults.rs`.
 - An upgraded store that was wiped before its first maintenance lost what the earlier release had not copied. The start that converts it now fills the copy, and takes that much longer. Test: `the_start_that_converts_a_store_…` in `library/frozen/stores.rs`.
 
-What is left of a full second disk is marked as expected to fail: `more_revocations_than_the_spare_holds_outlast_a_wipe_…`.
+It left `more_revocations_than_the_spare_holds_outlast_a_wipe_…` as an expected failure. That passes now, unchanged, and `a_full_second_disk_costs_no_answer_…` goes beyond the keys. `judge/second_copy.py` now fails a yes for any key that was acknowledged beyond the slots.
 The replaced tests were wrong or only counted files, and the new ones are as strict. The figures for 300,000 revocations were not measured again.

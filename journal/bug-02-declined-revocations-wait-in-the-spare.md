@@ -14,7 +14,8 @@ The **spare** (`ingest/spare/`, `store/spare.rs`) is a file of 256 slots beside 
 
 - Each declined revocation goes there. Its key gets no yes, no witnessing and no meeting, from the next start on too.
 - Maintenance tries to store it at once, and every ten seconds. The slot is freed when both the store and the copy have it.
-- When the slots run out, the deepest key of the busiest subtree makes way, and a mark names its subtree. After a restart the device refuses there while the disk is full, and then has to catch up again. A damaged slot counts as such a mark for the whole network.
+- When the slots run out, the deepest key of the busiest subtree makes way. [What it leaves behind](#beyond-the-slots) is below.
+- A damaged slot may have held anything. The device gives no yes while the disk is full, and then has to catch up again.
 
 Writing declined revocations to the copy itself was rejected: a start restores all of that whatever the room, so a thief's junk would use up the reserve, or keep the device from answering at all.
 
@@ -31,11 +32,10 @@ Writing declined revocations to the copy itself was rejected: a start restores a
 
 ## What it cost
 
-330 KB of disk. A call that failed can take effect later. A thief that overflows the spare of a full disk makes that device catch up again after its next restart.
+530 KB of disk. A call that failed can take effect later.
 
-What is left:
+What is left, besides [what is left of a crowd](#what-a-crowd-costs):
 
-- Of more than 256 declined revocations, the rest are lost at a restart. If the device then catches up from witnesses that have not heard, it says yes for those keys. `more_declined_revocations_than_the_spare_holds_outlast_a_restart` is marked as expected to fail.
 - If no write at all succeeds before the restart, the disk is as it was before the revocation came, and nothing can tell. A file system that copies on write may refuse a write in place when it is full. That was not tried.
 
 ## The independent check
@@ -46,5 +46,33 @@ What is left:
 - A spare that could not be allocated at the start, on a full disk, stayed so for an hour, or with no second disk until a restart. A revocation that was declined meanwhile was forgotten. Maintenance now takes the room once there is some. Test: `the_spare_takes_its_room_…`.
 - A `revoke` that failed did not say that it could still take effect. The API's error, which the program and the console show, now does, and so do the documents of the library and the bindings.
 
-Not mended: on a tight disk a thief can still overflow the spare, and so cost the device a catching up after its next restart. `a_thiefs_junk_on_a_full_disk_…` is marked as expected to fail. If both writes of the mark fail while a slot is reused, the revocation that made way is lost with no mark. That was seen in one case, with a spare of four slots.
+It also showed that a thief could overflow the spare of a tight disk and so force a catching up, and that a slot could be reused although the mark had not been written. Both are mended below.
 The replaced tests and checks pinned the bug, and the new ones are as strict.
+
+## Beyond the slots
+
+A dropped revocation used to leave a mark, which a start turned into a catching up. Witnesses that had not heard then made the device say yes, and any thief could force that catching up.
+
+- **It now leaves its key** (`spare/bare_keys.rs`), in one of 4,096 small slots of the same file, or 128 with no second disk. That is written and synced before its slot is reused. The key gets no yes, no witnessing and no meeting, and no other key is touched. It goes when the store and the copy have a revocation of it.
+- Those places are shared as the reserve is: a key fits while more are left than the keys above it have taken. One device's subkeys get a quarter, and one team a third.
+- **Beyond that, its subtree is marked** (`spare/mark.rs`). There is no yes and no witnessing there, nor for those keys under other sponsors, until the operator declares the device current.
+  Ending it by a meeting was rejected: the device may have been the only one to hear of a revocation, so no witness can be relied on to hold it.
+- The mark goes by a key's first enrollment, which a compaction, a repair or a wipe can take away. It then covers the whole network.
+
+Tests: `more_declined_revocations_than_the_spare_holds_…` and `a_thiefs_junk_on_a_full_disk_…`, which were expected failures and are unchanged, and `thieves/spare_overflow.rs`.
+One of those found a fault in the first draft, which knew a compaction by a number that every start resets.
+
+### Tests that were replaced
+
+- `thieves/spare.rs::a_thiefs_junk_pushes_no_other_revocation_out_…` expected `NotCaughtUp` once there was room, which is the bug that `a_thiefs_junk_on_a_full_disk_…` shows. It expects `RevocationDeclined` for that key, and now also that no dropped key gets a yes after the meetings.
+- The simulator forgot the declined keys of a crowd at a restart, and restarted a device to cure one. It now holds the device to them across restarts, and cures a crowd as the refusal advises. In return, a device that may have had a crowd may refuse in its later runs too. With no second disk, a crowd is more than eight, or any after a failed write.
+- `judge/revocations.py` no longer lets go of declined keys when there are over 256 revocations. Only then do `judge/reasons.py` and `freshness.py` allow the refusal in any run after a tight disk. No story in the checker's tests has that many.
+- The planted bug `declined-revocation-forgotten` was refitted.
+
+### What a crowd costs
+
+197 KB more of disk, which a start reads only if it is in use. While there are bare keys, maintenance looks each up after a commit.
+A thief on a tight disk can leave bare keys and a mark in its own subtree. Until it is revoked, the device is then no witness there, so no peer can catch up from it. If the device is compacted with a mark, it answers nothing until it is declared current. An honest backlog of over a thousand revoked keys on a full disk can leave a mark too.
+
+Room that is fixed cannot tell any number of revoked keys from the others. So a key under a mark may still get a meeting: refusing the whole subtree would shut out its honest carriers, and with them the cure.
+A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. A damaged slot, bare key or mark still leads only to a catching up. Neither has a test.

@@ -10,7 +10,7 @@ A peer's revocation counted only if its key was known. Past 256, declined keys w
 
 ## Fix
 
-If a declined group has a valid live chain for the key, its revocation waits in [the spare](bug-02-declined-revocations-wait-in-the-spare.md), and is stored when there is room. Such entries are the first to make way, and leave no mark, since an honest backlog on a tight disk can have thousands.
+If a declined group has a valid live chain for the key, its revocation waits in [the spare](bug-02-declined-revocations-wait-in-the-spare.md), and is stored when there is room. Such entries are the first to make way, and then [leave their keys](bug-02-declined-revocations-wait-in-the-spare.md#beyond-the-slots), as any other does.
 The spare knows its keys singly and drops the deepest first, so a thief's junk does not push out its own revocation.
 
 A full *subtree* declined the two as well. Storing that revocation would let a thief add any number, since no enrollment has paid for it. So it waits in a list of 256 that is shared down the tree (`ingest/unpaid.rs`), and is stored in the commit that enrolls its key, under any sponsor.
@@ -27,7 +27,7 @@ A peer that knows the subtree to be full still sends up to eight enrollments of 
 
 ## What it cost
 
-Nothing that was measured. What is left: a full subtree keeps at most 256 of these, in one file with no second copy (`more_revocations_than_a_full_subtrees_list_holds_…` is expected to fail: some bound is forced by promise 8), and such a key still gets meetings. A tight disk keeps at most 256 of these, and a key that the spare has dropped can still get a meeting, though no yes.
+Nothing that was measured. What is left: a full subtree keeps at most 256 of these, in one file with no second copy (`more_revocations_than_a_full_subtrees_list_holds_…` is expected to fail: some bound is forced by promise 8), and such a key still gets meetings. For a tight disk, see [what a crowd costs](bug-02-declined-revocations-wait-in-the-spare.md#what-a-crowd-costs).
 
 ## The independent check
 
@@ -38,10 +38,9 @@ Two things broke, and were mended. A second check broke the first mend: see belo
 
 The eighth held only against declined revocations. Junk announcements during a repair still pushed out all that had been passed over, and the device said yes for the stolen key. It now holds against those too, and that has had no check of its own. Test: `junk_during_a_repair_does_not_push_out_…`.
 
-What is left of a crowd is marked as expected to fail: `more_revocations_than_the_spare_holds_are_not_passed_over`.
+`more_revocations_than_the_spare_holds_are_not_passed_over` and `nor_does_one_that_the_spare_has_dropped` were expected failures. They pass, unchanged, since the spare keeps bare keys.
 The old rule in `checker/judge/travel.py` was wrong. The new one is wider than the fix needs, since it takes an enrollment that is cut off too. It no longer applies to earlier releases.
 The simulator's check of a replayed meeting was wrong in seed 84011882: it counted what `Device::meet` stores from the spare, before any byte is read, as brought by the recording. It now asks that those are revocations which the device may have declined, and judges the rest as before.
 A second check agrees. The old check fails that seed for 26 revocations that are stored before the recording begins, and every rule still holds for what comes after.
 It was wrong in seed 72000035 too: it let a recording bring four revocations, and an announcement has room for five, as the documents say. It now allows five, and asks that each was in that announcement, which it did not before.
-An expected failure in `thieves/wrong_yes/passed_over.rs` shows the meeting of a key that the spare has dropped.
 A further check agrees that a recording may bring five revocations: an announcement had room for five in `d65c0dc` too. By reading, its last mend of the spare has no fault.

@@ -28,7 +28,6 @@ They go to [the spare](bug-02-declined-revocations-wait-in-the-spare.md), which 
 
 `Device::meet` no longer fails on a damaged store: the report says so instead. If a kept announcement needs bytes that cannot be read, the device answers nothing until they can.
 
-What is left: a carrier announces only its latest five revocations, and none of a subkey. Whoever has the members' secret can fill the spare with 256 announcements during a repair, and later ones are dropped; the device then has to catch up again.
 A store that a bad sector keeps from opening at all hears nothing.
 
 ## The independent check
@@ -39,6 +38,24 @@ Three things broke, and were mended. A second check read them and ran their test
 - A revocation that was acknowledged during a repair was found in the second copy afterwards, and taken as proof of a loss. So the device had to catch up again, though it had lost nothing. Test: `a_revocation_that_is_acknowledged_during_a_repair_…`.
 - With the second disk full it was acknowledged while the spare alone had it. It is now kept, but not acknowledged. Test: `a_revocation_is_kept_but_not_acknowledged_…`.
 
-A thief's 256 junk announcements do end in a yes for a key that a carrier announced after them. That is marked as expected to fail: `a_carriers_announcement_…_after_a_thiefs_junk`.
 The replaced test pinned the bug, and the new one is as strict.
-`and_so_are_ten` in `thieves/wrong_yes/passed_over.rs` is expected to fail too: a carrier of ten revocations calls during a repair, and one of its keys later gets a yes.
+It left two expected failures, which the next section mends: junk crowded out a carrier, and of ten revocations some key later got a yes.
+
+## More than an announcement holds
+
+A device that cannot read its store now says so in its handshake (`meeting/unreadable.rs`). The peer hands it its chain and up to 224 whole revocations, as it would to a peer that refuses it.
+Those can be checked without the store, so one that finds no slot [leaves its key](bug-02-declined-revocations-wait-in-the-spare.md#beyond-the-slots). Slots and places for keys are shared by the chain that the caller shows, whose signatures need no store either. Callers with no chain share one place.
+Keeping the announcement's sketch was rejected: anyone with the members' secret could name any key in it. Asking by a `Refuse` would reach earlier releases too, but they would report that they are not trusted.
+
+Tests: `and_so_are_ten` and `…_after_a_thiefs_junk`, unchanged, and `a_thiefs_calls_during_a_repair_crowd_out_no_carrier` in `thieves/spare_overflow.rs`.
+
+### Tests that were replaced
+
+- The simulator lets a meeting that only listens keep what it was handed, as well as what was announced. Its twin channel makes the same offer. The planted bug `replay-reported` was refitted.
+- `judge/reasons.py` allows `revocation_declined` in a run on damage and the next, and `judge/travel.py` allows a revocation there whose key has only cut-off enrollments. A kept announcement could cause both before, but seldom.
+
+### What it cost
+
+A feature bit. Each call on a damaged store costs up to 224 revocations on the link, and their signature checks.
+What is left: a carrier of an earlier release still brings five, and so does a call in which the store first fails. Of subkeys' revocations a carrier hands over only eight of its own. The rest are never sent, as in a meeting that is cut.
+What a caller brings beyond its share, or strangers beyond theirs, is lost, and the device has to catch up again. So it has after more than about 220 different announcements.

@@ -18,9 +18,16 @@ It does the copy's jobs before it returns that error. `provision` does them all,
 
 ## What it cost
 
-`provision` takes as much longer as the copy takes to fill. What is left: a revocation in a call that died was not acknowledged. The next start copies it if the copy matches the store, and otherwise maintenance does.
+`provision` takes as much longer as the copy takes to fill.
 
 ## The independent check
 
 `provision` now failed if the second disk was full, with the store in place and not caught up. It leaves the filling to maintenance then. A second check ran its test, and read that a failure to restore from the copy still fails `provision`. Test: `a_snapshot_is_provisioned_although_…` in `thieves/spare_faults.rs`.
-What is left does end in a wrong yes, if the store is wiped before that maintenance: see [bug 69](bug-69-what-was-ever-held.md), whose `found/forgetting.rs` has it as an expected failure.
+
+## A call that died
+
+Its revocation could be in the store and not in the copy. The next start showed the key as revoked, and left the copying to maintenance if the copy matched no store. A wipe before that brought the key back.
+A start, a repair and a compaction now fill the copy before they return. If its disk takes nothing, the latest 512 revocations that it may lack go to the spare.
+
+Tests: `and_one_that_a_start_has_shown_…` in the simulator's `found/forgetting.rs`, which was an expected failure, and `a_start_that_cannot_copy_a_revocation_keeps_it_in_the_spare`.
+A start after a wipe, a repair or a compaction takes as much longer as the copy takes to write. That was 11 s for 300,000 revocations in [bug 1](bug-01-every-revocation-is-kept-twice.md#what-it-cost), and was not measured again.

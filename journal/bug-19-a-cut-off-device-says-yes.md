@@ -32,7 +32,8 @@ A device that is handed over answers after one meeting, whichever side dials, an
 The simulator's looser checks are still tight enough. It caught the fix's absence, a declined revocation that is ignored, and two ways of refusing too readily, each within 400 seeds. It also catches the two refitted planted bugs, within 100.
 The replaced story is stricter than before. The checker's allowance for a tight disk is wider than the rule, since it asks neither when the key above was revoked nor whether another chain is live. That was left, as the simulator holds both.
 
-## Left: its own revocation in a crowd
+## Its own revocation in a crowd
 
-Seed 71005276 found this. A full disk keeps 256 declined revocations singly, and beyond that only the subtree of the crowd. If the revocation that shuts the device out is lost in such a crowd, the device goes on answering about other subtrees until its agreements lapse or the disk has room.
-`meetings/refusals.rs::nor_does_one_whose_own_revocation_is_declined_in_a_crowd` is an expected failure. No fix was tried: the ledger would have to know the device's own chains, and keep their revocations first.
+Seed 71005276 found this. A full disk kept 256 declined revocations singly, and beyond that only the subtree of the crowd. If the one that shut the device out was lost in such a crowd, it went on answering about other subtrees.
+The spare now [keeps the keys](bug-02-declined-revocations-wait-in-the-spare.md#beyond-the-slots) of those that it drops, so the device knows itself to be `excluded`. If only a mark is left, and that lies on each of its chains, it refuses everything as `revocation_declined`.
+Tests: `meetings/refusals.rs::nor_does_one_whose_own_revocation_is_declined_in_a_crowd`, which was an expected failure, and `a_device_whose_own_revocation_may_be_under_the_mark_answers_nothing`. None was replaced.

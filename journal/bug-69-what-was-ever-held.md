@@ -11,16 +11,22 @@ A device that has forgotten a revocation is right by its own facts.
 ## Fix
 
 With [bug 1](bug-01-every-revocation-is-kept-twice.md), `RevocationKept` and `judge/second_copy.py` came to ask for every revoked key. The simulator now also holds each yes against all that the device ever held (`node/forgetting.rs`).
-**That check counts, and fails no seed,** since such yeses are still given. In the 3,000 seeds from 72,000,000, at `cca8ac9`:
+**That now fails the seed,** unless the device has no second copy or that was damaged. At first it only counted. In the 3,000 seeds from 72,000,000, at `cca8ac9`:
 
 - 923 answers, by chance the same figure, came from devices with no second copy, or with one that had been damaged. Half the simulator's devices have none. The program always keeps one.
-- One seed, 72000109, had such yeses beside a sound copy. A call had died after storing the revocation, the next start showed the key as revoked, and the store was wiped before maintenance had copied it. That is what is left of [bug 12](bug-12-the-copy-beside-a-failing-job.md). The way is to copy it before the start answers.
+- One seed, 72000109, had such yeses beside a sound copy. A call had died after storing the revocation, the next start showed the key as revoked, and the store was wiped before maintenance had copied it. That was [bug 12](bug-12-the-copy-beside-a-failing-job.md#a-call-that-died), and is fixed.
 
 A device that has lost every copy, and then meets only honest witnesses that have not heard, cannot be told from a new one. The first count was not divided into such cases and those in which a thief was the witness, which are bug 17.
 
+### Why the loss of every copy is forced
+
+Take two histories of one device. In the first it stores a revocation of K, loses every copy, and meets honest witnesses that have not heard. In the second K is never revoked, and all else is the same.
+The device has the same bytes on its disks and hears the same in both, so it gives the same answer about K. In the second it must come to say yes, or no wiped device would ever answer again. So it says yes in the first.
+Asking for more witnesses changes nothing, since the device may have been the only one to hear. Only one more place to keep it would, and that place can be lost too.
+
 ## Test
 
-`found/forgetting.rs` in the simulator's tests has both kinds as expected failures, and a control. `checker/strict_check.py` fails on any such yes, as B7.
+`found/forgetting.rs` in the simulator's tests has the loss of every copy as an expected failure, and the other kind and a control as tests. Its helper no longer looks for the second kind among the counts, since the check itself fails. `checker/strict_check.py` fails on any such yes, as B7.
 
 ## What it cost
 

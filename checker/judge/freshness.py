@@ -5,6 +5,7 @@ from bisect import bisect_left
 from .history import DAMAGE, TIGHT_DISK_BYTES, Run
 from .readiness import doubted, lineage
 from .rules import within
+from .second_copy import SPARE_REVOCATIONS
 
 STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up first", "only stale devices refuse"
 CONFIRM, FRESH_KEY = "one witness does not vouch for its own branch", "a fresh key needs no confirming"
@@ -166,8 +167,19 @@ def certain_witness(history, meeting):
     return None
 
 
+def overflowed_before(history, run):
+    """The earlier runs whose spare may have kept only the keys of some revocations. Those wait until they come again."""
+    earlier = (each for each in history.runs_of[run.device] if each.start < run.start)
+    is_crowd = len(history.catalog.revocations) > SPARE_REVOCATIONS
+    return [each for each in earlier if is_crowd and not each.is_old and each.tight_since < math.inf]
+
+
 def may_owe_revocation(history, run, meeting):
     """A device whose disk has declined a revocation is no witness until it has stored it, which its status then shows."""
+    if overflowed_before(history, run):
+        shown = [call.body for call in run.statuses() if call.end < meeting.start - history.skew]
+        if all(status["stale"] or (status["partly_stale"] or {}).get("reason") == "revocation_declined" for status in shown):
+            return True
     if run.tight_since == math.inf:
         return False
     next_look = min((call.start for call in run.all_calls if call.start > meeting.end + history.skew), default=math.inf)

@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word, overflowed_before
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -62,7 +62,9 @@ def may_be_true(history, call, said, before, after):
             concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in rests_on)
             # What a run declines waits for the next, which can begin before the disk has room.
             earlier = [each for each in history.runs_of[run.device] if each.start < run.start][-1:]
-            return any(each.tight_since <= call.end for each in (run, *earlier)) and concerns_it and may_be_revoked(history, staleness["key"])
+            earlier += overflowed_before(history, run)
+            # What a damaged store was handed waits for its key's enrollment, and is stored a moment after that is back.
+            return any(each.tight_since <= call.end or each.on_damage and not each.is_old for each in (run, *earlier)) and concerns_it and may_be_revoked(history, staleness["key"])
         case "enrolled_since":
             return any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in run.visits if visit.start <= call.end)
         case "no_room" | "fact_awaited":

@@ -2,7 +2,6 @@
 import math
 
 from .history import FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
-from .second_copy import SPARE_REVOCATIONS
 
 ALWAYS, RESERVE = "a revocation is always taken", "room is kept for revocations"
 DECLINED, NOTICE = "no yes after a revocation was declined", "a revocation comes with a notice"
@@ -28,7 +27,7 @@ def check(history, findings):
 
 def with_declined(history):
     """Each run, with the keys whose revocations its device has declined, and since when. Those outlast a restart, while
-    the spare room beside the second copy is unharmed and cannot have overflowed."""
+    the spare room beside the second copy is unharmed."""
     for timeline in history.timelines.values():
         declined, has_spare = {}, True
         for item in timeline:
@@ -36,7 +35,7 @@ def with_declined(history):
                 declined = {} if item.is_old else declined
                 yield item, declined
                 has_spare = not item.is_old and (has_spare or item.tight_since == math.inf)
-                declined = declined if has_spare and len(history.catalog.revocations) <= SPARE_REVOCATIONS else {}
+                declined = declined if has_spare else {}
             elif item.get("kind") in ("new disk", "restore", "second copy") and not item.get("store_only"):
                 declined, has_spare = {}, False
 
@@ -54,12 +53,12 @@ def offered(history, call):
     return []
 
 
-def check_no_yes(history, findings, run, declined):
+def check_no_yes(history, findings, run, declined, promise=DECLINED):
     for call in run.all_calls if declined else ():
         if call.op in ("trusted", "allowed") and (lineages := history.catalog.lineages(call.args["key"])):
             if all(any(declined.get(key, call.start) < call.start for key in lineage) for lineage in lineages):
                 findings.count("questions that rest on a key whose revocation was declined")
-                findings.require(not call.body or call.body["answer"] in ("untrusted", "denied"), DECLINED, call, f"answered {call.body}")
+                findings.require(not call.body or call.body["answer"] in ("untrusted", "denied"), promise, call, f"answered {call.body}")
 
 
 def needs_notice(catalog, key):

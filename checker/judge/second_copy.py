@@ -1,11 +1,12 @@
 """A key that was revoked stays so, whatever happens inside the store's folder.
 
 What is in the second copy stays there. If the copy is damaged, the next start makes it again from the store, with no audit.
-A full disk cannot do that, but its spare room still takes the revocations that are new.
+A full disk cannot do that, but its spare room still takes the revocations that are new, and then the keys of the rest.
 """
 import math
 
 from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, Run
+from .revocations import check_no_yes
 
 TWICE = "revocations are kept twice"
 SPARE_REVOCATIONS = 256
@@ -14,16 +15,19 @@ SPARE_REVOCATIONS = 256
 def check(history, findings):
     for timeline in history.timelines.values():
         copied, stored, is_at_risk, spare_room = set(), set(), False, 0
+        has_spare, bare = False, set()
         for item in timeline:
             if not isinstance(item, Run):
                 if item.get("kind") in ("wipe", "restore", "new disk", *DAMAGE):
                     findings.count("revoked keys that a full disk kept out of the second copy", len(stored - copied))
                     stored, is_at_risk = set(), True
                 if item.get("kind") in ("new disk", "restore", "second copy") and not item.get("store_only"):
-                    copied, spare_room = set(), 0
+                    copied, spare_room, has_spare, bare = set(), 0, False, set()
                 continue
             until = writable_until(item)
             spare_room = 0 if item.is_old else SPARE_REVOCATIONS if until else spare_room
+            has_spare, bare = (False, set()) if item.is_old else (has_spare or bool(until), bare)
+            check_no_yes(history, findings, item, dict.fromkeys(bare, -math.inf), TWICE)
             if item.listings and not item.on_damage:
                 first = item.trust(item.listings[0].length, item.listings[0].notices)
                 findings.count("revoked keys owed after a wipe or damage", len(copied) * is_at_risk)
@@ -36,7 +40,9 @@ def check(history, findings):
                     new = held - owed(item, item.acknowledged_before(until).length if until else item.listings[0].length)
                     # A run that died may have taken any number that it never listed.
                     spare_room -= len(new) if item.stop else math.inf
-                    copied |= new & owed(item, item.acknowledged_before(math.inf).length) if spare_room >= 0 else set()
+                    acknowledged = new & owed(item, item.acknowledged_before(math.inf).length)
+                    copied |= acknowledged if spare_room >= 0 else set()
+                    bare |= acknowledged if has_spare and spare_room < 0 else set()
                 stored = held
             elif until and not item.is_old:
                 copied |= stored

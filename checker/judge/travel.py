@@ -140,7 +140,8 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             others = [each for each in catalog.revocations[key] if before.holds(each) and catalog.revocation_in(each) != id]
             findings.require(not others, TAKEN, run, f"took {id} from a peer, though it had another revocation of that key: {others}")
             # One that a full disk passed over with its key's enrollment, or declined, is stored once there is room.
-            may_have_waited = not run.is_old and items.enrollments[key] and any(each.tight_since <= later.time for each in this_and_previous(history, run))
+            # One that was handed to a damaged store is stored after the repair, if its key has any enrollment by then.
+            may_have_waited = not run.is_old and items.enrollments[key] and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
             findings.require(items.enrollments[key] & enrolled or may_have_waited, TAKEN, run, f"took {id} from a peer, though its key had no live enrollment")
 
 

@@ -54,7 +54,11 @@ impl Observer {
     }
 
     pub fn knows_declined_singly(&self) -> bool {
-        !self.may_have_mark
-            && self.maybe_declined.len() + self.kept_announcements <= self.caps.declined_revocations
+        !self.may_have_mark && !self.has_crowd()
+    }
+
+    /// Whether it may have declined more revocations than the spare has slots.
+    pub fn has_crowd(&self) -> bool {
+        self.maybe_declined.len() + self.kept_announcements > self.caps.declined_revocations
     }
 }

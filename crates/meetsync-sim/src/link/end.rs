@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::Channel;
+use meetsync::meeting::wire::{Channel, Offer};
 use meetsync::{Report, Session, Side};
 use meetsync_testkit::Model;
 use meetsync_testkit::link::channel;
@@ -20,6 +20,8 @@ pub struct End {
     pub side: Side,
     pub session: Option<Session>,
     pub report: Report,
+    /// Its store could not be read when it began, so it only listens for revocations.
+    pub is_listening: bool,
     pub arriving: VecDeque<u8>,
     /// The first bytes that arrived.
     pub heard: Vec<u8>,
@@ -65,6 +67,7 @@ impl End {
         Ok(Some(Self {
             node: index,
             side,
+            is_listening: session.report().fault.is_some(),
             session: Some(session),
             report: Report::default(),
             arriving: VecDeque::new(),
@@ -101,7 +104,9 @@ impl End {
     /// A channel with the same secrets as this end's, which can therefore read and write in its place.
     pub fn twin_channel(&self, nodes: &[Node]) -> Channel {
         let node = &nodes[self.node];
+        let features = if self.is_listening { Offer::UNREADABLE } else { 0 };
         channel(&node.member, node.link_seed, self.side, self.seed)
+            .offering(Offer { features, ..Offer::default() })
     }
 
     pub fn drop_if_down(&mut self, nodes: &[Node]) {

@@ -59,8 +59,15 @@ impl Link {
         let errors = node.disk.errors();
         let (result, report) = end.budget.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
-        if before.fault.is_none() && end.report.fault == Some(meetsync::Fault::Disk) {
+        let has_disk_fault = end.report.fault == Some(meetsync::Fault::Disk);
+        if (end.is_listening || (has_disk_fault && before.fault.is_none()))
+            && !end.traffic.announced.is_empty()
+            && !std::mem::replace(&mut end.traffic.may_have_kept_announcement, true)
+        {
             node.may_keep_announcement(&end.traffic.announced);
+        }
+        if end.is_listening {
+            node.may_keep_revocations(&[&end.traffic.announced[..], &end.traffic.handed_over].concat());
         }
         let Some(result) = node.call(|_| result)? else {
             end.session = None;

@@ -20,6 +20,9 @@ pub struct Traffic {
     pub offered: Vec<Fact>,
     /// The keys whose revocations were announced to it.
     pub announced: Vec<Key>,
+    pub may_have_kept_announcement: bool,
+    /// The keys whose revocations were sent to it whole, outside an exchange.
+    pub handed_over: Vec<Key>,
     /// The subtrees for which its peer has said that it is no witness.
     pub unvouched: Vec<Vec<Key>>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
@@ -85,6 +88,9 @@ impl Link {
         traffic.asked.extend(asked);
         if matches!(message, Message::Announcement(_)) {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
+        }
+        if matches!(message, Message::Revocation(_)) {
+            traffic.handed_over.extend(facts.iter().filter_map(Fact::revoked_key));
         }
         if is_from_liar && message.carries_facts() {
             traffic.forgeries.push(without(bytes, &facts));

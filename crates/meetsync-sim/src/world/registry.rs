@@ -36,6 +36,14 @@ impl Registry {
         facts
     }
 
+    /// Every revocation that anyone has signed of one of `keys`, in a fixed order.
+    pub fn revocations_of(&self, keys: &BTreeSet<Key>) -> Vec<Fact> {
+        let is_wanted = |fact: &&Fact| fact.as_revocation().is_some_and(|body| keys.contains(&body.key));
+        let mut facts: Vec<Fact> = self.0.lock().values().filter(is_wanted).cloned().collect();
+        facts.sort_by_key(Fact::id);
+        facts
+    }
+
     /// The fact that was signed with exactly these bytes.
     pub fn find(&self, bytes: &[u8]) -> Option<Fact> {
         self.ending_in(bytes).filter(|fact| fact.bytes() == bytes)

@@ -26,6 +26,9 @@ impl Device {
         }
         self.0.ledger.store_own_chain(&self.0.identity.chain);
         self.retry_unstored();
+        if let Err(error) = self.0.ledger.fill_second_copy() {
+            tracing::error!(%error, "could not fill the second copy of the revocations");
+        }
     }
 
     /// Tries again to store what the disk did not take, and returns whether that got anywhere.

@@ -29,7 +29,7 @@ const TRAILER_BYTES: usize = 6 * size_of::<u64>() + CHECKSUM_BYTES;
 
 /// Identifies a store since its last repair or compaction. While it stays the same, the store has only gained
 /// facts, unless its files were put back to an old copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Lineage {
     pub(super) store: StoreId,
     pub(super) rebuilt_at: Position,

@@ -2,9 +2,10 @@
 //! second copy cannot take. `ingest/spare/` decides what goes in it.
 //!
 //! The file has a table that says which slots are in use, and then the slots. Each holds a length, some bytes
-//! and a checksum. It is written in place, so a full disk does not stop it.
+//! and a checksum. After them come many small slots, each behind its own flag and with room for a key. It is written in place, so a full disk does not stop it.
 
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::Store;
@@ -16,6 +17,12 @@ use crate::platform::{Disk, File};
 pub const SPARE_SLOTS: usize = 257;
 /// Without a second disk the file lies in the store's folder, and has only so many slots.
 const SLOTS_IN_STORE: usize = 9;
+/// The small slots are numbered on from the others. This one comes first, and is in use if any is, so that a usual
+/// start reads no more of them.
+pub const SMALL_SLOTS_HEAD: usize = SPARE_SLOTS;
+const SMALL_SLOTS: usize = 4096;
+const SMALL_SLOTS_IN_STORE: usize = 128;
+const SMALL_SLOT_BYTES: usize = 48;
 /// The largest revocation fits.
 const SLOT_BYTES: usize = 1280;
 /// A slot's entry in the table is all ones or all zeros, so that a flipped bit does not change its meaning.
@@ -26,12 +33,14 @@ pub struct SpareFile {
     disk: Arc<dyn Disk>,
     name: String,
     allocated_slots: usize,
+    small_slots: usize,
 }
 
 impl Store {
     pub fn spare_file(&self, second_disk: Option<Arc<dyn Disk>>, network: NetworkId) -> SpareFile {
         SpareFile {
             allocated_slots: if second_disk.is_some() { SPARE_SLOTS } else { SLOTS_IN_STORE },
+            small_slots: if second_disk.is_some() { SMALL_SLOTS } else { SMALL_SLOTS_IN_STORE },
             disk: second_disk.unwrap_or_else(|| self.disk.clone()),
             name: format!("spare-{:016x}", network.short()),
         }
@@ -44,13 +53,41 @@ impl SpareFile {
         self.allocated_slots
     }
 
+    pub fn small_slots(&self) -> Range<usize> {
+        SMALL_SLOTS_HEAD + 1..SMALL_SLOTS_HEAD + 1 + self.small_slots
+    }
+
+    /// Where the flag of `slot` lies, and where its bytes do.
+    fn offsets_of(&self, slot: usize) -> (u64, u64) {
+        let Some(small) = slot.checked_sub(SPARE_SLOTS) else {
+            return ((slot * FLAG_BYTES) as u64, offset_of(slot));
+        };
+        let flag = offset_of(self.allocated_slots) + (small * SMALL_SLOT_BYTES) as u64;
+        (flag, flag + FLAG_BYTES as u64)
+    }
+
     /// The slots that are in use, each with its bytes unless those are damaged.
     pub fn read(&self) -> Result<Vec<(usize, Option<Vec<u8>>)>> {
         let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(Vec::new()) };
         let mut slots = Vec::new();
         for (slot, flag) in files::read(&*file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
-            if u64::from_le_bytes(*flag).count_ones() > u64::BITS / 2 {
+            if is_set(flag) {
                 slots.push((slot, parse(slot, &files::read(&*file, offset_of(slot), SLOT_BYTES)?)));
+            }
+        }
+        let head = files::read(&*file, self.offsets_of(SMALL_SLOTS_HEAD).0, FLAG_BYTES)?;
+        if !head.first_chunk().is_some_and(is_set) {
+            return Ok(slots);
+        }
+        slots.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
+        let small = files::read(
+            &*file,
+            self.offsets_of(self.small_slots().start).0,
+            self.small_slots * SMALL_SLOT_BYTES,
+        )?;
+        for (slot, bytes) in self.small_slots().zip(small.chunks(SMALL_SLOT_BYTES)) {
+            if let Some((_, framed)) = bytes.split_first_chunk().filter(|(flag, _)| is_set(flag)) {
+                slots.push((slot, parse(slot, framed)));
             }
         }
         Ok(slots)
@@ -59,7 +96,7 @@ impl SpareFile {
     /// Takes the room that the file does not have yet, or as much of it as there is.
     pub fn allocate(&self) -> Result<()> {
         let file = self.open()?;
-        let (size, whole) = (file.size()?, offset_of(self.allocated_slots));
+        let (size, whole) = (file.size()?, self.offsets_of(self.small_slots().end).0);
         if size < whole {
             file.write_at(&vec![0; (whole - size) as usize], size)?;
             file.sync()?;
@@ -72,14 +109,15 @@ impl SpareFile {
     pub fn write(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
         let file = self.open()?;
         for (slot, bytes) in slots {
+            let (flag_at, bytes_at) = self.offsets_of(*slot);
             if let Some(bytes) = bytes {
                 let mut framed = [&(bytes.len() as u16).to_le_bytes()[..], bytes].concat();
                 files::append_checksum(*slot as u64, &mut framed, 0);
                 debug_assert!(framed.len() <= SLOT_BYTES);
-                file.write_at(&framed, offset_of(*slot))?;
+                file.write_at(&framed, bytes_at)?;
             }
             let flag = if bytes.is_some() { u64::MAX } else { 0 };
-            file.write_at(&flag.to_le_bytes(), (slot * FLAG_BYTES) as u64)?;
+            file.write_at(&flag.to_le_bytes(), flag_at)?;
         }
         file.sync()?;
         Ok(self.disk.sync_names()?)
@@ -91,6 +129,10 @@ impl SpareFile {
             file => Ok(file?),
         }
     }
+}
+
+fn is_set(flag: &[u8; FLAG_BYTES]) -> bool {
+    u64::from_le_bytes(*flag).count_ones() > u64::BITS / 2
 }
 
 fn offset_of(slot: usize) -> u64 {

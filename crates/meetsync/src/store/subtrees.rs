@@ -47,7 +47,7 @@ pub fn in_fair_order<T>(entries: Vec<T>, quantum: u64, share: impl Fn(&T) -> (&S
 
 /// A capped union of subtrees that never shrinks. When it has too many entries, some are replaced by one
 /// subtree that contains them.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct SubtreeSet(Vec<Subtree>);
 
 impl SubtreeSet {

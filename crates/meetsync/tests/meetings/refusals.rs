@@ -125,7 +125,6 @@ fn a_restart_does_not_end_that_refusal_but_a_meeting_that_brings_a_new_enrollmen
 }
 
 #[test]
-#[should_panic(expected = "it still answers")] // Known issue: bug 19.
 fn nor_does_one_whose_own_revocation_is_declined_in_a_crowd() {
     let net = Network::new();
     let ((device, disk), team) = (fresh_tablet(&net), &net.teams[2]);

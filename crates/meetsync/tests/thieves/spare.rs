@@ -220,15 +220,16 @@ fn a_thiefs_junk_pushes_no_other_revocation_out_and_stops_no_answer_outside_its_
     assert!(keys.iter().chain([scene.stolen()]).all(|key| !says_yes(&tablet, key)));
     assert!(says_yes(&tablet, &net.teams[0][3]) && says_yes(&tablet, &net.teams[1][3]));
 
-    // It has dropped some, which is a loss like any other.
+    // It still knows the keys of those that it has dropped.
     [&scene.store, &scene.copy].into_iter().for_each(FaultyDisk::make_room);
     maintain(&tablet);
-    assert!(matches!(tablet.is_trusted(&keys[299].key()), Err(Error::Stale(Staleness::NotCaughtUp))));
+    let answer = tablet.is_trusted(&keys[299].key());
+    assert!(matches!(answer, Err(Error::Stale(Staleness::RevocationDeclined { .. }))));
     scene.assert_thief_stays_out(&tablet);
+    assert!(keys.iter().all(|key| !says_yes(&tablet, key)));
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 2.
 fn more_declined_revocations_than_the_spare_holds_outlast_a_restart() {
     let scene = Tablet::new();
     let (net, (keys, enrollments, revocations)) = (&scene.net, scene.junk());

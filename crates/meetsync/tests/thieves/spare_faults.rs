@@ -196,7 +196,6 @@ fn failing_reads_do_not_part_a_new_key_from_its_revocation() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 1.
 fn more_revocations_than_the_spare_holds_outlast_a_wipe_while_the_second_disk_is_full() {
     let scene = Tablet::new();
     let (keys, enrollments, revocations) = scene.junk();
@@ -210,7 +209,6 @@ fn more_revocations_than_the_spare_holds_outlast_a_wipe_while_the_second_disk_is
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 3.
 fn more_revocations_than_the_spare_holds_are_not_passed_over() {
     let scene = Tablet::new();
     let (keys, enrollments, revocations) = scene.junk();
@@ -284,7 +282,6 @@ fn a_thiefs_snapshot_does_not_catch_up_a_device_that_heard_of_its_revocation_dur
 }
 
 #[test]
-#[should_panic(expected = "it has to catch up again")] // Known issue: bug 2.
 fn a_thiefs_junk_on_a_full_disk_stops_no_answer_outside_its_subtree_after_a_restart() {
     let scene = Tablet::new();
     let (net, (_, enrollments, junk)) = (&scene.net, scene.junk());
@@ -297,7 +294,6 @@ fn a_thiefs_junk_on_a_full_disk_stops_no_answer_outside_its_subtree_after_a_rest
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7.
 fn a_carriers_announcement_is_taken_during_a_repair_after_a_thiefs_junk() {
     let scene = Tablet::new();
     let tablet = scene.damaged("index-");

@@ -4,15 +4,20 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 
+use super::bare_keys::{BareKey, BareKeys};
+use super::mark::Mark;
 use crate::fact::{Fact, Key};
-use crate::store::{Result, SPARE_SLOTS, SpareFile, Subtree, SubtreeSet, busiest_subtree};
+use crate::ingest::declined::Dropped;
+use crate::store::{
+    Generation, Lineage, Result, SMALL_SLOTS_HEAD, SPARE_SLOTS, SpareFile, Subtree, busiest_subtree,
+};
 
-/// This slot holds the **mark**: that something could not be kept, and in which subtrees.
 const MARK_SLOT: usize = 0;
-/// So many of the longest chains fit a slot.
-const MAX_MARKED_SUBTREES: usize = 4;
+const BARE_KEYS_PER_SLOT: usize = 16;
 /// Revocations that were passed over keep one place in so many, or a thief's junk would push them all out.
 const PASSED_OVER_SHARE: usize = 8;
+/// So do the unsorted ones that are whole, among those that are packed.
+const WHOLE_SHARE: usize = 8;
 
 /// Why a revocation is in the spare. The numbers are in the file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
@@ -50,6 +55,8 @@ pub(super) struct Entry {
     pub content: Content,
     /// The first subtree of its key, if that is known.
     pub subtree: Option<Subtree>,
+    /// The chain that its carrier showed, if it came while the store could not be read.
+    pub carrier: Option<Subtree>,
     /// Whether it has been held against a readable store and, if it was acknowledged, is stored.
     pub is_examined: bool,
     slot: Option<usize>,
@@ -65,13 +72,14 @@ pub(super) struct Entries {
     pub is_loaded: bool,
     /// The file has all its room.
     pub is_allocated: bool,
-    /// The subtrees in which this run has dropped a revocation that the store lacks.
-    dropped: SubtreeSet,
-    /// This run has dropped one that the store has, and the second copy lacks.
-    pub has_dropped_uncopied: bool,
-    /// The subtrees of dropped revocations whose keys this run does not know, such as those in the mark of an
-    /// earlier one. It is kept until the store has been told that it has lost facts.
-    pub inherited: Option<SubtreeSet>,
+    pub bare_keys: BareKeys,
+    pub mark: Mark,
+    /// The mark's `uncopied` is an earlier run's, and has not been held against the store.
+    pub may_have_lost_uncopied: bool,
+    /// The store's, when it was last readable.
+    pub generation: Generation,
+    pub lineage: Lineage,
+    cap: usize,
     /// The slots that the file may show as in use.
     occupied: BTreeSet<usize>,
     written_mark: Option<Vec<u8>>,
@@ -114,9 +122,34 @@ impl Entry {
             content,
             is_examined: subtree.is_some(),
             subtree,
+            carrier: None,
             slot: None,
             is_durable: false,
             has_failed: false,
+        }
+    }
+
+    fn bare_key(&self) -> Option<BareKey> {
+        Some(BareKey { key: self.content.key()?, is_unsorted: self.content.why() == Why::Unsorted })
+    }
+
+    /// Returns whether its key has a place among `keys`.
+    fn leave_key_in(&self, keys: &mut BareKeys, cap: usize) -> bool {
+        let payer = self.subtree.as_ref().or(self.carrier.as_ref()).cloned();
+        let payer = payer.or((self.content.why() >= Why::Declined).then(Subtree::default));
+        self.bare_key().is_some_and(|key| {
+            keys.insert(key, self.subtree.as_ref(), payer.as_ref(), cap * BARE_KEYS_PER_SLOT)
+        })
+    }
+
+    /// Has `mark` stand for it.
+    fn leave_in(&self, mark: &mut Mark, lineage: Lineage) {
+        match (self.content.why(), &self.subtree) {
+            (Why::Uncopied, _) => mark.uncopied = self.content.key().map(|key| (key, lineage)),
+            (_, Some(subtree)) => mark.add(subtree, lineage),
+            (Why::Declined | Why::Acknowledged, None) => mark.add(&Subtree::default(), lineage),
+            // Anyone with the members' secret can make these, and must not silence the device for good.
+            (Why::PassedOver | Why::Unsorted, None) => mark.has_lost = true,
         }
     }
 
@@ -131,15 +164,18 @@ impl Entry {
 }
 
 impl Entries {
-    pub fn new(file: SpareFile) -> Self {
+    pub fn new(file: SpareFile, cap: usize) -> Self {
         Self {
             file,
             list: Vec::new(),
             is_loaded: false,
             is_allocated: false,
-            dropped: SubtreeSet::default(),
-            has_dropped_uncopied: false,
-            inherited: None,
+            bare_keys: BareKeys::default(),
+            mark: Mark::default(),
+            may_have_lost_uncopied: false,
+            generation: 0,
+            lineage: Lineage::default(),
+            cap: cap.min(SPARE_SLOTS - 1),
             occupied: BTreeSet::new(),
             written_mark: None,
         }
@@ -148,19 +184,18 @@ impl Entries {
     pub fn load(&mut self, is_sound: impl Fn(&Fact) -> bool) -> Result<()> {
         for (slot, bytes) in self.file.read()? {
             self.occupied.insert(slot);
-            let marked: Option<Vec<Subtree>> = if slot == MARK_SLOT {
-                bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok())
-            } else if let Some(content) = bytes.and_then(|bytes| Content::decode(&bytes, &is_sound)) {
-                self.list.push(Entry { slot: Some(slot), ..Entry::new(content, None) });
-                continue;
-            } else {
-                None
-            };
+            let loaded = bytes.and_then(|bytes| match slot {
+                MARK_SLOT => postcard::from_bytes::<Mark>(&bytes).ok().map(|mark| {
+                    self.may_have_lost_uncopied = mark.uncopied.is_some();
+                    self.mark.join(mark);
+                }),
+                SMALL_SLOTS_HEAD => Some(()),
+                SPARE_SLOTS.. => BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, slot)),
+                _ => Content::decode(&bytes, &is_sound)
+                    .map(|content| self.list.push(Entry { slot: Some(slot), ..Entry::new(content, None) })),
+            });
             // A damaged slot may have held any key's revocation.
-            let inherited = self.inherited.get_or_insert_default();
-            for subtree in marked.unwrap_or_else(|| vec![Subtree::default()]) {
-                inherited.insert(&subtree, MAX_MARKED_SUBTREES);
-            }
+            self.mark.has_lost |= loaded.is_none();
         }
         self.is_loaded = true;
         self.renew();
@@ -174,11 +209,12 @@ impl Entries {
             .inspect_err(|error| tracing::warn!(%error, "could not allocate the spare room for revocations"))
             .is_ok();
         self.list.iter_mut().for_each(|entry| entry.is_durable = false);
+        self.bare_keys.places.values_mut().for_each(|place| place.is_durable = false);
         self.written_mark = None;
     }
 
-    /// Returns the entry that made way, if there were more than `cap`. That may be the new one.
-    pub fn insert(&mut self, mut entry: Entry, cap: usize) -> Option<Entry> {
+    /// Returns the entry that made way, if there were too many. That may be the new one.
+    pub fn insert(&mut self, mut entry: Entry) -> Option<Entry> {
         if self.list.iter().any(|held| held.covers(&entry.content)) {
             return None;
         }
@@ -187,23 +223,31 @@ impl Entries {
         if let Some(index) = self.list.iter().position(is_superseded) {
             entry.slot = self.list.remove(index).slot;
         }
+        if self.mark.uncopied.is_some() && entry.content.why() == Why::Uncopied {
+            entry.leave_in(&mut self.mark, self.lineage);
+        }
         self.list.push(entry);
-        if self.list.len() <= cap.min(SPARE_SLOTS - 1) {
+        if self.list.len() <= self.cap {
             return None;
         }
-        let evicted = self.list.remove(self.least_needed());
-        if evicted.content.why() == Why::PassedOver {
-            tracing::debug!(
-                "the spare room has no place for the revocation of a key that is not enrolled here"
-            );
-        } else if evicted.content.why() == Why::Uncopied {
-            self.has_dropped_uncopied = true;
-        } else if let Some(subtree) = &evicted.subtree {
-            self.dropped.insert(subtree, MAX_MARKED_SUBTREES);
-        } else {
-            self.inherited.get_or_insert_default().insert(&Subtree::default(), MAX_MARKED_SUBTREES);
+        let index = self.least_needed();
+        if !self.list[index].leave_key_in(&mut self.bare_keys, self.cap) {
+            // The store has gone on past the one that is dropped.
+            let is_uncopied = |entry: &Entry| entry.content.why() == Why::Uncopied;
+            let latest = self.list.iter().rfind(|entry| is_uncopied(entry) && is_uncopied(&self.list[index]));
+            latest.unwrap_or(&self.list[index]).leave_in(&mut self.mark, self.lineage);
         }
-        Some(evicted)
+        Some(self.list.remove(index))
+    }
+
+    /// What the answers must allow for, besides the keys in `list`.
+    pub fn dropped(&self, in_list: &BTreeSet<Key>) -> Dropped {
+        let keys = self.bare_keys.places.keys().map(|bare| bare.key).filter(|key| !in_list.contains(key));
+        let mut subtrees = self.mark.subtrees_in(self.lineage);
+        if self.mark.has_lost || self.may_have_lost_uncopied {
+            subtrees.insert(&Subtree::default(), 1);
+        }
+        Dropped { keys: keys.collect(), subtrees, generation: self.generation }
     }
 
     /// The newest of the unsorted entries, which anyone can make, if those have half of the room. Otherwise the
@@ -220,7 +264,18 @@ impl Entries {
         if sorted.is_empty() || is_within_share {
             sorted = declined;
             if unsorted.len() >= sorted.len() {
-                return unsorted.last().copied().unwrap_or(newest);
+                // A whole one leaves its key behind, and a packed one nothing.
+                let (whole, packed): (Vec<usize>, Vec<usize>) =
+                    unsorted.iter().partition(|index| self.list[**index].content.key().is_some());
+                if whole.len() * WHOLE_SHARE <= unsorted.len() {
+                    return packed.last().copied().unwrap_or(newest);
+                }
+                let strangers = Subtree::default();
+                let carrier = |index: &usize| self.list[*index].carrier.as_ref().unwrap_or(&strangers);
+                let busiest = busiest_subtree(whole.iter().map(carrier));
+                let of_strangers = whole.iter().rfind(|index| carrier(index).is_empty());
+                let of_busiest = whole.iter().rfind(|index| busiest.holds(carrier(index)));
+                return of_strangers.or(of_busiest).copied().unwrap_or(newest);
             }
         }
         let unknown = Subtree::default();
@@ -234,9 +289,24 @@ impl Entries {
         !self.is_loaded
             || !self.is_allocated
             || !self.list.is_empty()
-            || self.has_dropped_uncopied
-            || self.inherited.is_some()
-            || self.occupied.iter().any(|slot| *slot != MARK_SLOT || self.dropped.is_empty())
+            || self.mark.has_lost
+            || self.mark.uncopied.is_some()
+            || self.bare_keys.places.values().any(|place| !place.is_durable && place.slot.is_some())
+            || self.occupied.len() > self.slots_in_use().len()
+    }
+
+    /// Whether the next commit could settle something here, by bringing a revocation or the enrollment of its key.
+    pub fn waits_for_facts(&self) -> bool {
+        !self.bare_keys.places.is_empty()
+            || self.mark.has_subtrees()
+            || self.list.iter().any(|entry| entry.bare_key().is_some_and(|key| key.is_unsorted))
+    }
+
+    fn slots_in_use(&self) -> BTreeSet<usize> {
+        let of_keys = self.bare_keys.places.values().filter_map(|place| place.slot);
+        let head = (!self.bare_keys.places.is_empty()).then_some(SMALL_SLOTS_HEAD);
+        let of_mark = self.written_mark.as_ref().map(|_| MARK_SLOT);
+        self.list.iter().filter_map(|entry| entry.slot).chain(of_keys).chain(head).chain(of_mark).collect()
     }
 
     /// Brings the file up to date. It fails only if a restart would now forget something with no mark for it.
@@ -244,13 +314,57 @@ impl Entries {
         if !self.is_loaded {
             return Err(std::io::Error::other("the spare room for revocations cannot be read").into());
         }
-        // The mark goes first, since the slot of a dropped entry is about to be used again.
-        if !self.dropped.is_empty() || self.has_dropped_uncopied || self.inherited.is_some() {
-            self.write_mark().ok();
+        // These go first, since the slot of a dropped entry is about to be used again.
+        let has_keys = self.write_bare_keys().is_ok();
+        let has_mark = (has_keys && self.mark.is_empty()) || self.write_mark().is_ok();
+        if has_keys || has_mark {
+            self.write_entries().ok();
         }
-        self.write_entries().ok();
-        self.list.iter_mut().for_each(|entry| entry.has_failed = !entry.is_durable);
+        for entry in &mut self.list {
+            entry.has_failed = !entry.is_durable;
+            if entry.has_failed {
+                entry.leave_key_in(&mut self.bare_keys, self.cap);
+            }
+        }
+        self.write_bare_keys().ok();
         self.write_mark()
+    }
+
+    fn write_bare_keys(&mut self) -> Result<()> {
+        let used = self.slots_in_use();
+        let mut free = self.file.small_slots().filter(|slot| !used.contains(slot));
+        let mut changes: Vec<_> = self
+            .occupied
+            .range(SPARE_SLOTS..)
+            .filter(|slot| !used.contains(slot))
+            .map(|slot| (*slot, None))
+            .collect();
+        for (key, place) in self.bare_keys.places.iter_mut().filter(|(_, place)| !place.is_durable) {
+            place.slot = place.slot.or_else(|| free.next());
+            changes.extend(place.slot.map(|slot| (slot, Some(key.encode()))));
+        }
+        if changes.iter().any(|(_, bytes)| bytes.is_some()) {
+            changes.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
+        }
+        // The head is freed last, or keys would be left behind it unseen.
+        changes.sort_by_key(|(slot, _)| *slot == SMALL_SLOTS_HEAD);
+        self.write(&changes)?;
+        for place in self.bare_keys.places.values_mut().filter(|place| place.slot.is_some()) {
+            (place.is_durable, place.is_new) = (true, false);
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, changes: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.occupied.extend(changes.iter().map(|(slot, _)| slot));
+        self.file.write(changes)?;
+        for (slot, bytes) in changes {
+            _ = if bytes.is_some() { self.occupied.insert(*slot) } else { self.occupied.remove(slot) };
+        }
+        Ok(())
     }
 
     fn write_entries(&mut self) -> Result<()> {
@@ -260,40 +374,40 @@ impl Entries {
         used.extend(self.list.iter().filter_map(|entry| entry.slot).chain([MARK_SLOT]));
         let unsaved = self.list.iter().filter(|entry| !entry.is_durable);
         let filled = unsaved.filter_map(|entry| Some((entry.slot?, Some(entry.content.encode()))));
-        let changes: Vec<_> =
-            self.occupied.difference(&used).map(|slot| (*slot, None)).chain(filled).collect();
-        if changes.is_empty() {
-            return Ok(());
-        }
-        self.occupied.extend(changes.iter().map(|(slot, _)| slot));
-        self.file.write(&changes)?;
-        self.occupied.retain(|slot| used.contains(slot));
+        let freed = self.occupied.range(..SPARE_SLOTS).filter(|slot| !used.contains(slot));
+        self.write(&freed.map(|slot| (*slot, None)).chain(filled).collect_vec())?;
         self.list.iter_mut().for_each(|entry| entry.is_durable = entry.slot.is_some());
         Ok(())
     }
 
-    /// The mark stands for what was dropped, and for the entries that could not be written.
+    /// In the file, the mark also stands for the entries and the keys that could not be written.
     fn write_mark(&mut self) -> Result<()> {
-        let at_risk =
-            self.list.iter().filter(|entry| entry.has_failed && entry.content.why() != Why::PassedOver);
-        let unstored = at_risk.clone().filter(|entry| entry.content.why() != Why::Uncopied);
-        let mut subtrees = self.dropped.clone();
-        let inherited = self.inherited.iter().flat_map(|inherited| inherited.iter().cloned());
-        for subtree in inherited.chain(unstored.map(|entry| entry.subtree.clone().unwrap_or_default())) {
-            subtrees.insert(&subtree, MAX_MARKED_SUBTREES);
+        let mut mark = self.mark.clone();
+        let has_key = |entry: &Entry| {
+            entry
+                .bare_key()
+                .and_then(|key| self.bare_keys.place_of(key))
+                .is_some_and(|place| place.is_durable)
+        };
+        for entry in self.list.iter().filter(|entry| entry.has_failed && !has_key(entry)) {
+            entry.leave_in(&mut mark, self.lineage);
         }
-        let is_due = !subtrees.is_empty()
-            || self.has_dropped_uncopied
-            || self.inherited.is_some()
-            || at_risk.count() > 0;
-        let mark = is_due.then(|| postcard::to_stdvec(&subtrees[..]).expect("keys can be encoded"));
+        let in_list: BTreeSet<Key> = self.list.iter().filter_map(|entry| entry.content.key()).collect();
+        for (bare, place) in &self.bare_keys.places {
+            if place.is_new && !in_list.contains(&bare.key) {
+                match &place.subtree {
+                    Some(subtree) => mark.add(subtree, self.lineage),
+                    None => mark.has_lost = true,
+                }
+            }
+        }
+        let is_due = !mark.is_empty();
+        let mark = is_due.then(|| postcard::to_stdvec(&mark).expect("keys can be encoded"));
         if mark == self.written_mark && is_due == self.occupied.contains(&MARK_SLOT) {
             return Ok(());
         }
         self.written_mark = None;
-        self.occupied.insert(MARK_SLOT);
-        self.file.write(&[(MARK_SLOT, mark.clone())])?;
-        self.occupied.retain(|slot| is_due || *slot != MARK_SLOT);
+        self.write(&[(MARK_SLOT, mark.clone())])?;
         self.written_mark = mark;
         Ok(())
     }

@@ -4,11 +4,14 @@
 //! revocations while the store is full, failing or damaged. Meanwhile their keys count as `declined`, after a
 //! restart too, and maintenance keeps trying to store them.
 //!
-//! If one cannot be kept, a mark names its subtree. The next start gives no yes there while the disk is full, and
-//! then has the device catch up again, as after any loss.
+//! When the slots run out, a revocation leaves its key among the `bare_keys`. When its subtree has used up its share
+//! of those too, it leaves a `mark` on that subtree.
 
+mod bare_keys;
 mod entries;
+mod mark;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,7 +22,7 @@ use parking_lot::Mutex;
 use super::Ledger;
 use super::checking::{Checked, enrollment_of};
 use super::commit_builder::{CommitBuilder, FactSource};
-use crate::fact::{Fact, Verified};
+use crate::fact::{Fact, Key, Verified};
 use crate::store::{Result, SpareFile, StoreError, Subtree, View};
 use crate::trust::validity;
 pub(crate) use entries::Packing;
@@ -43,6 +46,8 @@ pub(super) struct Spare {
     has_passed_over: AtomicBool,
     /// The uptime, in seconds, from which maintenance is due.
     due_at: AtomicU64,
+    /// Where the log ended when the spare was last held against it. `NEVER` if nothing waits for facts.
+    reviewed_up_to: AtomicU64,
     cap: usize,
 }
 
@@ -52,12 +57,13 @@ pub(crate) type Unpack<'a> = &'a dyn Fn(&View, Packing, &[u8]) -> Result<(Vec<Fa
 impl Spare {
     pub fn new(file: SpareFile, cap: usize) -> Self {
         Self {
-            entries: Entries::new(file).into(),
+            entries: Entries::new(file, cap).into(),
             has_unexamined: true.into(),
             owes_acknowledged: false.into(),
             has_failed: false.into(),
             has_passed_over: false.into(),
             due_at: 0.into(),
+            reviewed_up_to: NEVER.into(),
             cap,
         }
     }
@@ -67,23 +73,34 @@ impl Ledger {
     /// Keeps the valid revocations among `facts`, which the store has not taken. From a peer, those of keys that are
     /// unknown here do not count. The signatures must have been verified.
     pub(super) fn note_declined<'f>(&self, source: FactSource, facts: impl Iterator<Item = &'f Fact>) {
+        self.keep(self.entries_for(source, facts));
+    }
+
+    fn entries_for<'f>(&self, source: FactSource, facts: impl Iterator<Item = &'f Fact>) -> Vec<Entry> {
         let (view, mut entries) = (self.store().view().ok(), Vec::new());
         let why = if source == FactSource::Peer { Why::Unsorted } else { Why::Declined };
         for revocation in facts.filter_map(Fact::revocation).filter(|fact| self.is_proved(fact)) {
-            match view.as_ref().and_then(|view| self.decline(view, why, revocation).ok()) {
+            match view.as_ref().and_then(|view| subtree_at_stake(view, why, revocation).ok()) {
                 Some(Some(subtree)) => entries.push(declined(revocation, subtree)),
                 Some(None) => {}
                 None => entries.push(Entry::new(Content::Revocation(why, revocation.clone()), None)),
             }
         }
-        self.keep(entries);
+        entries
     }
 
     /// As [`Self::note_declined`], for a peer's facts whose signatures have not been checked.
     pub(crate) fn note_unchecked(&self, facts: &[Fact]) {
+        self.note_carried(facts, None);
+    }
+
+    /// The same, from a peer that has shown the chain `carrier`.
+    pub(crate) fn note_carried(&self, facts: &[Fact], carrier: Option<Subtree>) {
         let revocations = facts.iter().filter_map(Fact::revocation).cloned().collect_vec();
         let verified = self.verify(&revocations).into_iter().flatten().collect_vec();
-        self.note_declined(FactSource::Peer, verified.iter().map(|fact| &**fact));
+        let mut entries = self.entries_for(FactSource::Peer, verified.iter().map(|fact| &**fact));
+        entries.iter_mut().for_each(|entry| entry.carrier = carrier.clone());
+        self.keep(entries);
     }
 
     /// Keeps the revocations of a group that a full disk has declined, if the group has a valid live enrollment of
@@ -156,33 +173,28 @@ impl Ledger {
         self.charter.as_charter().is_some_and(|charter| validity::is_proved(charter, fact))
     }
 
-    /// Stops every yes for the key of `revocation`, and returns its first subtree. `None` if the store has no use
-    /// for it.
-    fn decline(&self, view: &View, why: Why, revocation: &Fact) -> Result<Option<Subtree>> {
-        let key = revocation.revoked_key().expect("only revocations are declined");
-        if view.is_revoked(&key)? {
-            return Ok(None);
-        }
-        let subtree = view.first_subtree(&key)?.or((why >= Why::Declined).then(Subtree::default));
-        if let Some(subtree) = &subtree {
-            Arc::make_mut(&mut self.declined.lock()).insert(key, subtree.clone(), view)?;
-        }
-        Ok(subtree)
-    }
-
     fn keep(&self, new: Vec<Entry>) {
         if new.is_empty() {
             return;
         }
         self.renew_seals();
         self.change_spare(|entries| {
-            let evicted = new.into_iter().filter_map(|entry| entries.insert(entry, self.spare.cap));
+            let evicted = new.into_iter().filter_map(|entry| entries.insert(entry));
             let evicted = evicted.filter_map(|entry| entry.content.key()).collect_vec();
-            Arc::make_mut(&mut self.declined.lock()).forget_spare(&evicted);
+            self.follow_spare(entries, &evicted);
         })
         .unwrap_or_else(|error| tracing::error!(%error, "could not keep a revocation in the spare room"));
         self.spare.due_at.store(0, Ordering::Relaxed);
         self.store().notify();
+    }
+
+    fn follow_spare(&self, entries: &Entries, evicted: &[Key]) {
+        let keys: BTreeSet<Key> = entries.list.iter().filter_map(|entry| entry.content.key()).collect();
+        let dropped = entries.dropped(&keys);
+        // In one step, or a question could find an evicted key in neither place.
+        let mut declined = self.declined.lock();
+        Arc::make_mut(&mut declined).forget_spare(evicted);
+        Arc::make_mut(&mut declined).follow_spare(keys, dropped);
     }
 
     /// Applies `change`, has the answers follow it, and then the file.
@@ -192,9 +204,12 @@ impl Ledger {
             self.is_proved(fact) && self.verify(std::slice::from_ref(fact)).iter().all(|fact| fact.is_ok())
         };
         let loaded = if entries.is_loaded { Ok(()) } else { entries.load(is_sound) };
+        // In this order, a repair that comes between can only widen the mark.
+        if let Ok(view) = self.store().view() {
+            (entries.generation, entries.lineage) = (view.generation(), self.store().lineage());
+        }
         change(&mut entries);
-        let keys = entries.list.iter().filter_map(|entry| entry.content.key());
-        Arc::make_mut(&mut self.declined.lock()).follow_spare(keys.collect(), entries.inherited.as_ref());
+        self.follow_spare(&entries, &[]);
         let is_unread = |entry: &Entry| !entry.is_examined && matches!(entry.content, Content::Packed(..));
         let has_unexamined = !entries.is_loaded || entries.list.iter().any(is_unread);
         self.spare.has_unexamined.store(has_unexamined, Ordering::Release);
@@ -261,8 +276,11 @@ impl Ledger {
     }
 
     pub fn spare_needs_maintenance(&self) -> bool {
-        self.options.clock.uptime().as_secs() >= self.spare.due_at.load(Ordering::Relaxed)
-            && self.store().view().is_ok()
+        let reviewed_up_to = self.spare.reviewed_up_to.load(Ordering::Relaxed);
+        self.store().view().is_ok_and(|view| {
+            self.options.clock.uptime().as_secs() >= self.spare.due_at.load(Ordering::Relaxed)
+                || (reviewed_up_to != NEVER && reviewed_up_to != view.end())
+        })
     }
 
     /// A meeting hands over only what is in the store, and may begin before maintenance has noticed that there is room.
@@ -277,10 +295,13 @@ impl Ledger {
     pub fn maintain_spare(&self) -> bool {
         let retry_at = (self.options.clock.uptime() + RETRY_AFTER).as_secs();
         self.spare.due_at.store(NEVER, Ordering::Relaxed);
-        if !self.spare.entries.lock().has_work() {
+        let waits_for_facts = self.spare.entries.lock().waits_for_facts();
+        let end = self.store().view().ok().filter(|_| waits_for_facts).map_or(NEVER, |view| view.end());
+        self.spare.reviewed_up_to.store(end, Ordering::Relaxed);
+        if !waits_for_facts && !self.spare.entries.lock().has_work() {
             return false;
         }
-        let stored = self.store_spare();
+        let stored = self.review_mark().and_then(|()| self.store_spare());
         let has_failed = matches!(stored, Err(StoreError::Full | StoreError::Io(_)));
         self.spare.has_failed.store(has_failed, Ordering::Relaxed);
         // On a tight disk it would take the room that is kept for revocations.
@@ -290,7 +311,7 @@ impl Ledger {
                 entries.renew();
             }
         });
-        if self.spare.entries.lock().has_work() {
+        if self.spare.entries.lock().has_work() || stored.is_err() {
             self.spare.due_at.fetch_min(retry_at, Ordering::Relaxed);
         }
         if let Err(error) = &stored {
@@ -302,12 +323,39 @@ impl Ledger {
         stored.unwrap_or(false)
     }
 
+    /// Widens the mark to the whole network if the store has lost what told the marked keys from the others.
+    fn review_mark(&self) -> Result<()> {
+        self.spare_contents()?;
+        let (mark, view) = (self.spare.entries.lock().mark.clone(), self.store().view()?);
+        let (is_caught_up, lineage) = (self.store().is_caught_up(), self.store().lineage());
+        let has_lost_uncopied = match mark.uncopied {
+            Some((key, then)) => !view.is_revoked(&key)? || (then != lineage && !is_caught_up),
+            None => false,
+        };
+        let mut entries = self.spare.entries.lock();
+        if has_lost_uncopied || (mark.has_subtrees() && !is_caught_up) {
+            entries.mark.add(&Subtree::default(), lineage);
+        }
+        entries.mark.uncopied.take_if(|_| has_lost_uncopied);
+        entries.may_have_lost_uncopied = false;
+        Ok(())
+    }
+
+    /// Takes the operator's word that the device has been given all that the marked subtrees stand for.
+    pub(crate) fn clear_marked_subtrees(&self) -> Result<()> {
+        self.review_mark()?;
+        if !self.spare.entries.lock().mark.has_subtrees() {
+            return Ok(());
+        }
+        self.change_spare(|entries| entries.mark.clear_subtrees())
+    }
+
     fn store_spare(&self) -> Result<bool> {
         let (contents, view) = (self.spare_contents()?, self.store().view()?);
         let (is_confirmed, mut due, mut sorted) = (self.store().is_confirmed(), Vec::new(), Vec::new());
         for content in &contents {
             let Content::Revocation(why, fact) = content else { continue };
-            let subtree = self.decline(&view, *why, fact)?;
+            let subtree = subtree_at_stake(&view, *why, fact)?;
             if subtree.is_some() && *why == Why::Uncopied {
                 // It has probably lost more than that.
                 self.store().mark_lost_facts(&view)?;
@@ -339,7 +387,10 @@ impl Ledger {
         }
 
         // Taken before the view, so that a commit which drops one meanwhile is not overlooked.
-        let had_dropped_uncopied = self.spare.entries.lock().has_dropped_uncopied;
+        let (mark, bare_keys) = {
+            let entries = self.spare.entries.lock();
+            (entries.mark.clone(), entries.bare_keys.places.keys().copied().collect_vec())
+        };
         let (now, mut done) = (self.store().view()?, Vec::new());
         let is_copied = self.is_copied(&now)?;
         for (content, subtree) in sorted {
@@ -350,18 +401,26 @@ impl Ledger {
                 done.push(content);
             }
         }
-        // Catching up needs room, and until there is some only the marked subtrees are refused.
-        let inherited = self.spare.entries.lock().inherited.as_ref().map(|subtrees| subtrees.to_vec());
-        let starts_over = inherited.is_some() && !self.store().is_low_on_space();
+        let mut keys_done = Vec::new();
+        for bare in bare_keys {
+            let is_done = match now.is_revoked(&bare.key)? {
+                true => is_copied,
+                false => bare.is_unsorted && is_confirmed && now.first_subtree(&bare.key)?.is_none(),
+            };
+            keys_done.extend(is_done.then_some(bare));
+        }
+        // Catching up needs room, and until there is some it gives no yes.
+        let starts_over = mark.has_lost && !self.store().is_low_on_space();
         if starts_over {
             tracing::warn!("a revocation could not be kept, so this device has to catch up again");
             self.store().mark_lost_facts(&now)?;
         }
         let mut entries = self.spare.entries.lock();
         entries.list.retain(|entry| !done.contains(&&entry.content));
-        entries.has_dropped_uncopied &= !(had_dropped_uncopied && is_copied);
-        entries.inherited.take_if(|subtrees| starts_over && Some(subtrees.to_vec()) == inherited);
-        Ok(now.end() > view.end() || !done.is_empty() || starts_over)
+        keys_done.iter().for_each(|key| entries.bare_keys.remove(key));
+        entries.mark.uncopied.take_if(|latest| is_copied && Some(*latest) == mark.uncopied);
+        entries.mark.has_lost &= !starts_over;
+        Ok(now.end() > view.end() || !done.is_empty() || !keys_done.is_empty() || starts_over)
     }
 
     /// Writes the file again, in case it was lost or damaged.
@@ -370,6 +429,15 @@ impl Ledger {
             tracing::warn!(%error, "could not write the spare room for revocations again");
         }
     }
+}
+
+/// The first subtree of the key of `revocation`. `None` if the store has no use for it.
+fn subtree_at_stake(view: &View, why: Why, revocation: &Fact) -> Result<Option<Subtree>> {
+    let key = revocation.revoked_key().expect("only revocations are declined");
+    if view.is_revoked(&key)? {
+        return Ok(None);
+    }
+    Ok(view.first_subtree(&key)?.or((why >= Why::Declined).then(Subtree::default)))
 }
 
 fn is_revoked(view: &View, content: &Content) -> Result<bool> {

@@ -15,12 +15,7 @@ fn assert_no_yes_on_its_own_word(net: &Network, restored: &Device) {
     assert_no_yes(restored, stolen);
 }
 
-/// Such a backup shares the log and the second copy with the device, but only until those are written anew.
-#[test]
-fn a_backup_made_of_hard_links_is_noticed() {
-    let net = Network::new();
-    let home = Home::of(&net, &net.teams[0][4]);
-    let device = home.first_start();
+fn back_up_with_hard_links(home: &Home) {
     for folder in ["store", "store.revocations"] {
         let backup = home.path("backup").join(folder);
         fs::create_dir_all(&backup).unwrap();
@@ -31,6 +26,50 @@ fn a_backup_made_of_hard_links_is_noticed() {
                 .unwrap();
         }
     }
+}
+
+/// The process is killed at any step of renewing the seals. It then takes the revocation, and the backup comes back.
+#[test]
+fn no_kill_lets_a_backup_made_of_hard_links_pass() {
+    let net = Network::new();
+    for changes in 0..16 {
+        let home = Home::of(&net, &net.teams[0][4]);
+        let device = home.first_start();
+        back_up_with_hard_links(&home);
+        home.faults.lock().killed_after = Some(changes);
+        device.add_facts(&[net.depose(2)]).ok();
+        drop(device);
+        home.heal();
+        give(&home.start(), &[net.depose(2)]);
+        home.remove("home");
+        fs::rename(home.path("backup"), home.path("home")).unwrap();
+        assert_no_yes_on_its_own_word(&net, &home.start());
+    }
+}
+
+#[test]
+fn a_backup_from_before_a_carriers_call_during_a_repair_is_noticed() {
+    let net = Network::new();
+    let home = Home::of(&net, &net.teams[0][4]);
+    drop(home.first_start());
+    fs::remove_file(home.path("home/store/head")).unwrap();
+    let device = home.start();
+    home.copy("home", "backup");
+    net.meet(&device, &net.device(&net.root, &[net.depose(2)]), 30.0);
+    drop(device);
+    home.copy("backup", "home");
+    let restored = home.start();
+    maintain(&restored);
+    assert_no_yes_on_its_own_word(&net, &restored);
+}
+
+/// Such a backup shares the log and the second copy with the device, but only until those are written anew.
+#[test]
+fn a_backup_made_of_hard_links_is_noticed() {
+    let net = Network::new();
+    let home = Home::of(&net, &net.teams[0][4]);
+    let device = home.first_start();
+    back_up_with_hard_links(&home);
     give(&device, &[net.depose(2)]);
     drop(device);
     home.remove("home");

@@ -53,7 +53,6 @@ fn control_a_key_whose_revocation_waits_in_the_spare_gets_no_meeting() {
 }
 
 #[test]
-#[should_panic(expected = "a thief got a meeting")] // Known issue: bug 3.
 fn nor_does_one_that_the_spare_has_dropped() {
     assert!(!one_gets_a_meeting_of(300), "a thief got a meeting");
 }
@@ -81,7 +80,6 @@ fn control_a_carriers_three_revocations_are_taken_during_a_repair() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 7.
 fn and_so_are_ten() {
     meet_during_a_repair_a_carrier_of(10);
 }

@@ -1,0 +1,99 @@
+//! The **bare keys**: those whose revocations were checked, and for which the spare has no slot.
+//!
+//! A key alone cannot be passed on, but it is enough to refuse by. It stays until its revocation has come again.
+
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
+
+use crate::fact::Key;
+use crate::store::Subtree;
+
+/// Strangers share one place in the tree, as deep as a team's device.
+const STRANGERS_DEPTH: usize = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct BareKey {
+    pub key: Key,
+    /// A peer sent its revocation while the store could not tell whether it is known.
+    pub is_unsorted: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Place {
+    /// Its first subtree, if that is known and it was added in this run.
+    pub subtree: Option<Subtree>,
+    /// `None` stands for all strangers.
+    payers: Vec<Option<Key>>,
+    pub slot: Option<usize>,
+    pub is_durable: bool,
+    /// It has never been written.
+    pub is_new: bool,
+}
+
+#[derive(Default)]
+pub(super) struct BareKeys {
+    pub places: BTreeMap<BareKey, Place>,
+    /// How many places this run has given to each key and those below it.
+    charges: HashMap<Option<Key>, usize>,
+}
+
+impl BareKey {
+    pub fn encode(&self) -> Vec<u8> {
+        [&self.key.0[..], &[self.is_unsorted.into()]].concat()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (key, [is_unsorted]) = bytes.split_first_chunk()? else { return None };
+        Some(Self { key: Key(*key), is_unsorted: *is_unsorted != 0 })
+    }
+}
+
+impl BareKeys {
+    pub fn load(&mut self, key: BareKey, slot: usize) {
+        let place = self.places.entry(key).or_default();
+        (place.slot, place.is_durable, place.is_new) = (Some(slot), true, false);
+    }
+
+    pub fn place_of(&self, key: BareKey) -> Option<&Place> {
+        self.places.get(&BareKey { is_unsorted: false, ..key }).or(self.places.get(&key))
+    }
+
+    /// Returns whether it has a place. That is charged to the keys of `payer`, or without one to the strangers.
+    ///
+    /// As in the disk's reserve, a key fits while more places are left than its payers have taken. So a thief
+    /// leaves as many for those beside it as it takes.
+    pub fn insert(
+        &mut self,
+        key: BareKey,
+        subtree: Option<&Subtree>,
+        payer: Option<&Subtree>,
+        cap: usize,
+    ) -> bool {
+        if self.place_of(key).is_some() {
+            return true;
+        }
+        // Nearly every key has the same root, so charging that would only waste places.
+        let payers = match payer {
+            Some(chain) => chain.iter().skip(1).copied().map(Some).collect(),
+            None => vec![None],
+        };
+        let taken: usize = payers.iter().filter_map(|payer| self.charges.get(payer)).sum();
+        if self.places.len() + taken * if payer.is_some() { 1 } else { STRANGERS_DEPTH } >= cap {
+            return false;
+        }
+        payers.iter().for_each(|payer| *self.charges.entry(*payer).or_default() += 1);
+        self.places
+            .insert(key, Place { subtree: subtree.cloned(), payers, is_new: true, ..Place::default() });
+        true
+    }
+
+    pub fn remove(&mut self, key: &BareKey) {
+        for payer in self.places.remove(key).into_iter().flat_map(|place| place.payers) {
+            if let Entry::Occupied(charge) = self.charges.entry(payer).and_modify(|charge| *charge -= 1)
+                && *charge.get() == 0
+            {
+                charge.remove();
+            }
+        }
+    }
+}
