@@ -76,3 +76,8 @@ A thief on a tight disk can leave bare keys and a mark in its own subtree. Until
 
 Room that is fixed cannot tell any number of revoked keys from the others. So a key under a mark may still get a meeting: refusing the whole subtree would shut out its honest carriers, and with them the cure.
 A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. A damaged slot, bare key or mark still leads only to a catching up. Neither has a test.
+
+### The seals' last mends
+
+`49f37b3` renews the seals before the spare takes a revocation, and spoils a seal that a backup shares by a hard link. Two attacks on that gave no wrong yes: a kill at each of the first 16 changes to the disk while a hard-linked seal is renewed, and a backup from before a carrier's call during a repair (`thieves/seals/restores.rs`).
+A power loss before the spoilt seal reaches the disk was not tried, and that write is not synced. `4db54c6` and `62da296` do not touch the spare or the second copy.

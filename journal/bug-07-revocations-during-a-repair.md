@@ -48,6 +48,7 @@ Those can be checked without the store, so one that finds no slot [leaves its ke
 Keeping the announcement's sketch was rejected: anyone with the members' secret could name any key in it. Asking by a `Refuse` would reach earlier releases too, but they would report that they are not trusted.
 
 Tests: `and_so_are_ten` and `…_after_a_thiefs_junk`, unchanged, and `a_thiefs_calls_during_a_repair_crowd_out_no_carrier` in `thieves/spare_overflow.rs`.
+Seed 95002920 then failed: the key of a stranger's revocation stayed in memory after that was dropped, and once it was enrolled the device was no full witness until a restart. The key now goes with its revocation (`…_leaves_no_doubt_behind`).
 
 ### Tests that were replaced
 

@@ -209,3 +209,16 @@ fn a_start_that_cannot_copy_a_revocation_keeps_it_in_the_spare() {
     scene.copy.make_room();
     assert!(is_revoked(&scene.start(), scene.stolen()));
 }
+
+/// A sound device drops such a revocation too. Only its key stayed, until a restart, with nothing to store.
+#[test]
+fn a_strangers_revocation_that_came_during_a_repair_leaves_no_doubt_behind() {
+    let scene = Tablet::new();
+    let (net, tablet) = (&scene.net, scene.damaged("index-"));
+    let stranger = net.enroll(&net.teams[0][0], Role::Device);
+    let news = [stranger.enrollment(), net.revoke(&net.teams[0][0], &stranger)];
+    meet(&device(net, &net.teams[0][0], &news), &tablet);
+    maintain(&tablet);
+    give(&tablet, &news[..1]);
+    assert!(tablet.ledger().unvouched_subtrees(tablet.trust().unwrap().view()).unwrap().is_empty());
+}

@@ -190,7 +190,9 @@ impl Entries {
                     self.mark.join(mark);
                 }),
                 SMALL_SLOTS_HEAD => Some(()),
-                SPARE_SLOTS.. => BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, slot)),
+                _ if slot > SMALL_SLOTS_HEAD => {
+                    BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, slot))
+                }
                 _ => Content::decode(&bytes, &is_sound)
                     .map(|content| self.list.push(Entry { slot: Some(slot), ..Entry::new(content, None) })),
             });

@@ -188,13 +188,10 @@ impl Ledger {
         self.store().notify();
     }
 
-    fn follow_spare(&self, entries: &Entries, evicted: &[Key]) {
+    fn follow_spare(&self, entries: &Entries, gone: &[Key]) {
         let keys: BTreeSet<Key> = entries.list.iter().filter_map(|entry| entry.content.key()).collect();
         let dropped = entries.dropped(&keys);
-        // In one step, or a question could find an evicted key in neither place.
-        let mut declined = self.declined.lock();
-        Arc::make_mut(&mut declined).forget_spare(evicted);
-        Arc::make_mut(&mut declined).follow_spare(keys, dropped);
+        Arc::make_mut(&mut self.declined.lock()).follow_spare(keys, dropped, gone);
     }
 
     /// Applies `change`, has the answers follow it, and then the file.
@@ -392,7 +389,7 @@ impl Ledger {
             (entries.mark.clone(), entries.bare_keys.places.keys().copied().collect_vec())
         };
         let (now, mut done) = (self.store().view()?, Vec::new());
-        let is_copied = self.is_copied(&now)?;
+        let (is_copied, mut strangers) = (self.is_copied(&now)?, Vec::new());
         for (content, subtree) in sorted {
             let is_revoked = is_revoked(&now, content)?;
             let is_of_stranger =
@@ -400,14 +397,15 @@ impl Ledger {
             if (is_revoked && is_copied) || is_of_stranger {
                 done.push(content);
             }
+            strangers.extend(content.key().filter(|_| is_of_stranger));
         }
         let mut keys_done = Vec::new();
         for bare in bare_keys {
-            let is_done = match now.is_revoked(&bare.key)? {
-                true => is_copied,
-                false => bare.is_unsorted && is_confirmed && now.first_subtree(&bare.key)?.is_none(),
-            };
-            keys_done.extend(is_done.then_some(bare));
+            let is_revoked = now.is_revoked(&bare.key)?;
+            let is_of_stranger =
+                !is_revoked && bare.is_unsorted && is_confirmed && now.first_subtree(&bare.key)?.is_none();
+            keys_done.extend(((is_revoked && is_copied) || is_of_stranger).then_some(bare));
+            strangers.extend(is_of_stranger.then_some(bare.key));
         }
         // Catching up needs room, and until there is some it gives no yes.
         let starts_over = mark.has_lost && !self.store().is_low_on_space();
@@ -420,6 +418,7 @@ impl Ledger {
         keys_done.iter().for_each(|key| entries.bare_keys.remove(key));
         entries.mark.uncopied.take_if(|latest| is_copied && Some(*latest) == mark.uncopied);
         entries.mark.has_lost &= !starts_over;
+        self.follow_spare(&entries, &strangers);
         Ok(now.end() > view.end() || !done.is_empty() || !keys_done.is_empty() || starts_over)
     }
 
