@@ -25,7 +25,7 @@ Declining a fact ended only the agreements of that moment. A friend that held th
 ## Test
 
 `meetings/no_room/`: the scenes and the random search that showed the bug, and `lasting.rs`, `sponsors.rs` and `awaited.rs`. The simulator's check `Room` demands each refusal and allows no other, with four planted bugs: `answers-without-room`, `denies-without-room`, `answers-on-a-full-disk` and `cut-off-never-forgiven`.
-For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `denials.rs` and `…full_on_one_device_only…`; for point 5, `a_roster_is_not_held_back…` and the test after it; and for point 6, `measuring.rs`, in which 1,400 facts beyond an allowance took 50,361 reads, against 1,342 within one. Each was seen to fail without its fix.
+For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `denials.rs` and `…full_on_one_device_only…`; for point 5, `a_roster_is_not_held_back…` and the test after it; and for point 6, `measuring.rs`, in which 1,400 facts beyond an allowance took 50,361 reads, against 1,342 within one. Each was seen to fail without its fix. With the fixes, 3,000 fresh seeds of the simulator pass.
 
 ## What it cost
 
@@ -40,8 +40,9 @@ For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `d
 
 Each has a test that is expected to fail.
 
-- **A no for a subkey beyond the list** (`…more_subkeys_than_the_list_holds…` in `denials.rs`), or for one that a peer held back. This is forced. The device keeps a bounded number of bytes about a tablet, which can enroll any number of keys, so two sets of them must leave it in one state. For a key in one set only, it must deny both or refuse both.
+- **A no for a subkey beyond the list** (`…more_subkeys_than_the_list_holds…` in `denials.rs`). This is forced. The device keeps a bounded number of bytes about a tablet, which can enroll any number of keys, so two sets of them must leave it in one state. For a key in one set only, it must deny both or refuse both.
   If it never denies wrongly, a tablet can so make it refuse about almost any unknown key, which `a_stolen_tablet_stops_no_answer_outside…` forbids. The device that lacks the fact says no, never yes.
+  A peer that knows the tablet to be full holds its subkeys back, with the same result. For a few subkeys that is not forced: they could be sent as in point 5, at the price of sending a flood's junk again in every meeting, which `thieves/known_full.rs` forbids. The random search still ends in such a no in 2 of 150 seeds (15 and 83), which were not traced.
 - **A roster that the meeting never found is not awaited after a raise** (`…never_found_among_much_junk…` in `scenes.rs`). Where both sides are full and very much differs, the leader does not search. The same goes for the ninth roster. The device is behind, as after a cut meeting, until it meets a holder.
   This is not forced. It needs the rosters' spans of a left-out subtree to be reconciled by themselves, which was not tried.
 
