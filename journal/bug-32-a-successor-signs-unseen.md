@@ -31,7 +31,7 @@ No assertion changed. These callers of `take_over` now pass the plan's basis: `t
 `handover accept --yes` still took two things from a thief. Each has a test that failed first, in `cli/handover.rs`, and a test in `library/device/handover.rs`.
 
 - **A raise after the first takeover.** Consents come one by one, so a successor accepts several times. The terms that were signed already were left out of the next plan, so a thief's wider ones were the only ones, and passed. A key that has new terms is now listed with all of them.
-- **A dropped member put back.** The plan now names as `widened` each team in which the leaver's roster lists a key that another admin's last one lacks. The question points those out, and `--yes` refuses them. So an honest addition of that kind needs a terminal, or the API.
+- **A dropped member put back.** The plan now names as `widened` each team in which the leaver's roster lists a key that another admin's last one lacks. The question points those out, and `--yes` refuses them. So an honest addition of that kind needs a terminal, or the API. `accepting_puts_no_dropped_member_back_unasked` was seen to fail with that refusal taken out.
 
 A second check read these mends and ran their tests, and found no fault. The replaced tests only pass the basis.
 

@@ -13,7 +13,7 @@ The verifier asks again at the key's signature, and at each later record of the 
 Failing the handshake where tickets are issued was turned down by reading: a thief who offers no resumption gets none. An open connection still outlives a revocation, as the crate says.
 
 ## Test
-`test_console_time.py`, and `test_a_name_among_the_requests_does_not_act_on_the_terminal`. `tls::a_handshake_that_is_held_across_a_revocation_is_not_completed` failed before the ciphers were wrapped. `nor_is_one_that_either_end_holds_…` holds it at every seventh byte, beside an honest handshake on the same thread.
+`test_console_time.py`, and `test_a_name_among_the_requests_does_not_act_on_the_terminal`. `tls::a_handshake_that_is_held_across_a_revocation_is_not_completed` failed before the ciphers were wrapped. `nor_is_one_that_either_end_holds_…` holds it at every seventh byte, beside an honest handshake on the same thread. Both fail if the decrypter does not ask.
 
 ## What it cost
 A console is not kept open across a rescue's restart if that also upgrades the program from an earlier release.
