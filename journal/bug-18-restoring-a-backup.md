@@ -16,7 +16,7 @@ The Android library's manifest turns backups off, and [the bindings' page](../do
 
 ## What it cost
 An Android app that wants backups must override the manifest, and then keep the folder in `noBackupFilesDir`.
-Nothing has run on a phone. From Android 12 on, the manifest does not stop a transfer to a new phone: only that folder does.
+The manifest is only read by that test: it has not been through Android's build tools. Nothing has run on a phone. From Android 12 on, the manifest does not stop a transfer to a new phone: only that folder does.
 A restore by other commands, or onto a new disk, has no second copy to keep. That is bug 17.
 
 ## The independent check

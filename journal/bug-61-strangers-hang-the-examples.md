@@ -10,7 +10,7 @@ The meeting has a deadline, but the code around it had none.
 `meet_over_tcp` closes the link 2 s after the meeting. The Bluetooth app gives opening a channel 10 s, and sending 30 s. Android's listener goes on until it is closed.
 
 ## Test
-`test_natural_use.TheGuide`, and `clients/bluetooth/tests/test_strangers.py`. The change for Android has no test, and was not compiled.
+`test_natural_use.TheGuide`, and `clients/bluetooth/tests/test_strangers.py`. The change for Android has no test of its own. It compiles against Android 10's sources and uses only its public API, by the Kotlin steps of `scripts/platforms/android`. It was not run on a phone.
 
 ## What it cost
 Nothing.
