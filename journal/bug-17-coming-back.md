@@ -19,11 +19,20 @@ It is made anew at each start and before each commit with a revocation, so every
 | another boot or mount, no seal, or a new store | gives no yes about a key for which only its own branch has vouched. Its own chain is exempt | complete meetings have vouched for every key. Such a meeting must have [shown](bug-14-late-enrollments.md) the key |
 | the seal is another file's, or the store was wiped | has lost its past: it doubts the keys common to all its witnesses' chains, and is no witness. Its own key and root are exempt, and all its own chain if its second copy is whole and sealed | none is left, or a vouched bundle or snapshot |
 
+**Passing a word on does not make it two** (`meeting/hearsay.rs`). A device that has caught up tells its peer which keys all its witnesses had in common, in an optional message that an earlier release skips.
+
+- A fresh key keeps those keys in its seal. A peer that has lost its past counts them as part of that witness's chain. A further root leaves out the other roots, or three roots alone could not bring a wiped one back.
+- Two devices in doubt whose second copies are both whole and sealed narrow each other's doubts, like any witness.
+- A device in doubt keeps the one device fresh that has caught it up, if that one is confirmed and waits for no second word.
+
+**A snapshot or a bundle is one word too.** A device with no past that takes one keeps the signer's chain in its seal, and those keys are not exempt as its own chain. Its own key and root still are.
+That does not apply to a fresh key, to a snapshot of the same machine, or if the old store or the second copy was whole. The bindings say that a key is fresh by `provision(fresh_key=…)`.
+
 `declare-current` is the operator's word that nothing was forgotten. It is the way out where no witness would do. After a wipe or a restore that word may be false, so there the refusal names a snapshot.
 
 ## Test
 
-`thieves/comeback/`, `thieves/wrong_yes/wiped.rs` and `processes/test_comeback.py`, which showed it; `thieves/seals/`, for false alarms, boots and failing disks.
+`thieves/comeback/`, `thieves/wrong_yes/wiped.rs` and `processes/test_comeback.py`, which showed it; `comeback/{hearsay,mass_loss}.rs`, whose three tests of the new rules failed with `Hearsay` switched off; `thieves/seals/`, for false alarms, boots and failing disks.
 The simulator's disks get a new mount at each power loss and restore, and `CatchingUp` allows no yes on one possible thief's word. The planted bug is `no-second-word`. Its disks have no inode numbers, so only the tests on real folders see a copy.
 
 ## What it cost
@@ -31,7 +40,11 @@ The simulator's disks get a new mount at each power loss and restore, and `Catch
 - After a boot a device refuses about its first witness, and the teams that witness can sign for, until it meets a second. Two devices that are alone may need `declare-current` after each boot.
 - Only Android, and Linux from 6.8, name their mounts, and only ext4, F2FS, XFS, Btrfs, tmpfs and overlayfs are taken to keep inode numbers. Elsewhere every start counts as a boot. Nothing was run on Android or Apple's systems.
 - A folder that is moved to another disk must catch up again.
-- The lab lays its nodes out and declares them current, and the checker's kit has no seals. So the lab's scenarios do not show the refusals after a boot.
+- The lab declares its nodes current, as a fleet that has been running. `meetsync-lab run --after-boot` does not. With it, `every-event` has 4 more refusals and `demo` 1, each against an `expect`, and `stolen-tablet` and `revocation-forms` have none. No answer was wrong. The scenarios with 3 million facts were not played so.
+- A fresh key that has had one witness no longer confirms a wiped device about that witness. In a fleet of just those three, it takes a snapshot.
+- An app that provisions fresh keys must now say so, or a team that is alone refuses about its admin.
+- A tablet with a new disk that is provisioned within its own branch refuses about that branch until it meets another, or is declared current.
+- `Hearsay` is 4 bytes and 32 for each key, in the meetings of a device that has had one branch's word. The seal has two more fields.
 - Four more syncs for a commit with a revocation, and for a start. That was not timed.
 
 ### What is left
@@ -44,10 +57,13 @@ So **each honest set-up that must get a yes by itself has a twin that gets a wro
 - two stolen keys, whose twin is two honest witnesses;
 - a restored folder and an honest witness that has not heard.
 
-The strict check's scenes `old-folder-thief`, `new-disk-thief`, `former-sponsor-new-disk` and `fresh-key` no longer get a yes for the thief, and `two-restored` holds. The four still break B7 or B13, because the device meets the thief, and answers about *other* keys on its word. Their twin is an honest first witness.
-`one-branch` still ends in refusals, since the scene does not run `declare-current`.
+The strict check's scenes `old-folder-thief`, `new-disk-thief`, `former-sponsor-new-disk` and `fresh-key` no longer get a yes for the thief, and `two-restored` and `one-branch` hold. The four still break B7 or B13, because the device meets the thief, and answers about *other* keys on its word. Their twin is an honest first witness.
+Precisely: in each, the device holds nothing that names the thief, and the thief sends what an honest admin with no news would. So the meeting (B7), the answers about other keys (B7, B13) and being a witness afterwards (B14, only a fresh key is) happen in the scene if they happen in its twin.
+To refuse the meeting would be to refuse every first meeting. To answer nothing before a second witness would only move the twin, to a thief and one device that has not heard, and a wiped device beside one honest branch would refuse everything for good.
 
-Two more in `limits.rs` are not forced, and were not fixed: a snapshot by the thief of the device's own admin, and a fresh key that repeats as a witness what the thief told it.
+**An original folder that is used again after its copy** is forced too, unless every start counts as a boot. The copy may have run on another machine, so the original's bytes, inode numbers and mount are those of a plain restart, and the thief sends what an honest peer would.
+If every start counted as a boot, two devices that are alone would need the operator after each restart of the app.
+
 Not tried: a rollback with no new mount, as of a virtual machine; two backups from before there were seals; a device with no second disk, whose copied folder counts only as a boot.
 
 ## Tests that were replaced
@@ -63,6 +79,9 @@ Not tried: a rollback with no new mount, as of a virtual machine; two backups fr
 | `checker/judge`: `freshness.py`, `reasons.py`, `snapshots.py`; one row of `checker/tests/test_limits.py` | Any key on the own chain had to confirm, and a confirmed or new device could never say `unconfirmed` | Only with a whole second copy. The refusal must name a key on a witness's chain, and ends with a complete meeting outside it. The judge does not know of mounts, so it allows that after every start |
 | the lab's `a_wipe_leaves_no_copy_…`, and line 55 of `scenarios/every-event.jsonl` | A node that had lost both copies was confirmed by its own admin, and a restored node was a witness | It must refuse, and say yes for its root once it has met a true witness |
 | the set-up of the `compaction` and `requests` drills | They start from copied folders, which now count as restored. Each compacted store was whole, but had not caught up, and the verifier refused as `not_caught_up` | `declare-current` follows each copy. Their kills, timing and judges are the same. The witness of `requests` is put back on purpose, so that it lacks the revocations. With that alone, both passed 8 kills at `df9cebb`. An independent check found them as strict: no store is declared current after a kill. A compacted store that had to catch up after its kill was caught, and so was a verifier that was put back and declared current, for each of its datagrams |
+| the simulator's `Freshness`, `CatchingUp` and `Progress`, for `Hearsay` and snapshots | Only a confirmed peer kept a device fresh; a first witness's branch stayed doubted until the device was confirmed; the own chain never waited | A peer in doubt keeps a confirmed device fresh if its last doubted key is that device's, and is no second word. After a fresh key's `Hearsay`, that witness need not confirm, and a second may clear the first. Keys on the chain of a snapshot's signer may wait. **Stricter:** once the wait has been seen to end, only a new mount or a failing disk excuses `unconfirmed` |
+| `checker/judge`: `readiness.py`, `freshness.py`, `snapshots.py`; the lab's `witnessed` | The same, and only a confirmed peer could confirm | The same. Two devices that have caught up and may have whole second copies may confirm each other. **Stricter:** no wait after a plain restart with a seal that names its mount, and no excuse for a compaction |
+| `meetings/honest_teams.rs`: `a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome` | Its tablets were opened as wiped ones, and so did the very same as the victim of `a_snapshot_by_the_thief_of_its_own_admin` | They are provisioned as the fresh keys that they are. The assertion is the same |
 | `test_bindings.py`: `test_a_wiped_device_doubts_…`, `test_a_device_follows_a_handover_by_itself` | A new device took its first witness's word about that witness | The first expects the refusal, and a yes after `declare_current`. The second meets the root once before it consents |
 
 ## The independent check
@@ -82,20 +101,26 @@ These broke, and were mended. The mends have had no check of their own.
 | Seed 72001845: the simulator still forbade a first witness to confirm under a second sponsor, though another witness had vouched for it | It allows that, and only that | the seed |
 
 **The argument holds** for two images, and for a witness that has not heard. It also covers two devices that start from one old snapshot, whose twin is a fleet that starts from a stick.
-For the thief of the own admin, and for an old bundle in a network of two, it holds only because a lone team and a first pair must answer without an operator. These are expected failures, and so are two that are not forced:
+For the thief of the own admin, and for an old bundle in a network of two, it holds only because a lone team and a first pair must answer without an operator. These are expected failures. So is a thief that brings its own enrollment after the wait has ended, if no witness held that enrollment: the witness held the revocation, so that is [bug 13](bug-13-revocations-left-behind.md).
 
-- an original folder that is used again after the device has gone on in a copy of it. Only counting every start as a boot would prevent that;
-- a thief that brings its own enrollment after the wait has ended, if no witness held that enrollment.
-
-When all confirmed devices that are left lie below one key, the others stay unconfirmed until one is provisioned from a snapshot. The strict check's fleet can end so, since it does not do that.
-
-The replaced tests pinned the old rule, and their replacements were read and found as strict, but for these: the simulator and the history checker allow `unconfirmed` after any later start, so only `seals/boots.rs` holds that the wait ends; and `snapshots.py` still excuses a compaction, which no longer forgets anything.
+The replaced tests pinned the old rule, and their replacements were read and found as strict, but for two, which have been narrowed since: the judges allowed `unconfirmed` after any later start, and `snapshots.py` excused a compaction. That check did not cover `Hearsay`, the rule for snapshots, or what the judges have changed for them.
 
 A second check traced seeds 72001845 and 9000416. In both, a key confirms under its second sponsor only after another witness has vouched for it, which is what was promised. So the old check was wrong. Its replacement took any witness that had been heard at all, and now asks that the device lacks nothing which that witness owed it.
 Seed 91001451 showed a false refusal: a key was answered for, and then refused as `unconfirmed` once it had been a witness itself. The operator had added its admin's enrollment during a meeting, so only the enrollment below counted as shown. The second word now follows the rule of [bug 14](bug-14-late-enrollments.md), that whoever held an enrollment held those above it. The seed is the test. Neither change has had a check of its own.
-Seed 112000602 is open, as [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md), and is an expected failure in the simulator's `seeds.rs`. A device names a team's roster, and refuses it as `unconfirmed` during a meeting with that team's admin. It failed before these changes too. It is a refusal and no wrong answer, and its cause was not traced.
 A third check agrees with the new `CatchingUp`. With a fault planted that lets a witness of the same branch confirm, it and the old check fail the same 114 of 1,000 seeds. That check found [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md).
 
 ## A fleet that refuses
 
-In the strict check's random faults, so many devices were wiped or restored that all the confirmed ones lay below one key. No meeting then confirms the rest. `d65c0dc` had that limit too, but its random run did not reach it, and both runs since this fix have. `declare-current` or a snapshot on one device ends it. `a_fleet_that_has_one_confirmed_tablet_left_recovers_by_meeting` shows it, and is expected to fail. The fix stays, since what it replaced was a yes for the thief.
+In the strict check's random faults, so many devices were wiped or restored that all the confirmed ones lay below one key. No meeting then confirmed the rest, and the last confirmed device had no witness and refused everything.
+
+Now that device answers again once it has caught another up. And the fleet comes back by meeting if two devices outside that branch have kept their second copies, as they do after a wipe, damage or an old store.
+
+**The rest is forced.** Let T be the last confirmed device, and let every device that it can reach have lost both copies. Take the run in which all meet, and the same run in which T had been revoked before the losses, by any key above it.
+No disk that takes part holds a trace of that, and T's thief sends what T would. So every device sees the same bytes in both, and a yes for T in the first is a yes for a thief, on its word alone, in the second. The same goes for each key above T, whose thief can enroll a T.
+`limits.rs` has the first run, as an expected failure, and `mass_loss.rs` the second. With one whole second copy the twin is a copy that has missed the revocation, which `seals/faults.rs` stages.
+So those devices refuse about that one chain, and go stale between their meetings with T. A snapshot or `declare-current` on one of them ends it.
+
+Two ways out were thought through and not built:
+
+- *A device in doubt is a witness for all but what it doubts.* It ends no doubt, since all doubt the same keys. And a wiped device that has met only a thief would keep others answering, which B14 forbids.
+- *A device that has met every member may stop doubting.* It has its list of members from the thief.

@@ -133,7 +133,7 @@ def may_concern_first_branch(history, call):
         return True
     above = {call.args["key"]}.union(*history.catalog.lineages(call.args["key"]))
     own = lineage(history.catalog, history.keys[call.run.device])
-    return any(first in above for _, first in call.run.readiness.first_branches) or call.staleness["branch"] in above.intersection(own[1:-1])
+    return any(first in above for _, first in call.run.readiness.first_branches) or call.staleness["branch"] in above.intersection([*own[1:-1], *history.items.fillable_keys])
 
 
 def may_lack_second_word(history, call):
@@ -147,8 +147,28 @@ def may_lack_second_word(history, call):
         if meeting.body["outcome"] == "complete" and meeting.end < call.start and not is_of_key(witness) and trust.trusted(history.keys[witness.device])
         and (key in catalog.roots or not may_be_enrolled_since(history, run, key, meeting))
     )
-    is_own = key in lineage(catalog, history.keys[run.device])
-    return concerns_it and not is_own and any(is_of_key(visit.peer) for visit in run.visits if visit.start <= call.end) and not any(others)
+    own = lineage(catalog, history.keys[run.device])
+    is_own = key in (own[0], own[-1]) or key in own and key not in provided_by(history, run)
+    return may_wait_for_second_word(history, run) and concerns_it and not is_own and any(is_of_key(visit.peer) for visit in run.visits if visit.start <= call.end) and not any(others)
+
+
+def provided_by(history, run):
+    """The keys on the chains of the devices from whose snapshots it was provisioned. Those are no word about themselves."""
+    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] < run.start)
+    sources = (item["source"] for item in events if item["event"] == "provisioned" and item["source"])
+    return {key for source in sources for key in lineage(history.catalog, history.keys[source])}
+
+
+def may_wait_for_second_word(history, run):
+    """Not if its seal said that the wait was over, and the daemon has only been restarted since a sound run in the same boot."""
+    timeline = history.timelines[run.device]
+    for item in reversed(timeline[:timeline.index(run)]):
+        if isinstance(item, Run):
+            is_sound = not item.is_old and not item.on_damage and item.tight_since == math.inf and any(call.body["confirmed"] for call in item.statuses())
+            return not (run.is_sealed and is_sound) or any(item.start < boot["t"] <= run.start for boot in history.boots)
+        if item.get("kind") not in ("kill", "stop", "pause", "cut", "backup"):
+            break
+    return True
 
 
 def meetings_with_witnesses(history, run):

@@ -101,6 +101,7 @@ class Run:
         self.death = self.stop = None
         self.linked_at = math.inf
         self.on_damage = False
+        self.is_sealed = False  # at its start, the store's seal named a mount in which it had had its second word
         self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
         self.readiness = None
         self.may_wait = frozenset()  # the notices that may be pending at some time in it
@@ -227,6 +228,7 @@ class History:
                     call.op, call.asked_as = "allowed", call.op
             elif kind == "start":
                 run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"], event.get("is_old", False))
+                run.is_sealed = event.get("is_sealed", False)
                 (self.runs if run.device else self.couriers).append(run)
                 if run.device:
                     self.timelines[run.device].append(run)

@@ -28,13 +28,27 @@ def work_out(history):
         run.readiness = EMPTY
     while sum(follow_disk(history, timeline) for timeline in history.timelines.values()):
         pass
+    for run in history.runs:  # an echo keeps a device fresh, but brings nobody any further
+        run.visits = [visit for visit in run.contacts if is_with_witness(history, visit) or may_be_echo(history, run, visit)]
+
+
+def is_with_witness(history, visit):
+    return visit.peer.readiness.confirmed <= visit.meeting.end + history.skew
+
+
+def may_be_echo(history, run, visit):
+    """The run is confirmed, and the peer has caught up from it alone, or from keys below it."""
+    own, time = lineage(history.catalog, history.keys[run.device]), visit.meeting.end + history.skew
+    is_above_peer = own[-1] in lineage(history.catalog, history.keys[visit.peer.device])
+    firsts = (first for since, first in visit.peer.readiness.first_branches if since <= time)
+    return run.readiness.confirmed <= visit.end and any(is_above_peer or first in own for first in firsts)
 
 
 def follow_disk(history, timeline):
     on_disk, copies, has_changed = PROVISIONED, {}, False
     for item in timeline:
         if isinstance(item, Run):
-            item.visits = [visit for visit in item.contacts if visit.peer.readiness.confirmed <= visit.meeting.end + history.skew]
+            item.visits = [visit for visit in item.contacts if is_with_witness(history, visit)]
             # Until it finds its damage, a device goes on as it was.
             readiness = advance(history, item, on_disk, item.answers("status"))
             has_changed |= readiness != item.readiness
@@ -66,6 +80,10 @@ def advance(history, run, start, statuses):
             firsts[first] = min(max(since, visit.caught_up_from, behind_at), firsts.get(first, math.inf))
     caught_up = min([start.caught_up, *firsts.values()])
     confirmed = math.inf if unconfirmed_at else start.confirmed
+    for visit in run.contacts:  # two devices that have caught up, and have whole second copies, can confirm each other
+        is_caught_up = visit.peer.readiness.caught_up <= visit.meeting.end + history.skew
+        if is_caught_up and visit.may_catch_up() and may_remember(history, run) and may_remember(history, visit.peer):
+            visits.append((visit, max(visit.start, visit.peer.readiness.caught_up, caught_up), branch(history, run, visit.peer)))
     for visit, since, second in visits:
         after_first = min([caught_up if second is None else math.inf, *(time for first, time in firsts.items() if first != second)])
         if max(after_first, unconfirmed_at) <= visit.end:
@@ -84,7 +102,20 @@ def doubted(history, run, peers):
     own = lineage(history.catalog, history.keys[run.device])
     exempt = own if surely_remembers(history, run) else [own[0], own[-1]]
     chains = [set(lineage(history.catalog, history.keys[peer.device])) for peer in peers]
-    return set.intersection(*chains) - set(exempt)
+    skipped = set.union(*chains).intersection(history.items.fillable_keys)  # by an earlier witness, at which it was full
+    return (set.intersection(*chains) | skipped) - set(exempt)
+
+
+def may_remember(history, run):
+    """Whether its second copy can be whole, and sealed as that of a confirmed device. A restore of both folders breaks the seal."""
+    remembers = False
+    for item in history.timelines[run.device]:
+        if isinstance(item, Run):
+            remembers |= item.readiness.confirmed < math.inf
+            if item is run:
+                return remembers and not run.is_old
+        elif item["event"] == "provisioned" or item.get("kind") == "new disk":
+            remembers = True
 
 
 def surely_remembers(history, run):

@@ -31,7 +31,7 @@ def check_unconfirmed(history, findings, device, time, witnesses, honest):
     if peers:
         common = doubted(history, runs[-1], peers)
         # Only the device knows who its first witness was if that one called. Its word can count against it.
-        if (doubt := statuses[-1]["partly_stale"]) and doubt["reason"] == "unconfirmed":
+        if (doubt := statuses[-1]["partly_stale"]) and doubt["reason"] == "unconfirmed" and doubt["branch"] not in history.items.fillable_keys:
             common &= {doubt["branch"]}
         findings.require(common, BY_MEETINGS, device, f"stays unconfirmed, after {sorted(peer.device for peer in peers)}")
 

@@ -16,6 +16,11 @@ QUIET_SECONDS = 0.1
 EAVESDROPPER = "127.0.0.2"
 
 
+def names_a_mount(seal):
+    """A seal begins with an optional mount."""
+    return seal.exists() and seal.read_bytes()[:1] == b"\x01"
+
+
 class Daemon(Api):
     def __init__(self, machine, folder, device=None, is_old=False):
         """Starts it, or else the earlier release. `device` is None for a courier, which only signs and is never judged."""
@@ -24,7 +29,7 @@ class Daemon(Api):
         self.cursors, self.ids = collections.deque([0], maxlen=20), []
         self.is_old, self.deaf_reader = is_old, None
         self.following = threading.Lock()
-        recorder.write("start", run=self.run, device=device, is_old=is_old)
+        recorder.write("start", run=self.run, device=device, is_old=is_old, is_sealed=names_a_mount(folder / "store" / "seal"))
         free = self.free_bytes()
         with open(machine.history / f"{device or f'{machine.index}-couriers'}.log", "ab") as log:
             command = [machine.old_program if is_old else machine.program, "--json", "--dir", folder, "serve", "--listen", "127.0.0.1:0"]

@@ -39,6 +39,9 @@ enum Command {
         /// Divide `at`, `wait` and `stale_after_s` by this, but never a meeting's length or link
         #[arg(long, value_name = "N", default_value_t = 1.0)]
         speed: f64,
+        /// Begin as if every node had just booted, so that each waits for a second word
+        #[arg(long)]
+        after_boot: bool,
         #[command(flatten)]
         paths: Paths,
     },
@@ -72,7 +75,7 @@ impl Paths {
     fn options(self, out: PathBuf, speed: Playback) -> Result<Options> {
         let program = self.meetsync.map_or_else(Program::beside_lab, |path| Program::at(&path))?;
         let cache = self.cache.map_or_else(Cache::of_user, |path| Cache::at(&path))?;
-        Ok(Options { out, speed, hosts: Hosts::only_this(), program, cache })
+        Ok(Options { out, speed, hosts: Hosts::only_this(), program, cache, after_boot: false })
     }
 }
 
@@ -90,13 +93,13 @@ fn execute(command: Command) -> Result<ExitCode> {
             Ok(conclude(&demo::run(&options)?, &options.out))
         }
         Command::Fleet(command) => fleet_commands::execute(command),
-        Command::Run { scenario: path, out, speed, paths } => {
+        Command::Run { scenario: path, out, speed, after_boot, paths } => {
             let (scenario, options) =
                 (Scenario::read(&path)?, paths.options(out, Playback { factor: speed, max_rate: None })?);
             for (line, field) in scenario.unknown_fields(&std::fs::read_to_string(path)?) {
                 eprintln!("warning: line {line}: `{field}` is unknown, and is ignored; check its spelling");
             }
-            play(&scenario, &options)
+            play(&scenario, &Options { after_boot, ..options })
         }
         #[cfg(target_os = "linux")]
         Command::Bench { benchmark, out, seed, paths } => {

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use meetsync::Provenance;
-use meetsync::fact::FactId;
+use meetsync::fact::{FactId, Key};
 use meetsync::platform::Folder;
 use meetsync_admin::SnapshotInfo;
 
@@ -29,13 +29,18 @@ pub(super) fn reporting_to(progress: Option<Arc<dyn Progress>>) -> impl FnMut(u6
 /// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on it.
 /// It counts as caught up only if a trusted device that had caught up signed the snapshot.
 /// If it fails, delete the folder before trying again.
-#[uniffi::export(default(progress = None, settings = None))]
+///
+/// Give `fresh_key` if the folder is for a key that has never had one, as with `Device.join`, and never after a wipe.
+/// The device then takes the snapshot's word about its own chain, and needs no second witness if a key above it
+/// signed the snapshot after its enrollment.
+#[uniffi::export(default(progress = None, settings = None, fresh_key = None))]
 pub fn provision(
     folder: String,
     snapshot: String,
     network: FactId,
     progress: Option<Arc<dyn Progress>>,
     settings: Option<Settings>,
+    fresh_key: Option<Key>,
 ) -> Result<()> {
     let source = Folder::read_only(Path::new(&snapshot));
     let source = Arc::new(source.map_err(|error| MeetsyncError::in_folder(&snapshot, &error))?);
@@ -43,7 +48,11 @@ pub fn provision(
         return Err(MeetsyncError::invalid("the snapshot is of another network; take one from this network"));
     }
     let (platform, settings) = (platform(&folder)?, Settings::resolve(settings));
-    meetsync::provision(&platform, source, Provenance::Outside, &settings, &mut reporting_to(progress))?;
+    let progress = &mut reporting_to(progress);
+    match fresh_key {
+        Some(key) => meetsync::provision_fresh_key(&platform, source, key, &settings, progress)?,
+        None => meetsync::provision(&platform, source, Provenance::Outside, &settings, progress)?,
+    };
     Ok(())
 }
 

@@ -227,6 +227,18 @@ class Stores(NetworkTest):
         with self.assertRaisesRegex(MeetsyncError.InvalidArgument, "damaged"):
             phone.add_facts(credentials[:-1])
 
+    def test_a_fresh_key_from_its_sponsors_snapshot_waits_for_no_second_word(self):
+        peer = self.join()
+        self.meet(peer, self.root)
+        for name, is_fresh in ("fresh", True), ("wiped", False):
+            signer, folder, snapshot = new_signer(), self.folder(name), self.folder(name + "-snapshot")
+            self.enroll(signer)
+            self.root.snapshot(snapshot)
+            provision(folder, snapshot, self.root.network(), fresh_key=signer.key() if is_fresh else None)
+            device = self.keep(Device.open(folder, signer, self.root.credentials(signer.key())))
+            self.meet(device, peer)
+            self.assertEqual(device.status().partly_stale is None, is_fresh)
+
     def test_a_device_is_provisioned_shut_down_and_opened_again(self):
         class Steps(Progress, list):
             def on_progress(self, done, in_all):

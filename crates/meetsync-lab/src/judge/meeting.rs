@@ -191,7 +191,17 @@ impl<'a> Observation<'a> {
     /// What a side may have agreed on with its peer. `None` if that cannot have been a witness.
     pub fn witnessed(&self, side: usize) -> Option<WitnessMeeting> {
         let (side, peer) = (&self.sides[side], &self.sides[1 - side]);
-        let is_witness = peer.catch_up == CatchUp::Confirmed && self.may_admit(side, peer);
+        // One that has caught up from this side alone is a witness for it, and for no other.
+        let is_echo = |branch| {
+            let catalog = &self.script.catalog;
+            let mut above = catalog.enrollments(side.key).flat_map(|fact| catalog.chain(fact));
+            side.catch_up == CatchUp::Confirmed && (branch == side.key || above.any(|key| key == branch))
+        };
+        let is_witness = match peer.catch_up {
+            CatchUp::Behind => false,
+            CatchUp::Unconfirmed { branch } => is_echo(branch),
+            CatchUp::Confirmed => true,
+        } && self.may_admit(side, peer);
         (is_witness && !self.traffic().bytes.contains(&0)).then(|| {
             let mut lacking = self.script.lacking(&side.after, &peer.before);
             if !peer.was_alone {

@@ -50,6 +50,8 @@ pub struct Options {
     pub hosts: Hosts,
     pub program: Program,
     pub cache: Cache,
+    /// The nodes begin as after a boot, and so wait for a second word. Otherwise they have been running.
+    pub after_boot: bool,
 }
 
 /// Hears of each event as it ends.
@@ -114,7 +116,7 @@ impl<'a> Part<'a> {
     }
 
     fn load(scenario: &Scenario, options: &'a Options, kept_in: Option<PathBuf>) -> Result<Self> {
-        let Options { out, speed, hosts, program, cache } = options;
+        let Options { out, speed, hosts, program, cache, .. } = options;
         // A mistake in the scenario should show before the minutes that a new world takes.
         let config = scenario.header.config(speed.factor)?;
         let mut script = Script::outline(scenario, speed.of_steps())?;
@@ -175,6 +177,7 @@ impl<'a> Part<'a> {
                 node.provision(
                     &Config { listen: hosts.node_address(place)?, ..config.clone() },
                     &self.snapshot,
+                    self.options.after_boot,
                 )
             })?;
             crate::in_parallel(&nodes, |node| node.launch().map(|()| bar.inc(1)))?;

@@ -125,14 +125,16 @@ impl<'a> Node<'a> {
     }
 
     /// Makes its folder, with the world and its own chain if that is in the world.
-    pub fn provision(&self, config: &Config, snapshot: &Path) -> Result<()> {
+    pub fn provision(&self, config: &Config, snapshot: &Path, after_boot: bool) -> Result<()> {
         let catalog = &self.script.catalog;
         let enrollment = catalog.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
         let (secret, credentials) =
             (catalog.keys.secret(self.key), credentials(catalog, enrollment.unwrap_or(CHARTER))?);
-        // A scenario begins with a fleet that has been running, so it shows none of the refusals after a boot.
-        DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?
-            .declared_current(config)?;
+        let folder =
+            DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?;
+        if !after_boot {
+            folder.declared_current(config)?;
+        }
         Ok(())
     }
 

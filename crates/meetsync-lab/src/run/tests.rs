@@ -41,6 +41,7 @@ fn violations(mislead: impl FnOnce(&Case)) -> String {
         hosts: Hosts::only_this(),
         program: program.unwrap(),
         cache: Cache::at(folder.path()).unwrap(),
+        after_boot: false,
     };
     let (part, observer) = (Part::load(&scenario, &options, None).unwrap(), &mut |_: &Record| {});
     let machine = &part.start_nodes(0, observer).unwrap();

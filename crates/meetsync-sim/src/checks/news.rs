@@ -42,6 +42,8 @@ pub struct Contact {
     pub late_news: RefCell<Vec<Item>>,
     /// The peer has been heard, and it was fit to be a witness or it lies.
     pub counts: Cell<bool>,
+    /// The peer is in doubt, having caught up from this confirmed device alone. It keeps that fresh, but is no second word.
+    pub echoes: Cell<bool>,
     /// The subtrees that have been full at the peer since then.
     pub full_at_peer: RefCell<Vec<Vec<Key>>>,
     /// Those that were full at the device itself, from then until its restart.
@@ -53,6 +55,10 @@ pub struct Contact {
 }
 
 impl Contact {
+    pub fn keeps_fresh(&self) -> bool {
+        self.counts.get() || self.echoes.get()
+    }
+
     /// Its news, but for what a subkey signed that it has revoked since. No answer rests on that.
     pub fn due_news(&self) -> impl Iterator<Item = &Item> {
         let holds = self.peer_holds.borrow().clone();

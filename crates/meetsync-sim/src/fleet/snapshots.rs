@@ -23,6 +23,7 @@ impl Fleet {
             None => return Ok(()),
         }
         let (mut promised, is_corrupted) = (source.observer.clone(), source.is_corrupted);
+        let signers = promised.model.member_chains(source.member.key()).flatten().collect::<Vec<_>>();
         let provenance = *pick(&mut self.rng, &[Provenance::ThisMachine, Provenance::Outside]);
         let target = &mut self.nodes[target];
         target.wipe();
@@ -44,6 +45,10 @@ impl Fleet {
             promised.is_half_provisioned = true;
         }
         target.observer.replace_store(Some(&promised));
+        if provenance == Provenance::Outside {
+            // An old copy of the disk may bring an earlier one back.
+            target.observer.provided_by.extend(signers);
+        }
         target.is_corrupted = is_corrupted || result.is_err();
         target.stop(halted.unwrap_or(DiskFault::PowerLoss));
         Ok(())

@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
+use meetsync::meeting::Hearsay;
 use meetsync::meeting::wire::{GroupError, Message, Omission};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
@@ -25,6 +26,8 @@ pub struct Traffic {
     pub handed_over: Vec<Key>,
     /// The subtrees for which its peer has said that it is no witness.
     pub unvouched: Vec<Vec<Key>>,
+    /// What its peer has said that it only repeats.
+    pub hearsay: Option<Hearsay>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
     /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
@@ -66,6 +69,11 @@ impl Link {
         }
         if let Message::LeftOut(Omission::Unvouched, subtrees) = message {
             end.traffic.unvouched.extend(subtrees.0.iter().map(|subtree| subtree.to_vec()));
+        }
+        if let Message::Hearsay(hearsay) = message {
+            end.traffic.hearsay = Some(hearsay.clone());
+            let observer = &mut nodes[end.node].observer;
+            observer.may_doubt_hearsay |= !hearsay.is_in_doubt() && !observer.is_confirmed();
         }
         let (traffic, model) = (&mut end.traffic, &nodes[end.node].observer.model);
         let bytes = match message {

@@ -5,11 +5,11 @@ use meetsync::fact::file;
 use meetsync::meeting::wire::{Announcement, Channel, Message, Packed};
 
 pub fn encode(message: &Message) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("every message can be encoded")
+    message.to_bytes().expect("every message can be encoded")
 }
 
 pub fn decode(bytes: &[u8]) -> Option<Message> {
-    postcard::from_bytes(bytes).ok()
+    Message::from_bytes(bytes).ok()
 }
 
 /// Every message that can carry `facts`, good or bad.

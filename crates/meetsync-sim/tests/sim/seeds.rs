@@ -92,7 +92,6 @@ fn a_first_witness_may_confirm_under_a_second_sponsor_once_another_has_vouched_f
 }
 
 #[test]
-#[should_panic(expected = "now refuses for no reason: it has only the word of")] // Known issue: bug 74.
 fn meeting_a_teams_admin_does_not_end_the_answers_about_that_team() {
     assert_eq!(run(112_000_602, false).verdict, Ok(()));
 }
@@ -117,7 +116,6 @@ fn a_stall_while_a_meeting_opens_excuses_its_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "now refuses for no reason")] // Known issue: bug 74.
 fn an_answer_about_a_roster_does_not_lapse_as_unconfirmed() {
     assert_eq!(run_with(112_000_602, Damage::Widened, false).verdict, Ok(()));
 }

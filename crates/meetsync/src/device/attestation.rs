@@ -7,7 +7,7 @@ use crate::fact::{Key, NetworkId, Purpose, Signature, Signer};
 use crate::ingest::Ledger;
 use crate::platform::Disk;
 use crate::store::sums::{Digest, Sum};
-use crate::store::{self, Snapshot, View, address};
+use crate::store::{self, Snapshot, Subtree, View, address};
 use crate::trust::Trust;
 
 /// A key and a signature.
@@ -52,6 +52,11 @@ impl Attestation {
         trust: &Trust,
     ) -> store::Result<bool> {
         self.is_signed_by_member(Purpose::Bundle.message(trust.view().network(), contents), ledger, trust)
+    }
+
+    /// The signer, and the keys whose thief could have enrolled it.
+    pub fn keys_above_signer(&self, trust: &Trust) -> store::Result<Subtree> {
+        Ok(trust.member_grant(&self.signer)?.map(|grant| grant.subtree()).unwrap_or_default())
     }
 
     pub(super) fn sign(signer: &dyn Signer, facts: &View) -> Result<Self, Error> {

@@ -50,18 +50,28 @@ impl AnswerContext<'_> {
         if self.agreements.iter().take(oldest + 1).all(|agreement| has_shown_all(agreement)) {
             return Ok(support);
         }
-        let mut rosters = Vec::from_iter(in_force.map(|roster| view.get(&roster.id)).transpose()?.flatten());
-        let version = in_force.map(|roster| roster.version);
-        if self.trust.highest_version(team)? != version {
-            let Some(above) = self.rosters_above(team, version)? else {
-                return Ok(self.any_enrolled_since()?.map_or(support, Err));
-            };
-            rosters.extend(above);
-        }
+        let Some(rosters) = self.deciding_rosters(team, in_force)? else {
+            return Ok(self.any_enrolled_since()?.map_or(support, Err));
+        };
         for via in rosters.iter().filter_map(|roster| roster.fact.via()) {
             support = self.with_chain_shown(&via, support)?;
         }
         Ok(support)
+    }
+
+    /// The roster in force, and the conflicting ones above it. `None` if they are too many to find.
+    pub(super) fn deciding_rosters(
+        &self,
+        team: &Scope,
+        in_force: Option<&InForce>,
+    ) -> StoreResult<Option<Vec<Record>>> {
+        let record = in_force.map(|roster| self.trust.view().get(&roster.id)).transpose()?.flatten();
+        let version = in_force.map(|roster| roster.version);
+        let above = match self.trust.highest_version(team)? == version {
+            true => Some(Vec::new()),
+            false => self.rosters_above(team, version)?,
+        };
+        Ok(above.map(|above| record.into_iter().chain(above).collect()))
     }
 
     /// The rosters that keep each version above `in_force` from being in force. `None` if they are too many to find.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::{Attestation, CallerError, Error, Settings, new_store_id, open_ledger, restoring};
-use crate::fact::Fact;
+use crate::fact::{Fact, Key};
 use crate::ingest::{Intake, Ledger, Refusal};
 use crate::platform::{Disk, Platform};
 use crate::store::{Snapshot, StoreError};
@@ -30,6 +30,31 @@ pub fn provision(
     platform: &Platform,
     snapshot: Arc<dyn Disk>,
     provenance: Provenance,
+    settings: &Settings,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<Fact, Error> {
+    fill(platform, snapshot, provenance, None, settings, progress)
+}
+
+/// As [`provision`] from outside, for a fresh `key` that has never had a store, and so has forgotten nothing.
+///
+/// If a key above it signed the snapshot, and the snapshot holds its enrollment, it waits for no second word. Call
+/// this once for a key, and never because its folder is missing.
+pub fn provision_fresh_key(
+    platform: &Platform,
+    snapshot: Arc<dyn Disk>,
+    key: Key,
+    settings: &Settings,
+    progress: &mut dyn FnMut(u64, u64),
+) -> Result<Fact, Error> {
+    fill(platform, snapshot, Provenance::Outside, Some(key), settings, progress)
+}
+
+fn fill(
+    platform: &Platform,
+    snapshot: Arc<dyn Disk>,
+    provenance: Provenance,
+    fresh_key: Option<Key>,
     settings: &Settings,
     progress: &mut dyn FnMut(u64, u64),
 ) -> Result<Fact, Error> {
@@ -62,6 +87,16 @@ pub fn provision(
         && has_read_spare
         && attestation.holds_for(&as_given, &ledger, &trust)?
     {
+        let chain_of = |key| Ok::<_, Error>(trust.member_grant(key)?.map(|grant| grant.subtree()));
+        match &fresh_key {
+            Some(key) if chain_of(key)?.is_some_and(|own| own.contains(&attestation.signer)) => {
+                ledger.mark_vouched_for()
+            }
+            None if provenance == Provenance::Outside => {
+                ledger.set_provided_by(attestation.keys_above_signer(&trust)?)
+            }
+            _ => {}
+        }
         ledger.store().mark_caught_up(trust.view())?;
     }
     Ok(snapshot.charter().clone())

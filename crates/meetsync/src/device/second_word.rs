@@ -7,9 +7,10 @@ use itertools::Itertools;
 
 use super::answers::{AnswerContext, Support};
 use super::{Device, Error, Staleness};
+use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Key, Role, Scope};
-use crate::meeting::Agreement;
-use crate::store::address::{self, Tier};
+use crate::meeting::{Agreement, Hearsay, Past};
+use crate::store::address::Tier;
 use crate::store::{EnrollmentFilter, Subtree};
 use crate::trust::{Grant, Trust};
 
@@ -42,22 +43,30 @@ impl Device {
     /// Marks the store as caught up. If it may have forgotten a revocation, it doubts every key that has been on
     /// the chains of all its witnesses so far, since one thief could have been them all. It is confirmed when
     /// none is left. Its own key and root are exempt, and all its own chain if its second copy is whole.
-    pub(super) fn catch_up(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
+    pub(super) fn catch_up(&self, trust: &Trust, agreement: &Agreement) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
+        let is_new = self.store().is_made_with(&self.key());
+        if is_new {
+            self.note_repeated(trust, &agreement.witness)?;
+        }
         if self.store().is_confirmed() {
             return Ok(());
         }
-        let (is_new, remembers) =
-            (self.store().is_made_with(&self.key()), self.0.ledger.remembers_revocations());
+        // A fresh key that has had one witness is no second word about that witness.
+        let repeated = agreement.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
+        let repeated = repeated.flat_map(|hearsay| hearsay.keys.iter().take(MAX_CHAIN + 1));
+        // Nor is any witness about a subtree that it has not handed back.
+        let skipped = agreement.skipped.iter();
+        let witness: Subtree =
+            skipped.chain(repeated).chain(agreement.witness.iter()).copied().unique().collect();
+        let remembers = self.0.ledger.remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
         // A second copy that failed to take a revocation may not show it, so it clears no other keys.
         let is_exempt = |key: &Key| {
             is_new || *key == self.key() || Some(key) == own.first() || (remembers && own.contains(key))
         };
-        // A doubted key that comes back under a second sponsor does not clear those above its first.
-        let so_far = before.as_ref().unwrap_or(witness);
-        let shared = so_far.iter().rposition(|key| witness.contains(key)).map_or(0, |last| last + 1);
-        let doubted: Subtree = so_far[..shared].iter().copied().filter(|key| !is_exempt(key)).collect();
+        let still_common = shared_part(before.as_ref().unwrap_or(&witness), &witness);
+        let doubted: Subtree = still_common.iter().copied().filter(|key| !is_exempt(key)).collect();
         if before.as_ref() == Some(&doubted) {
             return Ok(());
         }
@@ -66,6 +75,44 @@ impl Device {
         Ok(self
             .store()
             .mark_caught_up_doubting(trust.view(), Some(doubted).filter(|keys| !keys.is_empty()))?)
+    }
+
+    /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses
+    /// have had in common, for the peers that have lost their past.
+    fn note_repeated(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
+        let so_far = if self.store().is_caught_up() { self.0.ledger.repeats() } else { witness.clone() };
+        if !so_far.is_empty() {
+            let (mut exempt, roots) = (self.above_suspicion(trust)?, trust.view().roots());
+            // The founder is to a further root what its sponsor is to any other key.
+            exempt.extend(roots.iter().filter(|_| roots.contains(&self.key())));
+            let keys = shared_part(&so_far, witness).iter().copied().filter(|key| !exempt.contains(key));
+            self.0.ledger.set_repeats(keys.collect());
+        }
+        Ok(())
+    }
+
+    /// Acts on an agreement with a peer that has caught up but is still in doubt, and returns whether it counts for
+    /// this device's answers. Without this, one mass loss could leave a fleet with no way back by meeting.
+    pub(super) fn take_word_in_doubt(
+        &self,
+        trust: &Trust,
+        agreement: &Agreement,
+        hearsay: &Hearsay,
+    ) -> Result<bool, Error> {
+        let ledger = &self.0.ledger;
+        if self.store().is_confirmed() {
+            // The last confirmed device has no witness but those that it has caught up. If it has forgotten nothing
+            // itself, they are as good as any other peer with no news.
+            let is_own_word = hearsay.keys.last() == Some(&self.key());
+            return Ok(is_own_word && ledger.is_vouched_for());
+        }
+        // One second copy may have missed a revocation. With two, it is as if neither device had been wiped.
+        let both_remember = hearsay.past == Past::Revocations && ledger.remembers_revocations();
+        if both_remember && agreement.is_exhaustive && self.store().is_caught_up() {
+            self.catch_up(trust, agreement)?;
+            self.store().notify();
+        }
+        Ok(false)
     }
 
     /// Ends the waiting for this mount, once complete meetings have vouched for every key.
@@ -79,8 +126,13 @@ impl Device {
     }
 
     /// The keys that are no suspects: its own chain, or a team that is alone could answer nothing after a boot.
+    ///
+    /// A snapshot or a bundle is one witness's word. So it clears no key on its signer's chain, but the device's own
+    /// and its root.
     pub(super) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
-        Ok(self.own_chain(trust)?.iter().copied().chain(self.only_neighbour(trust)?).collect())
+        let (own, signer) = (self.own_chain(trust)?, self.0.ledger.provided_by());
+        let is_clear = |key: &Key| *key == self.key() || Some(key) == own.first() || !signer.contains(key);
+        Ok(own.iter().copied().filter(is_clear).chain(self.only_neighbour(trust)?).collect())
     }
 
     /// The key below which all other members lie, if this is a root and there is such a key. No witness is known
@@ -109,6 +161,12 @@ impl Device {
             _ => Ok(trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default()),
         }
     }
+}
+
+/// `keys` down to the last that `witness` has too. A key that comes back under a second sponsor does not clear those
+/// above its first.
+fn shared_part<'a>(keys: &'a [Key], witness: &[Key]) -> &'a [Key] {
+    &keys[..keys.iter().rposition(|key| witness.contains(key)).map_or(0, |last| last + 1)]
 }
 
 impl AnswerContext<'_> {
@@ -169,12 +227,18 @@ impl AnswerContext<'_> {
         Ok(support)
     }
 
-    /// Whether `subtree` may hold a roster of `team` from version `lowest` up. If not, a late enrollment there changes nothing.
+    /// Whether the answer may rest on a roster from `subtree`. If not, a late enrollment there changes nothing.
     fn has_signed_below(&self, subtree: &Subtree, team: &Scope, lowest: u64) -> Result<bool, Error> {
-        let view = self.trust.view();
-        let Some(admins) = self.trust.admins_of(team, view.caps().team_admins)? else { return Ok(true) };
-        for admin in admins.iter().filter(|admin| subtree.holds(admin)) {
-            if !view.items(&address::rosters(admin, team, lowest), 1)?.is_empty() {
+        if self.trust.highest_version(team)?.is_none_or(|highest| highest < lowest) {
+            return Ok(false);
+        }
+        let in_force = self.trust.apparent_roster(team)?;
+        let Some(rosters) = self.deciding_rosters(team, in_force.as_ref())? else { return Ok(true) };
+        for roster in rosters {
+            let link = roster.fact.via().map(|via| self.trust.view().named_link(&via)).transpose()?.flatten();
+            let signer =
+                link.map_or_else(|| Subtree::from_iter([roster.fact.author()]), |link| link.subtree());
+            if subtree.holds(&signer) {
                 return Ok(true);
             }
         }

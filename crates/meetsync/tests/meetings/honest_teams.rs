@@ -7,7 +7,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{CallerError, Device, Error, Identity, Platform, Provenance, Settings, Staleness, provision};
+use meetsync::{
+    CallerError, Device, Error, Identity, Platform, Provenance, Settings, Staleness, provision,
+    provision_fresh_key,
+};
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network, roots, scope};
 use rand::SeedableRng;
@@ -123,9 +126,9 @@ fn a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome() {
     let field = Field::under(&roots()[0]);
     let snapshot = Arc::new(MemoryDisk::default());
     field.admin_after(&field.founder).snapshot(&*snapshot).unwrap();
-    let provisioned = |tablet| {
+    let provisioned = |tablet: &Member| {
         let (platform, settings) = (field.net.platform(), Settings::default());
-        provision(&platform, snapshot.clone(), Provenance::Outside, &settings, &mut |_, _| ()).unwrap();
+        provision_fresh_key(&platform, snapshot.clone(), tablet.key(), &settings, &mut |_, _| ()).unwrap();
         Device::open(platform, unwelcomed(tablet), settings).unwrap()
     };
     assert_eq!(field.refusals_on_the_third_day(&field.tablets.iter().map(provisioned).collect_vec()), []);

@@ -126,6 +126,11 @@ impl Exchange {
         if let Some(unvouched) = self.unvouched.update(host)? {
             self.outgoing.insert(0, unvouched);
         }
+        // A device in doubt has no `vouches` to clear.
+        if self.parameters.has_summed_too_little() && std::mem::take(&mut self.has_told_doubts) {
+            let everything = [Default::default()].into_iter().collect();
+            self.outgoing.insert(0, Message::LeftOut(Omission::Unvouched, everything));
+        }
         Ok(())
     }
 }

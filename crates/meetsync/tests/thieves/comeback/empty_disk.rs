@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meetsync::fact::Role;
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Provenance, provision};
+use meetsync::{Device, Provenance, provision, provision_fresh_key};
 use meetsync_testkit::network::{give, open_caught_up, settings};
 use meetsync_testkit::{Network, roots};
 
@@ -66,6 +66,44 @@ fn a_thiefs_snapshot_does_not_let_it_vouch_for_itself() {
     let device = Device::open(platform, net.teams[0][4].identity(), settings()).unwrap();
     meet_thief(&net, &device, stolen, &[]);
     assert_no_yes(&device, stolen);
+}
+
+#[test]
+fn a_snapshot_by_the_thief_of_its_own_admin() {
+    let net = Network::new();
+    let (stolen, snapshot, platform) = (&net.teams[0][0], Arc::new(MemoryDisk::default()), net.platform());
+    net.device(stolen, &[]).snapshot(&*snapshot).unwrap();
+    provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+    let device = Device::open(platform, net.teams[0][4].identity(), settings()).unwrap();
+    meet_thief(&net, &device, &net.enroll(stolen, Role::Device), &[]);
+    assert_no_yes(&device, stolen);
+}
+
+/// A device of team 0 that starts from its admin's snapshot, and meets that admin.
+fn from_its_admins_snapshot(net: &Network, is_fresh: bool) -> Device {
+    let (snapshot, platform) = (Arc::new(MemoryDisk::default()), net.platform());
+    let (admin, member) = (net.device(&net.teams[0][0], &[]), &net.teams[0][4]);
+    admin.snapshot(&*snapshot).unwrap();
+    match is_fresh {
+        true => provision_fresh_key(&platform, snapshot, member.key(), &settings(), &mut |_, _| {}),
+        false => provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}),
+    }
+    .unwrap();
+    let device = Device::open(platform, member.identity(), settings()).unwrap();
+    meet(net, &device, &admin);
+    device
+}
+
+#[test]
+fn a_snapshot_by_its_honest_admin_needs_a_fresh_key_a_second_word_or_the_operators() {
+    let net = Network::new();
+    let trusts_admin = |device: &Device| device.is_trusted(&net.teams[0][0].key()).is_ok_and(|yes| yes);
+    let [fresh, met, declared] =
+        [true, false, false].map(|is_fresh| from_its_admins_snapshot(&net, is_fresh));
+    assert_eq!([&fresh, &met].map(trusts_admin), [true, false]);
+    meet(&net, &met, &net.device(&net.teams[20][4], &[]));
+    declared.declare_current().unwrap();
+    assert!(trusts_admin(&met) && trusts_admin(&declared));
 }
 
 #[test]

@@ -52,29 +52,6 @@ fn two_stolen_keys() {
 
 #[test]
 #[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
-fn a_fresh_key_that_repeats_what_the_thief_told_it() {
-    let net = Network::new();
-    let (stolen, wiped) = (&net.teams[2][5], net.new_device(&net.teams[0][4]));
-    let new = Device::join(net.platform(), net.teams[1][4].identity(), settings()).unwrap();
-    meet_thief(&net, &new, stolen, &[]);
-    meet(&net, &wiped, &new);
-    assert_no_yes(&wiped, stolen);
-}
-
-#[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
-fn a_snapshot_by_the_thief_of_its_own_admin() {
-    let net = Network::new();
-    let (stolen, snapshot, platform) = (&net.teams[0][0], Arc::new(MemoryDisk::default()), net.platform());
-    net.device(stolen, &[]).snapshot(&*snapshot).unwrap();
-    provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
-    let device = Device::open(platform, net.teams[0][4].identity(), settings()).unwrap();
-    meet_thief(&net, &device, &net.enroll(stolen, Role::Device), &[]);
-    assert_no_yes(&device, stolen);
-}
-
-#[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn two_devices_from_an_old_snapshot() {
     let net = Network::new();
     let snapshot = Arc::new(MemoryDisk::default());
@@ -113,7 +90,8 @@ fn a_thief_that_brings_its_own_enrollment_after_an_honest_witness() {
     assert_no_yes(&restored, &stolen);
 }
 
-/// This one is a refusal. `declare-current` or a snapshot, on any one of them, ends it.
+/// This one is a refusal, and is forced: `mass_loss.rs` has its twin. `declare-current` or a snapshot, on any one of
+/// them, ends it.
 #[test]
 #[should_panic(expected = "it is no witness, though all have met")] // Known issue: bug 17.
 fn a_fleet_that_has_one_confirmed_tablet_left_recovers_by_meeting() {

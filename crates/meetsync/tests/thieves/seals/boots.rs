@@ -32,6 +32,22 @@ fn a_restart_costs_nothing_and_a_boot_costs_one_more_meeting_once() {
     assert!(believes(&net, &home.start(), peer));
 }
 
+/// The admin is new to the device and has signed nothing, so the answer cannot depend on whether it is revoked.
+#[test]
+fn meeting_one_more_admin_than_are_listed_does_not_end_the_answers_about_a_team() {
+    let net = Network::new();
+    let (mut home, team) = (Home::of(&net, &net.teams[0][4]), &net.teams[20][0].scope);
+    home.settings.caps.team_admins = 1;
+    drop(home.first_start());
+    home.faults.lock().boots += 1;
+    let device = home.start();
+    assert!(!believes(&net, &device, &net.teams[1][4]));
+    let before = device.roster(team).unwrap();
+    let admin = net.admin(&net.root, team.as_str());
+    net.meet(&device, &net.device(&admin, &admin.chain), 30.0).assert_both(Outcome::Complete);
+    assert_eq!(device.roster(team).unwrap(), before);
+}
+
 fn after_a_power_loss(net: &Network, founder: &Member, member: &Member, holds: &Member) -> Device {
     let disk = FaultyDisk::default();
     let platform = meetsync::Platform { disk: std::sync::Arc::new(disk.clone()), ..net.platform() };

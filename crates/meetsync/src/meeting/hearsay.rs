@@ -1,0 +1,51 @@
+//! A device tells its peer of the keys for which it has only their own branch's word, so that passing that word on
+//! does not make a second word of it.
+
+use serde::{Deserialize, Serialize};
+
+use super::Host;
+use crate::fact::limits::MAX_CHAIN;
+use crate::store::Subtree;
+
+/// Its number on the wire. It is optional, so an earlier release skips it.
+pub const NUMBER: u8 = 65;
+/// Two chains. A device in doubt may have more, and its peer looks only at the last.
+pub const MAX_KEYS: usize = 2 * (MAX_CHAIN + 1);
+
+/// What a device says of its own knowledge, first in an exchange.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hearsay {
+    pub past: Past,
+    /// The thief of any of these could have been all its witnesses.
+    pub keys: Subtree,
+}
+
+/// What the sender has kept of all that it ever knew.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Past {
+    /// Its key is fresh, and it vouches as usual.
+    Whole,
+    /// It has caught up since a loss, but is not confirmed, and so sets no `vouches`.
+    Lost,
+    /// The same, but its second copy of the revocations is whole and sealed.
+    Revocations,
+}
+
+impl Hearsay {
+    /// `None` if this device has not caught up, or has had a second word on every key.
+    pub(super) fn of(host: &Host) -> Option<Self> {
+        let (past, keys) = match host.ledger.store().catching_up() {
+            (false, _) => return None,
+            (true, None) => (Past::Whole, host.ledger.repeats()),
+            (true, Some(keys)) if host.ledger.remembers_revocations() => (Past::Revocations, keys),
+            (true, Some(keys)) => (Past::Lost, keys),
+        };
+        let keys: Subtree = keys[keys.len().saturating_sub(MAX_KEYS)..].iter().copied().collect();
+        (!keys.is_empty()).then_some(Self { past, keys })
+    }
+
+    /// Whether the sender is no witness, so that only the receiving device can say what agreeing with it is worth.
+    pub fn is_in_doubt(&self) -> bool {
+        self.past != Past::Whole
+    }
+}

@@ -1,0 +1,36 @@
+//! A subtree is full only at the witnesses, which decline a fact of the wiped device there. So it is left out.
+
+use meetsync::fact::Role;
+use meetsync::{Allowances, Outcome, Settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::network::{give, is_revoked, settings};
+
+use super::support::{assert_no_yes, meet};
+
+#[test]
+fn two_wiped_devices_that_never_got_a_subtree_back_are_no_witnesses_for_it() {
+    let net = Network::new();
+    let (admin, owner) = (&net.teams[2][0], &net.teams[2][5]);
+    let revoked: Vec<_> = (0..3000).map(|_| net.enroll(owner, Role::Subkey)).collect();
+    let held: Vec<_> = revoked.iter().flat_map(|one| [one.enrollment(), net.revoke(owner, one)]).collect();
+    let tight = Settings { allowances: Allowances { team_bytes: 1, ..Allowances::default() }, ..settings() };
+    let witnesses = [15, 19].map(|team| net.device_with(&net.teams[team][4], &held, tight.clone()));
+    let [a, b] = [9, 10].map(|team| {
+        let wiped = net.new_device(&net.teams[team][4]);
+        give(&wiped, &net.enroll(admin, Role::Device).chain);
+        for witness in &witnesses {
+            net.meet(witness, &wiped, 30.0).assert_both(Outcome::Partial);
+        }
+        assert!(wiped.is_trusted(&net.teams[15][4].key()).unwrap());
+        wiped
+    });
+    let is_forgotten = |one: &&_| !is_revoked(&a, one) && !is_revoked(&b, one);
+    let stolen = revoked.iter().find(is_forgotten).unwrap_or(&revoked[0]);
+    // As a signed request does.
+    give(&a, &stolen.chain);
+    meet(&net, &a, &b);
+    assert_no_yes(&a, stolen);
+
+    net.meet(&a, &net.device(&net.teams[15][3], &held), 30.0);
+    assert!(a.status().unwrap().confirmed);
+}
