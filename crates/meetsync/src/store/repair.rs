@@ -11,11 +11,12 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::appender::Appender;
+use super::copies::Copies;
 use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::{Index, TABLE_FILES};
-use super::log::{Extent, Log, LogChecksum, PackedRecord, Position, Record, SEGMENTS, Staged};
+use super::log::{Extent, Log, Position, Record, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::salvage::Salvage;
@@ -56,7 +57,7 @@ impl Store {
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let acknowledged = written.max(manifest.indexed);
-        let segments = self.segments(manifest.network, acknowledged)?;
+        let mut segments = self.segments(manifest.network, acknowledged)?;
         for segment in &segments {
             // A compaction that failed may have left a file behind, which nothing ever synced.
             let is_stray = segment.segment < manifest.segment
@@ -66,6 +67,7 @@ impl Store {
                 self.make_durable(segment, durable)?;
             }
         }
+        segments.extend(self.copy_hidden(manifest.network, &segments, acknowledged)?);
         // Take a new id unless the head has the same, so that a repair never makes a manifest from before a
         // wipe match the head.
         let is_same_store = head.is_some_and(|head| head.store == manifest.id);
@@ -130,12 +132,10 @@ impl Store {
         first: usize,
         start: Position,
     ) -> Result<Extent> {
-        let file = self.disk.create(&SEGMENTS.name(start))?;
-        // The copy hides any damage, so it begins with a byte that is no record, to have it verified.
-        file.write_at(&[0], 0)?;
-        let (mut end, mut log_checksum) = (start + 1, LogChecksum::default());
+        let mut copies = Copies::create(&*self.disk, start, &self.options.nonce_key)?;
         for (index, old) in all.iter().enumerate().skip(first) {
-            let readings = self.readings(network, &all[..index], *old)?.into_iter().map(|log| {
+            let logs = self.readings(network, &all[..index], *old)?;
+            let readings = logs.iter().map(|log| {
                 let mut records = log.records(old.start, old.end);
                 std::iter::from_fn(move || records.salvage().transpose())
             });
@@ -143,23 +143,41 @@ impl Store {
             let merged = readings.kmerge_by(|a, b| position(a) < position(b));
             // Never treat errors as duplicates: a read that keeps failing yields them without end.
             for record in merged.dedup_by(|a, b| a.is_ok() && position(a) == position(b)) {
-                let record = record?;
-                let (fact, mut bytes) = (record.fact.clone(), Vec::new());
-                let mut staged = Staged::new(
-                    Record { at: end, ..record },
-                    &PackedRecord::whole(&fact),
-                    &self.options.nonce_key,
-                );
-                staged.end_commit();
-                staged.write(&mut log_checksum, &mut bytes);
-                file.write_at(&bytes, end - start)?;
-                end += bytes.len() as u64;
+                copies.add(record?)?;
+            }
+            logs.iter().try_for_each(|log| {
+                let mut records = log.records(old.start, old.end);
+                std::iter::from_fn(|| records.next_hidden().transpose())
+                    .flatten_ok()
+                    .try_for_each(|record| copies.add_hidden(record?))
+            })?;
+        }
+        let moved = copies.finish()?;
+        all[first..].iter().rev().try_for_each(|old| self.disk.remove(&SEGMENTS.name(old.segment)))?;
+        Ok(moved)
+    }
+
+    /// Extents cannot overlap, so a record that begins inside another is copied to a new segment, and both are kept.
+    fn copy_hidden(
+        &self,
+        network: NetworkId,
+        segments: &[Extent],
+        acknowledged: Position,
+    ) -> Result<Option<Extent>> {
+        let start = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
+        let log = Log::open(&*self.disk, segments, network, Health::silent())?;
+        let mut copies = None;
+        for segment in segments {
+            let mut records = log.records(segment.start, segment.end);
+            while let Some(hidden) = records.next_hidden()? {
+                let copies = match &mut copies {
+                    Some(copies) => copies,
+                    None => copies.insert(Copies::create(&*self.disk, start, &self.options.nonce_key)?),
+                };
+                hidden.into_iter().try_for_each(|record| copies.add_hidden(record))?;
             }
         }
-        file.sync()?;
-        self.disk.sync_names()?;
-        all[first..].iter().rev().try_for_each(|old| self.disk.remove(&SEGMENTS.name(old.segment)))?;
-        Ok(Extent { segment: start, start, end })
+        copies.map(Copies::finish).transpose()
     }
 
     /// The logs that `last` may be the end of: with all the `earlier` segments, or without one that overlaps

@@ -2,7 +2,7 @@
 //!
 //! Past damage that could not be [undone](super::restoring), nothing says where the next record begins. What looks
 //! like one may lie inside a fact of a thief's. In the records of earlier formats, which have no nonce, the damage
-//! need not even show where it begins. So all of a damaged segment is verified again.
+//! need not show at all. So all of a segment that is damaged, or has such records, is verified again.
 
 use std::collections::VecDeque;
 
@@ -20,15 +20,15 @@ const BATCH_BYTES: usize = 1 << 20;
 pub(super) struct Salvage<'a> {
     records: Records,
     options: &'a StoreOptions,
-    is_damaged: bool,
+    may_be_damaged: bool,
     well_signed: VecDeque<Record>,
 }
 
 impl<'a> Salvage<'a> {
     pub fn new(log: &Log, segment: &Extent, options: &'a StoreOptions) -> Result<Self> {
         let records = || log.records(segment.start, segment.end);
-        let is_damaged = records().first_damage()?.is_some();
-        Ok(Self { records: records(), options, is_damaged, well_signed: VecDeque::new() })
+        let may_be_damaged = records().may_be_damaged()?;
+        Ok(Self { records: records(), options, may_be_damaged, well_signed: VecDeque::new() })
     }
 
     /// The next record that may be indexed in `view`, which has all before it.
@@ -45,7 +45,7 @@ impl<'a> Salvage<'a> {
                 }
             }
             let Some(record) = self.records.salvage()? else { return Ok(None) };
-            if !self.is_damaged {
+            if !self.may_be_damaged {
                 return Ok(Some(record));
             }
             self.verify_from(record, view)?;

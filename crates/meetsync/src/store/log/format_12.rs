@@ -18,8 +18,9 @@ pub fn shape(bytes: &[u8]) -> Option<(usize, u8)> {
 
 pub fn parse(at: Position, bytes: &[u8]) -> Result<Record, BadRecord> {
     let (len, flags) = shape(bytes).ok_or(BadRecord::Wrong)?;
-    let intact = files::strip_checksum(at, bytes.get(..len).ok_or(BadRecord::TooShort)?);
-    let fact =
-        intact.and_then(|intact| Fact::decode(&intact[HEADER_BYTES..]).ok()).ok_or(BadRecord::Wrong)?;
+    let bytes = bytes.get(..len).ok_or(BadRecord::TooShort)?;
+    // A search tries every position, and most fail to decode long before a checksum would be done.
+    let fact = Fact::decode(&bytes[HEADER_BYTES..len - CHECKSUM_BYTES]).map_err(|_| BadRecord::Wrong)?;
+    files::strip_checksum(at, bytes).ok_or(BadRecord::Wrong)?;
     Ok(Record::with_flags(fact, at, flags, Form::Unconverted, len))
 }

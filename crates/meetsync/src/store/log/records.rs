@@ -28,7 +28,8 @@ impl Records {
     /// The next intact record. It skips only bytes that were read successfully and are not a record.
     ///
     /// What a thief has planted in a fact may reach over true records, and even have the right checksum: a record
-    /// adds the same to that whatever its nonce is. But it cannot be well signed, so near damage that is required.
+    /// adds the same to that whatever its nonce is. So near damage it must be well signed, which in format 14 keeps
+    /// it from covering a nonce. [`Self::next_hidden`] finds what it can still cover.
     pub(in crate::store) fn salvage(&mut self) -> Result<Option<Record>> {
         while self.skip_gap() {
             let at = self.position;
@@ -40,6 +41,43 @@ impl Records {
             }
         }
         Ok(None)
+    }
+
+    /// The next well-signed records that [`Self::salvage`] steps over, because they begin inside another.
+    ///
+    /// Nothing says which of the two was written and which was planted. Of those that overlap in turn only the last
+    /// is given, so that a thief cannot multiply its facts by nesting them.
+    pub(in crate::store) fn next_hidden(&mut self) -> Result<Option<Vec<Record>>> {
+        while let Some(cover) = self.salvage()? {
+            // In the earlier formats, damage need not show where it begins.
+            if cover.at >= self.doubtful_until && !cover.is_of_earlier_format {
+                continue;
+            }
+            let mut hidden: Vec<Record> = Vec::new();
+            for at in cover.at + 1..cover.end() {
+                self.position = at;
+                if let Some(record) = self.parse_here()?.filter(|record| self.log.is_well_signed(record)) {
+                    self.doubtful_until = self.doubtful_until.max(record.end() + 1);
+                    hidden.pop_if(|last| last.end() > at);
+                    hidden.push(record);
+                }
+            }
+            self.position = cover.end();
+            if !hidden.is_empty() {
+                return Ok(Some(hidden));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether the bytes may be other than those that were written. It reports no damage.
+    pub(in crate::store) fn may_be_damaged(mut self) -> Result<bool> {
+        while self.skip_gap() {
+            if self.parse_here()?.is_none_or(|record| record.is_of_earlier_format) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Where the bytes first fail to be a record, if anywhere. It reports no damage.

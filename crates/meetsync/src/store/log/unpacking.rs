@@ -81,6 +81,10 @@ impl RecordUnpacker<'_> {
                 self.read_members(&distances.map(before).collect::<Result<Vec<_>>>()?)?;
                 let keys = self.members.iter().map(|(key, _)| *key).chain(others.iter().copied().map(Key));
                 let roster = Roster::new(team.as_deref().cloned().unwrap_or(signer.scope), *version, keys);
+                // No signature covers a repeated member, so those would let a planted record reach as far as it likes.
+                if roster.members.len() != cards.len() + others.len() {
+                    return Err(UnpackError::Garbled);
+                }
                 self.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster))
             }
             PackedRecord::Revocation(signed) => {

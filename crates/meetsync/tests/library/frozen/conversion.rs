@@ -353,7 +353,6 @@ fn whole_in_format_13(fact: &Fact) -> Vec<u8> {
 
 /// The thief can predict records of format 13, and so can sign a fact that has one of them inside.
 #[test]
-#[should_panic(expected = "the planted record hid it")] // Known issue: bug 8.
 fn a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten() {
     /// The fields of a fact of an unknown kind before its body.
     const HEADER_BYTES: usize = 77;

@@ -248,7 +248,6 @@ fn nor_does_a_lost_sector_that_ends_with_the_thiefs_fact_cost_the_records_behind
 /// A packed roster may list a member many times, so a well-signed one can reach across a sector of zeros. Its checksum
 /// then ends in the first byte of the next true record, which the thief can predict.
 #[test]
-#[should_panic(expected = "the planted record hid it")] // Known issue: bug 8.
 fn nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record() {
     const SECTOR: usize = 512;
     const TRUE_HEADER_BYTES: usize = 12;
