@@ -31,7 +31,7 @@ The simulator no longer excuses the loss of a sound record after one fault, unle
 Format 14 takes **258 bytes a fact, against 233**, with 3 million facts as generated: 173 in the log and 85 in the index. In the lifelike world it is 263, against 238. Both miss the target of 240.
 The nonce and the second checksum are 8 of the 25, and most of the rest is whole revocations.
 
-**Left:** if the index and a sector of the log are lost before one repair, what refers to that sector is lost as before, revocations aside. So it is if a file of the log is replaced by one from another history.
+**Left:** if a sector of the log is lost together with the index and its card files, or with the manifest, what refers to that sector is lost as before, revocations aside. So it is if a file of the log is replaced by one from another history.
 A store that has no room to be rewritten keeps its packed revocations until it has.
 
 ## The independent check
@@ -42,6 +42,20 @@ A full disk and a power loss at each write of the repair of a lost file cost not
 Broken and mended, with no check of the mend by anyone else: the repair took spares from any index file. With one from before a wipe, and two bits spoilt in each enrollment of a team, it wrote false cards over the true ones and destroyed 50 rosters that it could have read.
 It now uses no tables whose fingerprint is not the manifest's, nor those of a manifest that fits neither the head nor the log (`an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card`). A manifest and all its tables from a diverged copy of the same store still pass.
 
-The loss of the index together with a sector is an expected failure: `a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector`.
+The loss of the index together with a sector was an expected failure, and is [mended](#card-files).
 
 A second check found `collateral.rs` as strict as before, and made it assert that its subkeys are packed. It read the mend, and ran 1,500 fresh seeds with wide damage, in which no check of the store failed.
+
+## Card files
+
+Each sorted table now has a file beside it, `cards-N`, with one more copy of its spare cards (`store/index/card_file.rs`). A repair reads those if any table is missing or damaged, and only if their fingerprints add up to the manifest's.
+A missing card file is damage at a start, and an audit and [scrubbing](bug-87-damage-that-is-never-read.md) read them. It costs about 90 bytes an admin or device, and a file and a sync at each flush and merge.
+
+`a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector` passes unchanged. Beside it are a kill and a power loss at each step of a flush, a merge and that repair, which was seen to fail without the fix, and card files of another log.
+The simulator now excuses such a loss only if both kinds of file have been harmed, or some other file outside the log.
+
+This is one more copy, not a cure: `nor_does_the_loss_of_every_copy_of_a_card` is an expected failure. With every copy gone, a roster has only its checksum and signature to say which keys it listed, and a lost file leaves thousands to choose from.
+A few bytes of each member's key in the record would let a device find them among the enrollments that come back. That was not tried.
+
+Replaced tests: `snapshots.rs::no_flipped_bit_in_a_snapshot_from_outside_…` takes the card files as part of the index, which is never read there. `an_index_of_another_log_…` puts back that log's card files too.
+`tamper::remove_index` removes the card files too, since tests in `packing.rs` use it to destroy every spare card.

@@ -22,14 +22,22 @@ The cases that hide revocations now also wipe the second copy, which would bring
 
 Four bytes a record, and the conversion from format 13 writes the whole log again.
 
-**Left:** a store that has no room for that keeps its old records, and what a thief planted in them before the upgrade, until a start finds the room.
+**Left:** a store that has no room for that keeps its old records until a start finds the room. In those, a flip of the very bit that a thief has planned for need not show, and is mended only by a repair. To see it at once, every read would have to verify signatures.
 
 ## The independent check
 
 Broken: a record ends in its own CRC, so it adds the same to any CRC that covers it, whatever its nonce is. When a lost sector took the end of a thief's fact, a record planted in that fact passed, and hid 50 of 50 sound rosters behind it.
 Mended, with no check by anyone else: within one record's length of damage, a repair steps over a record only if its fact is well signed (`Records::salvage`). The test is `nor_does_a_lost_sector_that_ends_with_the_thiefs_fact_cost_the_records_behind_it`.
 
-In format 13 a thief can sign such a cover. What is left is an expected failure: `frozen/conversion.rs::a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten`. Such a store says so only in the log, and not in its status.
+In format 13 a thief can sign such a cover: `frozen/conversion.rs::a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten`.
 
 **A second check broke the mend, for one record.** A packed roster may list a member many times, so a thief can sign one that reaches across a sector of zeros. If that sector ends exactly with its fact, the planted checksum takes in the first byte of the next record, which is then lost although it is intact. Going further would need that record's nonce.
-It is an expected failure: `nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record`. Refusing repeated members in `unpack` should mend it, and was not tried.
+The test is `nor_does_a_well_signed_roster_that_is_planted_there_cost_the_next_record`.
+
+## Both remainders are mended
+
+Both tests were expected failures, and now pass, unchanged in what they assert. A third has a crash or a power loss at each write of such a repair. `unpack` refuses repeated members. But a record has other bytes that no signature covers, its checksums among them, so the rule is wider:
+near damage, and in every record of an earlier format, a repair also searches *inside* each record that it takes (`Records::next_hidden`). A well-signed record that begins there is copied to a new segment, so both are kept.
+Preferring the inner one would have let a thief destroy an honest fact that quotes its bytes. Of hidden records that overlap in turn only the last is copied, so nesting cannot fill the disk. A segment with records of an earlier format is now always verified in a repair.
+
+It costs a repair one more pass over the log, and in a store that is not converted a search at every byte (not measured at full size). A device that has copied any such record has to catch up again.

@@ -15,3 +15,8 @@ A revocation must be taken whatever its size, and may use another consent than t
 
 **A stranger's file fills the cap on pending facts of unknown keys (P9).** It does (`strangers_a_devices_subkeys_…` in `library/store/pending.rs`), if the operator hands it in. A further such fact is refused, not acknowledged, and the refusal says to add what it names first, after which it does not wait at all.
 No revocation, no known key's fact and no meeting is held up. The junk cannot be dropped, since it was acknowledged and cannot be told from an honest fact whose chain is late.
+
+## An upgraded device does not start until its new index fits
+
+The start fails with the true reason, that the disk is full, and the next one with room goes on and has lost nothing. `frozen/conversion.rs::a_disk_that_fills_up_at_any_write_loses_nothing` shows both, at every write.
+Checking for room before the old index is removed would not help: this release cannot answer from the old index, and removing it is what makes the room. So this is a refusal that ends with its cause.

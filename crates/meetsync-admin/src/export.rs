@@ -60,10 +60,10 @@ pub struct UrgentExport {
     pub left_out: usize,
 }
 
-pub fn export(device: &Device, after: Position) -> Result<ExportPart, Error> {
+pub fn export(device: &Device, after: u64) -> Result<ExportPart, Error> {
     let trust = device.trust()?;
     let view = trust.view();
-    view.arrivals(after, 0)?.ok_or(CallerError::UnknownCursor)?;
+    let after = view.position_of(after)?.ok_or(CallerError::UnknownCursor)?;
     let (mut part, mut bytes) = (Vec::new(), 0);
     let (mut records, took_effect) = (view.records_from(after), view.took_effect()?);
     while bytes < PART_BYTES
@@ -80,6 +80,7 @@ pub fn export(device: &Device, after: Position) -> Result<ExportPart, Error> {
         }
     }
     let next = Some(records.position()).filter(|next| *next < view.end());
+    let next = next.map(|next| view.cursor_at(next)).transpose()?;
     Ok(ExportPart { facts: part.into_iter().unique_by(Fact::id).collect(), next })
 }
 

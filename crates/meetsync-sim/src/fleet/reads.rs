@@ -38,8 +38,10 @@ impl Fleet {
     }
 
     pub(super) fn spoil_any_sector(&mut self) -> Checked {
-        let node = &self.nodes[self.rng.usize(..self.nodes.len())];
+        let index = self.rng.usize(..self.nodes.len());
+        let node = &mut self.nodes[index];
         if let Some(place) = node.disk.spoil_any_sector(&mut self.rng) {
+            node.has_had_bad_index |= place.starts_with("index-") || place.starts_with("cards-");
             node.event("bad sector", &place);
         }
         Ok(())

@@ -199,8 +199,9 @@ fn stamped_blocks(file: &str, bytes: &[u8]) -> Vec<Block> {
 
 /// A checksum covers the place of its block.
 fn hasher_at(file: &str, offset: usize) -> crc32fast::Hasher {
-    let number = file.strip_prefix("index-").and_then(|number| u64::from_str_radix(number, 16).ok());
-    let place = number.unwrap_or(0).rotate_right(24) ^ (segment_named(file).unwrap_or(0) + offset as u64);
+    let salt = |prefix| Some(u64::from_str_radix(file.strip_prefix(prefix)?, 16).ok()?.rotate_right(24));
+    let place = salt("index-").or(salt("cards-").map(|salt| !salt)).unwrap_or(0)
+        ^ (segment_named(file).unwrap_or(0) + offset as u64);
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&place.to_le_bytes());
     hasher

@@ -22,8 +22,7 @@ impl Node {
         if let Some(place) = corruption.apply(&self.disk, backup, &mut self.rng) {
             self.event("corruption", &format!("{corruption:?}, {place}"));
             self.observer.corrupted(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
-            self.observer.may_lack_spare_cards |=
-                !place.starts_with("facts-") || corruption == Corruption::OldDisk;
+            self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
             let since = &self.observer.promised() - promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),

@@ -52,7 +52,7 @@ pub enum CallerError {
         "the charter is badly signed, or the members' secret is not its own; get them again from a device of the network"
     )]
     BadCharter,
-    /// The cursor is from another device, or from before a repair or a compaction.
+    /// The cursor is from another device, or from before a wipe, a restore, a repair or a compaction.
     #[error("the cursor is not from this store; start again from 0")]
     UnknownCursor,
     /// The call needs an enrollment of this key.

@@ -113,6 +113,8 @@ pub struct Watcher {
     device: Device,
     /// Unknown until the first poll of a watcher that was made while the store was damaged.
     place: Option<(Generation, Position)>,
+    /// That place as callers get it. Zero if the disk could not be read, which repeats events but misses none.
+    cursor: u64,
     reported: Reported,
 }
 
@@ -130,18 +132,20 @@ impl Device {
     /// any subtree near its allowance, full disk or damage.
     pub fn watch(&self) -> Watcher {
         let view = self.check_process().ok().and_then(|()| self.store().view().ok());
-        let place = view.map(|view| (view.generation(), view.end()));
-        Watcher { device: self.clone(), place, reported: Reported::default() }
+        let place = view.as_ref().map(|view| (view.generation(), view.end()));
+        let cursor = view.and_then(|view| view.cursor_at(view.end()).ok()).unwrap_or(0);
+        Watcher { device: self.clone(), place, cursor, reported: Reported::default() }
     }
 
     /// As [`Device::watch`], but going on from an earlier [`Watcher::cursor`].
-    pub fn watch_from(&self, cursor: Position) -> Result<Watcher, Error> {
+    pub fn watch_from(&self, cursor: u64) -> Result<Watcher, Error> {
         self.check_process()?;
         let view = self.store().view()?;
-        view.arrivals(cursor, 0)?.ok_or(CallerError::UnknownCursor)?;
+        let at = view.position_of(cursor)?.ok_or(CallerError::UnknownCursor)?;
         Ok(Watcher {
             device: self.clone(),
-            place: Some((view.generation(), cursor)),
+            place: Some((view.generation(), at)),
+            cursor,
             reported: Reported::default(),
         })
     }
@@ -149,8 +153,8 @@ impl Device {
 
 impl Watcher {
     /// Where to go on from, once the events so far have been dealt with.
-    pub fn cursor(&self) -> Position {
-        self.place.map_or(0, |(_, cursor)| cursor)
+    pub fn cursor(&self) -> u64 {
+        self.cursor
     }
 
     /// Reads at most 1,024 new facts, however many are waiting. Damage is an event, not an error, and after
@@ -175,15 +179,15 @@ impl Watcher {
         let freshness = self.device.freshness()?;
         let trust = self.device.trust()?;
         let view = trust.view();
-        let (mut events, cursor) = match self.place {
-            Some((generation, cursor)) if generation == view.generation() => {
+        let (mut events, next) = match self.place {
+            Some((generation, at)) if generation == view.generation() => {
                 let took_effect = view.took_effect()?;
                 let is_news = |record: &Record| Ok(took_effect(record)? || view.is_first_to_revoke(record)?);
-                let (records, next) =
-                    view.page(cursor, FACTS_PER_POLL, is_news)?.ok_or(CallerError::UnknownCursor)?;
+                let (records, next) = view.page(at, FACTS_PER_POLL, is_news)?;
                 (events_of(&trust, &records)?, next)
             }
             _ => {
+                self.cursor = view.cursor_at(view.end())?;
                 self.reported = Reported::default();
                 self.place = Some((view.generation(), view.end()));
                 return Ok(Changes { events: vec![Event::Mended], wake_in: Some(Duration::ZERO) });
@@ -191,8 +195,9 @@ impl Watcher {
         };
         let warnings = self.device.allowance_warnings(&trust)?;
 
-        self.place = Some((view.generation(), cursor));
-        let is_behind = cursor < view.end();
+        self.cursor = view.cursor_at(next)?;
+        self.place = Some((view.generation(), next));
+        let is_behind = next < view.end();
         self.reported.note_allowances(warnings, &mut events);
         events.extend(self.reported.note_disk(self.device.store().is_low_on_space()));
         if !is_behind || freshness.is_err() {

@@ -19,9 +19,10 @@ impl Device {
         if let Err(error) = self.0.ledger.maintain_second_copy() {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
         }
-        if !self.store().is_caught_up()
-            && let Err(error) = self.0.ledger.release_overdue()
-        {
+        // It may have caught up since a repair whose release failed.
+        let may_have_overdue =
+            !self.store().is_caught_up() || self.store().view().is_ok_and(|view| view.was_rebuilt());
+        if may_have_overdue && let Err(error) = self.0.ledger.release_overdue() {
             tracing::warn!(%error, "could not release the pending facts that are due");
         }
         self.0.ledger.store_own_chain(&self.0.identity.chain);

@@ -65,7 +65,7 @@ impl Device {
             standing: trust.standing(&self.key())?,
             facts: view.len() + 1,
             pending_facts: view.pending()?.len() as u64,
-            cursor: view.end(),
+            cursor: view.cursor_at(view.end())?,
             caught_up: self.store().is_caught_up(),
             confirmed: self.store().is_confirmed(),
             fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),

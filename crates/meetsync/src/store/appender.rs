@@ -14,6 +14,7 @@ pub struct Appender {
     segment: Position,
     file: Arc<dyn File>,
     head: Arc<dyn File>,
+    acknowledgement: Option<Arc<dyn File>>,
     end: Position,
     /// The files may hold more than `end`, left by a write that failed or was interrupted.
     has_dirty_tail: bool,
@@ -31,7 +32,8 @@ impl Appender {
         if end.checked_sub(segment).is_none_or(|size| actual < size) {
             return Err(damaged("acknowledged facts are missing from the end of the log"));
         }
-        Ok(Self { store, segment, file, head, end, has_dirty_tail: true })
+        let acknowledgement = Head::open_acknowledgement(disk);
+        Ok(Self { store, segment, file, head, acknowledgement, end, has_dirty_tail: true })
     }
 
     pub fn segment(&self) -> Position {
@@ -47,6 +49,8 @@ impl Appender {
     }
 
     pub fn append(&mut self, records: &[u8]) -> Result<()> {
+        // Some are left for repairs, each of which begins a new segment.
+        files::require_positions(self.end + records.len() as u64 + (1 << 20))?;
         self.discard_tail()?;
         self.overwrite_tail(records)
     }
@@ -57,8 +61,10 @@ impl Appender {
         let end = self.end + records.len() as u64;
         self.file.write_at(records, self.end - self.segment)?;
         self.file.sync()?;
-        Head { store: self.store, end, log_checksum: records.last_chunk().copied().unwrap_or_default() }
-            .write(&*self.head)?;
+        let head =
+            Head { store: self.store, end, log_checksum: records.last_chunk().copied().unwrap_or_default() };
+        head.write(&*self.head)?;
+        self.acknowledgement.iter().for_each(|file| head.acknowledge(&**file));
         (self.end, self.has_dirty_tail) = (end, was_dirty);
         Ok(())
     }

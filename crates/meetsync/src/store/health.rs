@@ -25,6 +25,8 @@ impl Listeners {
     }
 }
 
+type DamageHandler = Box<dyn Fn(&str) + Send + Sync>;
+
 #[derive(Default)]
 pub struct Health {
     pub generation: Generation,
@@ -32,6 +34,7 @@ pub struct Health {
     pub whole_since: Generation,
     pub listeners: Arc<Listeners>,
     damage: OnceLock<String>,
+    on_damage: OnceLock<DamageHandler>,
     is_silent: bool,
 }
 
@@ -55,6 +58,10 @@ impl Health {
         let _ = self.damage.set("it was compacted during this call; try again".into());
     }
 
+    pub fn on_damage(&self, handler: DamageHandler) {
+        let _ = self.on_damage.set(handler);
+    }
+
     pub fn damage(&self) -> Option<&String> {
         self.damage.get()
     }
@@ -66,12 +73,28 @@ impl Health {
     /// Returns `result`, and records the damage if it reports any.
     pub fn watch<T>(&self, result: Result<T>) -> Result<T> {
         if let Err(StoreError::Damaged(what)) = &result
-            && self.damage.set(what.clone()).is_ok()
-            && !self.is_silent
+            && self.record(what)
         {
-            tracing::error!(what, "the store is damaged, and answers nothing until it is repaired");
+            self.on_damage.get().inspect(|handler| handler(what));
             self.listeners.notify();
         }
         result
+    }
+
+    /// As [`Self::watch`], for a store whose files are sound, so that a restart mends it too.
+    pub fn halt(&self, what: &str) -> StoreError {
+        if self.record(what) {
+            self.listeners.notify();
+        }
+        StoreError::Damaged(what.into())
+    }
+
+    /// Returns whether that is news to tell.
+    fn record(&self, what: &str) -> bool {
+        let is_news = self.damage.set(what.into()).is_ok() && !self.is_silent;
+        if is_news {
+            tracing::error!(what, "the store is damaged, and answers nothing until it is repaired");
+        }
+        is_news
     }
 }

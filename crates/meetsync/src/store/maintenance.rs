@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::Store;
 use super::error::Result;
-use super::index::{Index, SortedTable, TABLE_FILES};
+use super::index::{Index, SortedTable};
 use super::view::View;
 
 /// The backlog adds entries without adding facts, so a flush is also due when the memtable has this many
@@ -142,7 +142,7 @@ impl Store {
         if (manifest.indexed, manifest.indexing.fingerprint)
             != (view.indexed, SortedTable::fingerprint(&view.index.tables))
         {
-            return Ok(self.disk.remove(&TABLE_FILES.name(table.number))?);
+            return SortedTable::remove(&*self.disk, table.number);
         }
         let log_checksum = self.health().watch(manifest.log_checksum_up_to(&*self.disk, view.end))?;
         manifest.update(&*self.disk, |manifest| {
@@ -168,13 +168,13 @@ impl Store {
         )?;
         let inputs = numbers(inputs);
         let mut manifest = self.manifest.lock();
-        view.check().inspect_err(|_| drop(self.disk.remove(&TABLE_FILES.name(merged.number))))?;
+        view.check().inspect_err(|_| drop(SortedTable::remove(&*self.disk, merged.number)))?;
         let mut index = self.view()?.index;
         index.replace(&inputs, &merged);
         manifest.update(&*self.disk, |manifest| manifest.indexing.tables = numbers(&index.tables))?;
         self.swap(|current| current.index.replace(&inputs, &merged));
         drop(manifest);
-        inputs.iter().try_for_each(|number| Ok(self.disk.remove(&TABLE_FILES.name(*number))?))
+        inputs.iter().try_for_each(|number| SortedTable::remove(&*self.disk, *number))
     }
 
     /// Changes the current view between commits.

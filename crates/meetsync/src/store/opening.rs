@@ -7,11 +7,11 @@ use super::appender::Appender;
 use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::TABLE_FILES;
+use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::Manifest;
 use super::view::View;
-use super::{ManifestCache, Store, StoreOptions, files};
+use super::{ManifestCache, Store, StoreOptions, damage_note, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
@@ -33,8 +33,8 @@ impl Store {
             Err(StoreError::Damaged(what)) => empty.damaged_by(what),
             Err(error) => return Err(error),
         };
-        let last_table =
-            TABLE_FILES.list(&*disk)?.into_iter().chain(manifest.indexing.tables.iter().copied()).max();
+        let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
+        let last_table = in_use.into_iter().flatten().max();
         let no_log = Log::open(&*disk, &[], network, health.clone())?;
         let store = Self {
             current: View::empty(network, &options, no_log, health.clone()).into(),
@@ -51,6 +51,7 @@ impl Store {
         let started =
             store.index_afresh(&mut manifest, progress).and_then(|()| store.start(&mut manifest, &health));
         if let Some((view, appender)) = unless_damaged(health.watch(started))? {
+            damage_note::keep(&store.disk, &manifest, &health);
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;
@@ -97,6 +98,7 @@ pub(super) fn load(
     if let Some(what) = &manifest.damage {
         return Err(damaged(what));
     }
+    damage_note::check(disk, manifest)?;
     if has_facts_from(disk, manifest.segment.saturating_add(1), &manifest.discarded)? {
         return Err(damaged("the manifest is older than the log"));
     }

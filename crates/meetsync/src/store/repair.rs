@@ -15,13 +15,13 @@ use super::copies::Copies;
 use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::{Index, TABLE_FILES};
+use super::index::{Index, SortedTable};
 use super::log::{Extent, Log, Position, Record, SEGMENTS};
 use super::maintenance::{due_to_merge, numbers};
 use super::manifest::Manifest;
 use super::salvage::Salvage;
 use super::view::View;
-use super::{ManifestCache, Store, files, opening, restoring};
+use super::{ManifestCache, Store, damage_note, files, opening, restoring};
 use crate::fact::NetworkId;
 
 /// Rebuilding the index flushes this many times less often, since speed then matters more than memory.
@@ -37,6 +37,7 @@ impl Store {
         let what = damaged.damage().cloned().unwrap_or_default();
         // Restoring takes long, and a restart must not forget the damage meanwhile.
         manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
+        damage_note::remove(disk)?;
         restoring::restore(disk, &manifest)?;
         let head = unless_damaged(Head::read(disk))?;
         // A head that is older than the manifest cannot say how much of the log was acknowledged.
@@ -94,6 +95,7 @@ impl Store {
 
         let (view, reopened) =
             opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()))?;
+        damage_note::keep(&self.disk, &manifest, &view.context.health);
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is repaired");
         *self.manifest_cache.write() = ManifestCache::of(&manifest);
         self.jobs.lock().repaired = Some(what);
@@ -272,7 +274,7 @@ impl Store {
         let inputs = due_to_merge(&index.tables).to_vec();
         if !inputs.is_empty() {
             index.replace(&numbers(&inputs), &write(Index::of(inputs.clone()))?);
-            inputs.iter().try_for_each(|table| self.disk.remove(&TABLE_FILES.name(table.number)))?;
+            inputs.iter().try_for_each(|table| SortedTable::remove(&*self.disk, table.number))?;
         }
         (view.index, view.unflushed) = (index, 0);
         Ok(())

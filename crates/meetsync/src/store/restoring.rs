@@ -14,7 +14,7 @@ use itertools::Itertools;
 use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::{Index, ReadContext, SortedTable, schema};
+use super::index::{CardFile, Cards, Index, ReadContext, SortedTable, schema};
 use super::log::{Extent, Log, MAX_RECORD_BYTES, Position, SEGMENTS};
 use super::manifest::Manifest;
 use crate::platform::Disk;
@@ -111,8 +111,11 @@ impl Restoring<'_> {
         Ok(!cards.is_empty())
     }
 
-    /// Those that lie wholly in `range`, from as much of the index as is intact.
-    fn spare_cards(&self, range: Range<Position>) -> Result<Vec<(Position, Vec<u8>)>> {
+    /// Those that lie wholly in `range`, from as much of the index as is intact, and from the card files if that is not all.
+    fn spare_cards(&self, range: Range<Position>) -> Result<Cards> {
+        if self.is_of_another_store()? {
+            return Ok(Vec::new());
+        }
         let mut cards = Vec::new();
         let mut read_table = |table: Arc<SortedTable>| -> Result<()> {
             let index = Index::of([table]);
@@ -120,14 +123,23 @@ impl Restoring<'_> {
             scan.skip_to(&schema::spare_cards().with(range.start))?;
             while let Some((fields, at)) = scan.rest().filter(|(_, at)| range.contains(at)) {
                 let card = fields.get(size_of::<Position>()..).unwrap_or_default();
-                cards.extend((at + card.len() as u64 <= range.end).then(|| (at, card.to_vec())));
+                cards.push((at, card.to_vec()));
                 scan.advance()?;
             }
             Ok(())
         };
+        let mut intact = 0;
         for table in self.tables_of_this_log()? {
-            unless_damaged(read_table(table))?;
+            intact += usize::from(unless_damaged(read_table(table))?.is_some());
         }
+        if intact < self.manifest.indexing.tables.len() {
+            for block in self.card_files_of_this_log()?.iter().flat_map(CardFile::blocks) {
+                cards.extend(
+                    unless_damaged(block)?.into_iter().flatten().filter(|(at, _)| range.contains(at)),
+                );
+            }
+        }
+        cards.retain(|(at, card)| at + card.len() as u64 <= range.end);
         Ok(cards)
     }
 
@@ -139,12 +151,25 @@ impl Restoring<'_> {
         let tables: Vec<_> = opened.flatten_ok().try_collect()?;
         let are_others = tables.len() == manifest.indexing.tables.len()
             && SortedTable::fingerprint(&tables) != manifest.indexing.fingerprint;
-        // If the ids differ, the head may be the file that does not belong.
-        let is_of_another_store = unless_damaged(Head::read(disk))?
-            .is_some_and(|head| head.store != manifest.id)
+        Ok(if are_others { Vec::new() } else { tables })
+    }
+
+    /// All of them, or none.
+    fn card_files_of_this_log(&self) -> Result<Vec<CardFile>> {
+        let Self { disk, manifest, .. } = *self;
+        let open = |number: &u64| SortedTable::open_cards(disk, *number, ReadContext::new(Health::silent()));
+        let files: Vec<_> =
+            unless_damaged(manifest.indexing.tables.iter().map(open).try_collect())?.unwrap_or_default();
+        let fingerprint = files.iter().fold(0u64, |sum, file| sum.wrapping_add(file.fingerprint));
+        Ok(if fingerprint == manifest.indexing.fingerprint { files } else { Vec::new() })
+    }
+
+    /// Whether the manifest is. If only the ids differ, the head may be the file that does not belong.
+    fn is_of_another_store(&self) -> Result<bool> {
+        let Self { disk, manifest, .. } = *self;
+        Ok(unless_damaged(Head::read(disk))?.is_some_and(|head| head.store != manifest.id)
             && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
-                != Some(manifest.log_checksum);
-        Ok(if are_others || is_of_another_store { Vec::new() } else { tables })
+                != Some(manifest.log_checksum))
     }
 
     fn write(&self, segment: Position, pieces: &[(Position, Vec<u8>)]) -> Result<()> {

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged};
 use super::health::Health;
-use super::index::TABLE_FILES;
+use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Extent, Log, Position, Records, SEGMENTS};
 use super::manifest::Manifest;
 use super::{Store, StoreId, View, files, opening};
@@ -79,7 +79,7 @@ impl Store {
             // Either manifest may be on disk now. Unless the old one can be put back, the old segment must take
             // no more commits.
             if manifest.write(disk).is_err() {
-                self.health().watch::<()>(Err(damaged("a snapshot could not be undone")))?;
+                return Err(self.health().halt("a snapshot could not be undone"));
             }
             return Err(error);
         }
@@ -113,7 +113,9 @@ fn copy_extent(extent: Extent, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
 fn share_files(manifest: &Manifest, from: &dyn Disk, to: &dyn Disk) -> Result<()> {
     let mut names: Vec<String> = manifest.closed.iter().map(|extent| SEGMENTS.name(extent.segment)).collect();
     names.dedup();
-    names.extend(manifest.indexing.tables.iter().map(|number| TABLE_FILES.name(*number)));
+    for series in [TABLE_FILES, CARD_FILES] {
+        names.extend(manifest.indexing.tables.iter().map(|number| series.name(*number)));
+    }
     Ok(names.iter().try_for_each(|name| platform::share(name, from, to))?)
 }
 

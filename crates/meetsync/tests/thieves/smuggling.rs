@@ -172,6 +172,7 @@ fn nor_is_one_taken_that_comes_before_any_sign_of_damage() {
         // A start takes bad bytes beyond the head for a torn write, and makes no repair.
         if !is_acknowledged {
             head.write_at(&old_head[..len], 0).unwrap();
+            victim.disk.remove("acknowledged").unwrap();
         }
         if overlaps {
             victim.closed.write_at(&[0], victim.closed.size().unwrap()).unwrap();

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::block::Block;
 use crate::platform::File;
 use crate::store::cache;
-use crate::store::error::{Result, damaged};
+use crate::store::error::{Result, StoreError, damaged};
 use crate::store::files::{self, CHECKSUM_BYTES};
 use crate::store::health::Health;
 
@@ -114,6 +114,8 @@ impl ReadContext {
 
 pub struct BlockSource {
     file: Arc<dyn File>,
+    /// Another file, which shows whether the disk can be read at all.
+    beside: Option<Arc<dyn File>>,
     salt: u64,
     pub context: Arc<ReadContext>,
     reading: Reading,
@@ -129,18 +131,29 @@ enum Reading {
 impl BlockSource {
     pub fn new(file: Arc<dyn File>, salt: u64, context: Arc<ReadContext>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Self { file, salt, context, reading: Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed)) }
+        let reading = Reading::AtRandom(NEXT_ID.fetch_add(1, Ordering::Relaxed));
+        Self { file, beside: None, salt, context, reading }
+    }
+
+    pub fn beside(self, beside: Option<Arc<dyn File>>) -> Self {
+        Self { beside, ..self }
     }
 
     /// The same file, for one sequential pass. It reads leaves in large chunks, and bypasses the cache.
     pub fn in_order(&self) -> Self {
         let reading = Reading::InOrder(Mutex::default());
-        Self { file: self.file.clone(), salt: self.salt, context: self.context.clone(), reading }
+        Self {
+            file: self.file.clone(),
+            beside: self.beside.clone(),
+            salt: self.salt,
+            context: self.context.clone(),
+            reading,
+        }
     }
 
     pub fn footer(&self) -> Result<Block> {
         let start = self.file.size()?.saturating_sub(BlockHandle::BYTES as u64);
-        self.read(BlockHandle::from_bytes(&files::read(&*self.file, start, BlockHandle::BYTES)?)?)
+        self.read(BlockHandle::from_bytes(&self.read_bytes(start, BlockHandle::BYTES)?)?)
     }
 
     pub fn read(&self, place: BlockHandle) -> Result<Block> {
@@ -148,8 +161,8 @@ impl BlockSource {
         const ON_STACK: usize = 2304;
         let len = place.len.min(BlockHandle::MAX_LEN) as usize + CHECKSUM_BYTES;
         match [0; ON_STACK].get_mut(..len) {
-            Some(buffer) => self.checked(place, files::read_into(&*self.file, place.offset, buffer)?),
-            None => self.checked(place, &files::read(&*self.file, place.offset, len)?),
+            Some(buffer) => self.checked(place, self.read_into(place.offset, buffer)?),
+            None => self.checked(place, &self.read_bytes(place.offset, len)?),
         }
     }
 
@@ -165,9 +178,29 @@ impl BlockSource {
         let (start, bytes) = &mut *stretch.lock();
         let len = place.len as usize + CHECKSUM_BYTES;
         if place.offset < *start || place.offset + len as u64 > *start + bytes.len() as u64 {
-            (*start, *bytes) = (place.offset, files::read(&*self.file, place.offset, STRETCH_BYTES)?);
+            (*start, *bytes) = (place.offset, self.read_bytes(place.offset, STRETCH_BYTES)?);
         }
         self.checked(place, bytes[(place.offset - *start) as usize..].get(..len).unwrap_or_default())
+    }
+
+    fn read_bytes(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        let read = self.read_into(offset, &mut bytes)?.len();
+        bytes.truncate(read);
+        Ok(bytes)
+    }
+
+    /// Bytes that cannot be read both before and after another file could are a bad sector, and no passing outage. That
+    /// counts as damage here, since the index can be made again at no loss.
+    fn read_into<'a>(&self, offset: u64, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
+        let can_read_beside = || self.beside.as_ref().is_some_and(|file| file.read_at(&mut [0], 0).is_ok());
+        let read = match self.file.read_at(buffer, offset) {
+            Err(_) if can_read_beside() => {
+                self.file.read_at(buffer, offset).map_err(|error| damaged(error.to_string()))
+            }
+            read => read.map_err(StoreError::from),
+        }?;
+        Ok(&buffer[..read])
     }
 
     fn checked(&self, place: BlockHandle, checksummed: &[u8]) -> Result<Block> {

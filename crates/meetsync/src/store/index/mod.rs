@@ -5,6 +5,7 @@
 
 mod block;
 mod blocks;
+mod card_file;
 pub(super) mod entry;
 mod filter;
 pub(super) mod key;
@@ -27,6 +28,7 @@ use super::log::Position;
 use super::sums::{Counts, Sum};
 use crate::platform::{Disk, work};
 pub(super) use blocks::ReadContext;
+pub(super) use card_file::{CARD_FILES, CardFile, Cards};
 use entry::Posting;
 use filter::Hash;
 use key::IndexKey;
@@ -166,11 +168,12 @@ impl Index {
                     )?;
                 }
             }
-            writer.finish()?;
+            let fingerprint = writer.finish()?;
+            CardFile::write(&all, fingerprint, SortedTable::card_sink(disk, number)?)?;
             SortedTable::open(disk, number, context).map(Arc::new)
         };
         // If it cannot be removed now, it is at the next start.
-        write().inspect_err(|_| drop(disk.remove(&TABLE_FILES.name(number))))
+        write().inspect_err(|_| drop(SortedTable::remove(disk, number)))
     }
 
     /// Replaces the entries of the memtable of `source` by the `table` that they were flushed to.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use strum::{EnumCount, IntoEnumIterator};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
+use super::card_file::{CARD_FILES, CardFile};
 use super::entry::{self, Posting};
 use super::filter::Hash;
 use super::keyspace::{KeyspaceReader, KeyspaceWriter, Layout};
@@ -17,7 +18,7 @@ use super::scan::Scan;
 use super::schema::Keyspace;
 use super::tree::{Cursor, Root, Tree, TreeWriter};
 use crate::platform::Disk;
-use crate::store::error::{Result, damaged};
+use crate::store::error::{Result, damaged, unless_damaged};
 use crate::store::files::{self, Series};
 use crate::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 use crate::store::usage::Usage;
@@ -43,6 +44,8 @@ pub struct SortedTable {
     pub number: u64,
     pub bytes: u64,
     source: BlockSource,
+    /// Its card file, unless that is missing.
+    cards: Option<BlockSource>,
     /// `None` for a keyspace with no entries.
     keyspaces: [Option<KeyspaceReader>; Keyspace::COUNT],
     totals: [Tree; 3],
@@ -53,23 +56,54 @@ impl SortedTable {
     pub fn open(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<Self> {
         let file = files::open(disk, &TABLE_FILES.name(number))?;
         let bytes = file.size()?;
-        let source = BlockSource::new(file, salt(number), context);
+        let card_file = unless_damaged(files::open(disk, &CARD_FILES.name(number)))?;
+        let source = BlockSource::new(file.clone(), salt(number), context.clone()).beside(card_file.clone());
+        let cards = card_file.map(|cards| BlockSource::new(cards, !salt(number), context).beside(Some(file)));
         let footer: Footer =
             postcard::from_bytes(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
-        Ok(Self::new(number, bytes, source, footer))
+        Ok(Self::new(number, bytes, source, cards, footer))
     }
 
-    fn new(number: u64, bytes: u64, source: BlockSource, footer: Footer) -> Self {
+    /// The card file of a table that may be gone.
+    pub fn open_cards(disk: &dyn Disk, number: u64, context: Arc<ReadContext>) -> Result<CardFile> {
+        CardFile::read(BlockSource::new(files::open(disk, &CARD_FILES.name(number))?, !salt(number), context))
+    }
+
+    pub(super) fn card_sink(disk: &dyn Disk, number: u64) -> Result<BlockSink> {
+        Ok(BlockSink::new(disk.create(&CARD_FILES.name(number))?, !salt(number)))
+    }
+
+    /// Removes a table and its card file.
+    pub fn remove(disk: &dyn Disk, number: u64) -> Result<()> {
+        let [table, cards] = [TABLE_FILES, CARD_FILES].map(|series| disk.remove(&series.name(number)));
+        Ok(table.and(cards)?)
+    }
+
+    /// Fails if its card file is missing.
+    pub fn cards(&self) -> Result<&BlockSource> {
+        self.cards.as_ref().ok_or_else(|| damaged(format!("{} is missing", CARD_FILES.name(self.number))))
+    }
+
+    fn read_whole_card_file(&self) -> Result<()> {
+        let cards = CardFile::read(self.cards()?.in_order())?;
+        if cards.fingerprint != self.footer.fingerprint {
+            return Err(damaged("a card file is not that of its index"));
+        }
+        cards.blocks().try_for_each(|block| block.map(drop))
+    }
+
+    fn new(number: u64, bytes: u64, source: BlockSource, cards: Option<BlockSource>, footer: Footer) -> Self {
         let keyspace = |index: usize| {
             Some(KeyspaceReader::new(Keyspace::from_repr(index as u8)?, footer.keyspaces[index]?))
         };
         let totals = footer.totals.map(|root| Tree::new(root, false));
-        Self { number, bytes, source, keyspaces: std::array::from_fn(keyspace), totals, footer }
+        Self { number, bytes, source, cards, keyspaces: std::array::from_fn(keyspace), totals, footer }
     }
 
     /// The same table, for one sequential pass that bypasses the cache.
     pub fn in_order(&self) -> Self {
-        Self::new(self.number, self.bytes, self.source.in_order(), self.footer.clone())
+        let cards = self.cards.as_ref().map(BlockSource::in_order);
+        Self::new(self.number, self.bytes, self.source.in_order(), cards, self.footer.clone())
     }
 
     /// Tells these tables from others with the same names, as in an old copy. It is a sum over their entries,
@@ -96,6 +130,7 @@ impl SortedTable {
         let table = self.in_order();
         table.source.context.health.watch(table.source.footer())?;
         table.source.context.health.watch(table.usage())?;
+        table.source.context.health.watch(table.read_whole_card_file())?;
         let mut cursors = Vec::new();
         for (keyspace, reader) in Keyspace::iter().zip(&table.keyspaces) {
             reader.as_ref().map(|reader| reader.filter(&table.source, true)).transpose()?;
@@ -255,13 +290,15 @@ impl SortedTableWriter {
         Ok(())
     }
 
-    pub fn finish(mut self) -> Result<()> {
+    /// Returns the fingerprint.
+    pub fn finish(mut self) -> Result<u64> {
         self.push_totals_if(END, |_| true)?;
         let Self { mut sink, keyspaces, running_totals: [a, b, c], usage, fingerprint, .. } = self;
         let usage = sink.push(&postcard::to_stdvec(&usage).map_err(std::io::Error::other)?)?;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
         let footer = Footer { keyspaces, totals, usage, fingerprint };
-        sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
+        sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)?;
+        Ok(fingerprint)
     }
 
     fn push_totals_if(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {

@@ -168,6 +168,14 @@ impl Log {
         Ok((last, earlier))
     }
 
+    /// The checksum of the last record that ends at or before `at`, which must not lie inside one.
+    pub fn last_checksum_before(&self, at: Position) -> Result<LogChecksum> {
+        let last = self.extents.iter().rfind(|(extent, _)| extent.start < extent.end.min(at));
+        last.map_or(Ok(LogChecksum::default()), |(extent, file)| {
+            log_checksum_at(&**file, extent.end.min(at) - extent.segment)
+        })
+    }
+
     fn probe(&self, at: Position) -> Result<FoundRecord> {
         // Most records fit, so one read is usually enough.
         const FIRST_READ: usize = 512;

@@ -94,6 +94,6 @@ fn progress_rises_to_the_whole_log() {
         (0..300).map(|version| root.roster("n", version, &Vec::from_iter(&members))).collect();
     let (phone, mut calls) = (Phone::of(&root).holding(&rosters), Vec::new());
     assert_eq!(phone.audit(&mut |done, all| calls.push((done, all))).unwrap().rosters, 300);
-    let end = phone.status().unwrap().cursor;
+    let end = phone.trust().unwrap().view().end();
     assert!(calls.is_sorted() && calls[0].0 < end && calls.last() == Some(&(end, end)), "{calls:?}");
 }

@@ -72,7 +72,7 @@ fn releasing_memory_writes_out_the_index_and_changes_no_answer() {
     assert_eq!(unflushed_from(), 0);
 
     phone.release_memory().unwrap();
-    assert_eq!(unflushed_from(), phone.status().unwrap().cursor);
+    assert_eq!(unflushed_from(), phone.trust().unwrap().view().end());
     assert_eq!([&kept, &lost].map(|member| phone.is_trusted(&member.key()).unwrap()), [true, false]);
     phone.restart().sound_audit();
 }

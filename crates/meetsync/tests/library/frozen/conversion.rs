@@ -323,6 +323,12 @@ fn a_bit_that_flipped_in_a_record_of_an_earlier_format_costs_nothing() {
 /// Opens a store with too little room to rewrite its log, has two bits flip in the first place where that has `part`,
 /// and repairs it.
 fn unconverted_and_damaged(image: Image, part: &[u8]) -> Phone {
+    let phone = unconverted_and_unrepaired(image, part);
+    phone.tidy();
+    phone
+}
+
+fn unconverted_and_unrepaired(image: Image, part: &[u8]) -> Phone {
     let disk_reserve_bytes = MemoryDisk::default().free_bytes().unwrap() - 3000;
     let phone =
         Phone::on(tamper::disk_with(image), &roots()[0], Settings { disk_reserve_bytes, ..settings() });
@@ -333,7 +339,6 @@ fn unconverted_and_damaged(image: Image, part: &[u8]) -> Phone {
     tamper::spoil_byte(&*phone.disk, &name, offset);
     let phone = phone.restart();
     phone.audit(&mut |_, _| {}).unwrap_err();
-    phone.tidy();
     phone
 }
 
@@ -352,19 +357,19 @@ fn whole_in_format_13(fact: &Fact) -> Vec<u8> {
 }
 
 /// The thief can predict records of format 13, and so can sign a fact that has one of them inside.
-#[test]
-fn a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten() {
+/// Returns a store in which that covers the `honest` facts, and a part of the thief's fact that lies before it.
+fn covered_in_format_13(honest: &[Fact]) -> (Image, Vec<u8>) {
     /// The fields of a fact of an unknown kind before its body.
     const HEADER_BYTES: usize = 77;
     /// The flags, the form and a length of two bytes.
     const RECORD_HEADER_BYTES: usize = 4;
     let root = &roots()[0];
-    let (thief, honest) = (root.enroll("admin", Role::Admin, "n"), root.roster("n", 9, &[]));
+    let thief = root.enroll("admin", Role::Admin, "n");
     let wrapper = |bytes: &[u8]| thief.sign(Body::Unknown { kind: 200, bytes: bytes.into() });
     let store_with = |first: &[u8], last: &[u8]| {
         let mut image = frozen(13);
         let mut log = Vec::new();
-        for fact in [wrapper(first), honest.clone(), wrapper(last)] {
+        for fact in [&[wrapper(first)], honest, &[wrapper(last)]].concat() {
             log = append_in_format_13(&mut image, &whole_in_format_13(&fact), &fact).to_vec();
         }
         (image, log)
@@ -379,7 +384,30 @@ fn a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten() {
     let at = LAST_SEGMENT_OF_13 + start as u64;
     let checksum = crc32fast::hash(&[&at.to_le_bytes(), &record_of(&cover)[..], cover.bytes()].concat());
     let image = store_with(first, &[&cover.signature().0[..], &checksum.to_le_bytes()].concat()).0;
+    (image, [&draft[start - 4..start], first].concat())
+}
 
-    let phone = unconverted_and_damaged(image, &[&draft[start - 4..start], first].concat());
+#[test]
+fn a_thiefs_fact_hides_no_record_of_a_store_that_had_no_room_to_be_rewritten() {
+    let honest = roots()[0].roster("n", 9, &[]);
+    let (image, part) = covered_in_format_13(std::slice::from_ref(&honest));
+    let phone = unconverted_and_damaged(image, &part);
     assert!(phone.fact(&honest.id()).unwrap().is_some(), "the planted record hid it");
+}
+
+#[test]
+fn nor_after_a_crash_or_a_power_loss_at_any_write_of_that_repair() {
+    let root = &roots()[0];
+    let (admin, stolen) = (root.enroll("other", Role::Admin, "s"), root.enroll("taken", Role::Device, "s"));
+    let honest = [admin.enrollment(), admin.roster("s", 1, &[]), stolen.enrollment(), root.revoke(&stolen)];
+    let (image, part) = covered_in_format_13(&honest);
+    let disk = FaultyDisk::holding(tamper::contents(&*unconverted_and_unrepaired(image, &part).disk));
+    let disk = disk.recording_crashes();
+    open(Arc::new(disk.clone())).tidy();
+    for crashed in disk.crashes().into_iter().chain([disk.durable()]) {
+        let phone = open(crashed);
+        phone.tidy();
+        phone.sound_audit();
+        assert!(honest.iter().all(|fact| phone.fact(&fact.id()).unwrap().is_some()));
+    }
 }

@@ -114,6 +114,7 @@ fn an_outage_while_commits_beyond_an_old_head_are_recovered() {
     let old_head = &tamper::contents(&*phone.disk)["head"];
     let disk = phone.holding(&facts).disk;
     disk.create("head").unwrap().write_at(old_head, 0).unwrap();
+    disk.remove("acknowledged").unwrap();
     check_every_read(&(root, facts, disk), |_| Ok(()));
 }
 
@@ -186,20 +187,33 @@ fn a_bad_sector_in_either_copy_of_the_head_stops_nothing() {
 }
 
 #[test]
-fn removing_an_index_file_with_a_bad_sector_costs_nothing() {
+fn an_index_with_a_bad_sector_is_made_again_and_that_costs_nothing() {
     let (root, facts, store) = sound_store(3);
-    let (name, bytes) =
-        tamper::contents(&*store).into_iter().find(|(name, _)| name.starts_with("index-")).unwrap();
-    let disk = FaultyDisk::holding(tamper::contents(&*store));
-    disk.spoil(&name, bytes.len() - 1);
-    assert!(open(&disk, &root).is_err_and(|error| error.to_string().contains(&name)));
+    let is_index = |(name, _): &(String, Vec<u8>)| name.starts_with("index-") || name.starts_with("cards-");
+    for (name, bytes) in tamper::contents(&*store).into_iter().filter(is_index) {
+        for offset in [1, bytes.len() / 2, bytes.len() - 1] {
+            let disk = FaultyDisk::holding(tamper::contents(&*store));
+            disk.spoil(&name, offset);
+            let phone = Phone::on(Arc::new(disk), &root, settings());
+            drop(phone.audit(&mut |_, _| {}));
+            phone.tidy();
+            assert_holds(&phone, &facts);
+            let status = phone.status().unwrap();
+            assert!(status.caught_up && status.mended.is_some_and(|what| what.contains(&name)));
+        }
+    }
+}
 
-    disk.remove(&name).unwrap();
-    disk.stop_failing();
+#[test]
+#[should_panic(expected = "it waits for a person")] // Known issue: bug 90.
+fn a_repair_gets_past_a_bad_sector_in_the_log() {
+    let (root, facts, store) = sound_store(3);
+    let (segment, offset) = tamper::locate(&*store, facts.last().unwrap());
+    tamper::remove_index(&*store);
+    let disk = FaultyDisk::holding(tamper::contents(&*store));
+    disk.spoil(&segment, offset);
     let phone = Phone::on(Arc::new(disk), &root, settings());
-    phone.tidy();
-    assert_holds(&phone, &facts);
-    assert!(phone.status().unwrap().caught_up);
+    assert!((0..100).any(|_| tidy(&phone).is_ok()), "it waits for a person");
 }
 
 #[test]

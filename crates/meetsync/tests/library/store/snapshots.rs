@@ -122,7 +122,7 @@ fn no_flipped_bit_in_a_snapshot_from_outside_changes_what_is_held() {
     let source = fill(Phone::caught_up(&root), &facts);
     let (snapshot, expected) = (snapshot_of(&source), source.sound_audit());
     for (name, bytes) in tamper::contents(&*snapshot) {
-        let is_index = name.starts_with("index-");
+        let is_index = name.starts_with("index-") || name.starts_with("cards-");
         for offset in (0..bytes.len()).step_by(if is_index { 997 } else { 13 }) {
             tamper::flip_bit(&*snapshot, &name, offset);
             // Its index is never read, so only there is damage harmless.

@@ -38,8 +38,11 @@ pub fn spoil_byte(disk: &dyn Disk, name: &str, offset: usize) {
     file.write_at(&[byte[0] ^ 3u8.rotate_left(offset as u32)], offset as u64).unwrap();
 }
 
+/// With its card files.
 pub fn remove_index(disk: &dyn Disk) {
-    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("index-")) {
+    for name in
+        disk.list().unwrap().iter().filter(|name| name.starts_with("index-") || name.starts_with("cards-"))
+    {
         disk.remove(name).unwrap();
     }
 }

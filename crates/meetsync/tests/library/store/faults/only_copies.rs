@@ -241,7 +241,9 @@ fn an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card() {
     for with_manifest in [false, true] {
         let (tablet, facts) = depot(&net, false);
         let mut image = tablet.store.image();
-        let is_put_back = |name: &String| name.starts_with("index-") || (with_manifest && name == "manifest");
+        let is_put_back = |name: &String| {
+            name.starts_with("index-") || name.starts_with("cards-") || (with_manifest && name == "manifest")
+        };
         let old: Vec<_> = earlier.store.image().into_iter().filter(|(name, _)| is_put_back(name)).collect();
         image.extend(old);
         tablet.store.restore(image);
@@ -253,11 +255,71 @@ fn an_index_of_another_log_does_not_overwrite_the_last_copy_of_a_card() {
 }
 
 #[test]
-#[should_panic(expected = "once the enrollments are back")] // Known issue: bug 4.
+fn nor_do_its_card_files_if_the_index_is_lost() {
+    let net = Network::new();
+    let earlier = Tablet::empty(&net, &net.teams[20][4], settings());
+    let (members, above): (Vec<Fact>, Vec<Fact>) =
+        net.enrollments().into_iter().partition(|fact| fact.as_enrollment().unwrap().role == Role::Device);
+    give(&earlier.device, &[above, members.into_iter().rev().collect()].concat());
+    maintain(&earlier.device);
+    let (tablet, facts) = depot(&net, false);
+    let mut image = tablet.store.image();
+    image.retain(|name, _| !name.starts_with("index-"));
+    image.extend(earlier.store.image().into_iter().filter(|(name, _)| name.starts_with("cards-")));
+    tablet.store.restore(image);
+    for member in &net.teams[1] {
+        tablet.flip(find(&tablet.log(), member.enrollment().bytes()) + 100, BEYOND_CORRECTION);
+    }
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
+}
+
+#[test]
 fn a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, false);
     lose_sector_with(&tablet, &net.teams[1][0].enrollment());
     tablet.files("index-").iter().for_each(|name| tablet.store.remove(name).unwrap());
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
+}
+
+#[test]
+fn nor_after_a_kill_or_a_power_loss_at_any_step_of_a_flush_a_merge_or_the_repair() {
+    let net = Network::new();
+    let (mut tablet, facts) = depot(&net, false);
+    give(&tablet.device, &net.filler_in(20..24, 400));
+    let before = tablet.store.image();
+    let harm = |tablet: &Tablet| {
+        lose_sector_with(tablet, &net.teams[1][0].enrollment());
+        tablet.files("index-").iter().for_each(|name| tablet.store.remove(name).unwrap());
+    };
+    for (fault, is_repair) in itertools::iproduct!([DiskFault::Kill, DiskFault::PowerLoss], [false, true]) {
+        for step in 0.. {
+            tablet.store.restore(before.clone());
+            is_repair.then(|| harm(&tablet));
+            tablet = tablet.restart();
+            tablet.store.fail_after(step, fault);
+            let store = tablet.device.ledger().store();
+            let is_done = std::iter::repeat_with(|| store.maintain()).find(|it| !matches!(it, Ok(true)));
+            tablet.store.stop_failing();
+            tablet.store.recover_from(fault);
+            (!is_repair).then(|| harm(&tablet));
+            let (mended, held) = held_after_repair(tablet, &facts);
+            assert_eq!(held, facts.len(), "{fault:?} at step {step}, in a repair: {is_repair}");
+            tablet = mended;
+            if is_done.is_some_and(|it| it.is_ok()) {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "once the enrollments are back")] // Known issue: bug 4.
+fn nor_does_the_loss_of_every_copy_of_a_card() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, false);
+    lose_sector_with(&tablet, &net.teams[1][0].enrollment());
+    let copies = [tablet.files("index-"), tablet.files("cards-")].concat();
+    copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
 }

@@ -1,0 +1,68 @@
+//! **Scrubbing**: maintenance reads the whole store, a part each hour, to find the damage that no question meets.
+//!
+//! Otherwise it would lie there until a second fault took the last copy, or the peers that hold it were gone.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::Device;
+use crate::store::{Result, StoreError, View};
+
+/// Where the next part begins. A device may never stay up for a whole pass.
+const NOTE: &str = "scrubbed";
+/// Not at the start, when a meeting is most likely.
+const FIRST_AFTER: Duration = Duration::from_secs(10 * 60);
+const EVERY: Duration = Duration::from_secs(60 * 60);
+const PARTS: u64 = 24;
+const LEAST_RECORDS: u64 = 4096;
+
+pub(super) struct Scrubbing(Mutex<Plan>);
+
+struct Plan {
+    /// An uptime.
+    due_at: Duration,
+    /// It goes before the note, which a full disk may not take.
+    cursor: Option<u64>,
+}
+
+impl Scrubbing {
+    pub fn starting_at(uptime: Duration) -> Self {
+        Self(Plan { due_at: uptime + FIRST_AFTER, cursor: None }.into())
+    }
+}
+
+impl Device {
+    pub(super) fn is_scrub_due(&self) -> bool {
+        self.clock().uptime() >= self.0.scrubbing.0.lock().due_at && self.store().view().is_ok()
+    }
+
+    /// Reads the next part if it is due, and returns whether it was. Damage then makes a repair due.
+    pub(super) fn scrub(&self) -> bool {
+        let (now, Ok(view)) = (self.clock().uptime(), self.store().view()) else { return false };
+        let mut plan = self.0.scrubbing.0.lock();
+        if now < plan.due_at {
+            return false;
+        }
+        plan.due_at = now + EVERY;
+        let cursor = plan.cursor;
+        drop(plan);
+        let cursor = cursor.or_else(|| self.store().read_note(NOTE)).unwrap_or(0);
+        let scrubbed = read_part(&view, cursor).and_then(|next| {
+            self.0.scrubbing.0.lock().cursor = Some(next);
+            if next == cursor { Ok(()) } else { self.store().write_note(NOTE, &next) }
+        });
+        match scrubbed {
+            Ok(()) | Err(StoreError::Damaged(_)) => {}
+            Err(error) => tracing::warn!(%error, "could not scrub the store, and will try again in an hour"),
+        }
+        true
+    }
+}
+
+/// Returns the cursor of the next part. The last part has the index too.
+fn read_part(view: &View, cursor: u64) -> Result<u64> {
+    let records = view.len().div_ceil(PARTS).max(LEAST_RECORDS) as usize;
+    let (_, next) = view.page(view.position_of(cursor)?.unwrap_or(0), records, |_| Ok(false))?;
+    if next < view.end() { view.cursor_at(next) } else { view.read_whole_index().map(|_| 0) }
+}

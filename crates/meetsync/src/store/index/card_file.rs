@@ -1,0 +1,58 @@
+//! The **card file** beside each sorted table: one more copy of its spare cards.
+//!
+//! All else in a table can be rebuilt from the log. A spare card cannot, once the log has lost that card.
+
+use serde::de::DeserializeOwned;
+
+use super::blocks::{BlockHandle, BlockSink, BlockSource};
+use super::{Index, schema};
+use crate::store::error::{Result, damaged};
+use crate::store::files::Series;
+use crate::store::log::Position;
+
+/// Each has the number of its table.
+pub const CARD_FILES: Series = Series("cards");
+const CARDS_PER_BLOCK: usize = 1024;
+
+/// Each card, after its position in the log.
+pub type Cards = Vec<(Position, Vec<u8>)>;
+/// The fingerprint of the table, and the blocks.
+type Footer = (u64, Vec<BlockHandle>);
+
+pub struct CardFile {
+    /// That of the table from which it was made.
+    pub fingerprint: u64,
+    blocks: Vec<BlockHandle>,
+    source: BlockSource,
+}
+
+impl CardFile {
+    pub(super) fn write(index: &Index, fingerprint: u64, mut sink: BlockSink) -> Result<()> {
+        let (mut scan, mut cards, mut blocks) =
+            (index.scan(&schema::spare_cards())?, Cards::new(), Vec::new());
+        while let Some((fields, at)) = scan.rest() {
+            cards.push((at, fields.get(size_of::<Position>()..).unwrap_or_default().to_vec()));
+            scan.advance()?;
+            if cards.len() == CARDS_PER_BLOCK || scan.rest().is_none() {
+                blocks.push(sink.push(&postcard::to_stdvec(&cards).map_err(std::io::Error::other)?)?);
+                cards.clear();
+            }
+        }
+        let footer: Footer = (fingerprint, blocks);
+        sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)
+    }
+
+    pub(super) fn read(source: BlockSource) -> Result<Self> {
+        let (fingerprint, blocks): Footer = parse(&source.footer()?)?;
+        Ok(Self { fingerprint, blocks, source })
+    }
+
+    /// A damaged block costs no other.
+    pub fn blocks(&self) -> impl Iterator<Item = Result<Cards>> {
+        self.blocks.iter().map(|block| parse(&self.source.read(*block)?))
+    }
+}
+
+fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|_| damaged("a card file is malformed"))
+}

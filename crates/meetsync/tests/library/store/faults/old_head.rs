@@ -1,0 +1,69 @@
+//! Behind an old head, damage to the log looks like a write that was torn before it was acknowledged.
+
+use meetsync::Settings;
+use meetsync_testkit::Network;
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::network::{count_held, give};
+
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, find};
+
+/// It takes three rosters, one at a time. Then the `old` files are put back, and `harm` gets the log and a place in
+/// the roster with that `index`. Returns how many it still holds, and whether it counts as caught up.
+fn after(old: &[&str], index: usize, harm: fn(&mut Vec<u8>, usize)) -> (usize, bool) {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let before = tablet.store.image();
+    let rosters = [1, 2, 3].map(|version| net.roster(&team[0], version, team));
+    rosters.chunks(1).for_each(|roster| give(&tablet.device, roster));
+    let mut image = tablet.store.image();
+    image.extend(before.into_iter().filter(|(name, _)| old.contains(&&**name)));
+    let at = find(&image[LOG], &rosters[index].signature().0);
+    harm(image.get_mut(LOG).unwrap(), at);
+    tablet.store.restore(image);
+    let tablet = tablet.mended();
+    (count_held(&tablet.device, &rosters), tablet.device.status().unwrap().caught_up)
+}
+
+#[test]
+fn a_loss_behind_an_old_head_is_noticed_and_takes_no_later_commit_along() {
+    for index in 0..3 {
+        assert_eq!(after(&["head"], index, |log, at| log[at] ^= BEYOND_CORRECTION), (2, false));
+        assert_eq!(after(&["head"], index, |log, at| log.truncate(at)), (index, false));
+        assert_eq!(after(&["head"], index, |log, at| log[at] ^= 1), (3, true));
+    }
+}
+
+#[test]
+fn control_old_heads_alone_cost_nothing() {
+    for old in [&["head"][..], &["acknowledged"], &["head", "acknowledged"]] {
+        assert_eq!(after(old, 0, |_, _| {}), (3, true));
+    }
+}
+
+#[test]
+fn control_a_write_that_is_torn_at_any_step_is_no_loss() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let faults = [DiskFault::Kill, DiskFault::PowerLoss, DiskFault::Error];
+    for (version, (fault, step)) in itertools::iproduct!(faults, 0..10).enumerate() {
+        let roster = [net.roster(&team[0], version as u64 + 1, team)];
+        tablet.store.fail_after(step, fault);
+        let is_acknowledged = tablet.device.add_facts(&[roster[0].bytes()]).is_ok();
+        tablet.store.stop_failing();
+        tablet.store.recover_from(if fault == DiskFault::Kill { fault } else { DiskFault::PowerLoss });
+        tablet = tablet.restart();
+        let status = tablet.device.status().unwrap();
+        assert!(status.caught_up && status.mended.is_none(), "{fault:?} at step {step}");
+        assert!(!is_acknowledged || count_held(&tablet.device, &roster) == 1);
+    }
+}
+
+/// These are the very files that a power loss can leave, in the first of those commits.
+#[test]
+#[should_panic(expected = "it has not noticed")] // Known issue: bug 85.
+fn a_loss_is_noticed_though_every_copy_of_the_head_is_old() {
+    let (held, is_caught_up) = after(&["head", "acknowledged"], 0, |log, at| log.truncate(at));
+    assert!(held == 3 || !is_caught_up, "it has not noticed");
+}

@@ -1,0 +1,82 @@
+//! Damage must be found although nobody asks for what it hit, and not be forgotten once it is found.
+
+use std::time::Duration;
+
+use meetsync::fact::Fact;
+use meetsync::{DiskError, Error};
+use meetsync_testkit::Network;
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::network::{maintain, settings};
+
+use super::support::{Tablet, find};
+
+const HOUR: Duration = Duration::from_secs(60 * 60);
+
+/// All that it holds is indexed, so a start reads none of it.
+fn depot<'a>(net: &'a Network, facts: &[Fact]) -> Tablet<'a> {
+    let tablet = Tablet::new(net, &net.teams[20][4], facts, settings());
+    maintain(&tablet.device);
+    tablet
+}
+
+fn maintain_if_asked(tablet: &Tablet) {
+    while tablet.device.needs_maintenance() {
+        tablet.device.maintain().unwrap();
+    }
+}
+
+#[test]
+fn maintenance_finds_damage_that_no_question_meets() {
+    let net = Network::new();
+    let facts = net.filler(200);
+    for prefix in ["facts-", "index-", "cards-"] {
+        let tablet = depot(&net, &facts);
+        let log = tablet.log();
+        let at = if prefix == "facts-" { find(&log, &facts[100].signature().0) } else { 100 };
+        tablet.store.corrupt(&tablet.files(prefix)[0], |bytes| bytes[at] ^= 1);
+        let tablet = tablet.restart();
+        maintain_if_asked(&tablet);
+        net.clock.advance(HOUR);
+        maintain_if_asked(&tablet);
+        let status = tablet.device.status().unwrap();
+        assert!(status.mended.is_some(), "damage to {prefix} went unseen");
+        assert!(status.caught_up && tablet.log() == log);
+    }
+}
+
+#[test]
+fn it_reads_a_long_log_in_parts_and_goes_on_after_a_restart() {
+    let net = Network::new();
+    let facts = net.filler(6000);
+    let mut tablet = depot(&net, &facts);
+    tablet.flip(find(&tablet.log(), &facts[5900].signature().0), 1);
+    for is_reached in [false, true] {
+        tablet = tablet.restart();
+        net.clock.advance(HOUR);
+        maintain_if_asked(&tablet);
+        assert_eq!(tablet.device.status().unwrap().mended.is_some(), is_reached);
+    }
+}
+
+#[test]
+fn damage_that_was_found_outlasts_a_power_loss_before_the_repair() {
+    let net = Network::new();
+    let facts = net.filler(200);
+    let mut tablet = depot(&net, &facts);
+    let log = tablet.log();
+    tablet.flip(find(&log, &facts[100].signature().0), 1);
+    tablet = tablet.restart();
+    assert!(matches!(tablet.device.fact(&facts[100].id()), Err(Error::Disk(DiskError::Damaged(_)))));
+    tablet.store.recover_from(DiskFault::PowerLoss);
+    tablet = tablet.restart();
+    assert!(tablet.device.status().is_err(), "it has forgotten");
+    let noted = tablet.store.image();
+    maintain_if_asked(&tablet);
+    assert!(tablet.log() == log);
+
+    // What was noted of the store before its repair says nothing of it now.
+    let mut image = tablet.store.image();
+    image.extend(noted.into_iter().filter(|(name, _)| name == "damage"));
+    tablet.store.restore(image);
+    assert!(tablet.restart().device.status().unwrap().caught_up);
+}

@@ -1,0 +1,32 @@
+# Bug 85: an old head hid damage to the log
+
+## How it showed
+
+With an old copy of the head and one spoilt byte in the first of three later commits, a start dropped all three as a torn write. The device still counted as caught up, and so was a witness.
+
+## Cause
+
+Both copies of the head lie in one file, and nothing else said how much had been acknowledged.
+
+## Fix
+
+After each commit a third copy is written to the file `acknowledged` (`store/head.rs`). It counts if it is of the same store and ahead of the head. It is written only once the head is durable, so it never claims too much, and needs no sync.
+The damage is then found and repaired like any other: one bit is corrected, the later commits stay, and after a loss the device has to catch up.
+
+We did not count every discarded tail as a loss. Each power loss in a commit would then end a device's catching up, and a team that lost power together would have no witness left.
+
+## Test
+
+`library/store/faults/old_head.rs`. It was seen to fail without the fix. Its controls have old heads alone, and a kill, a power loss and an error at each step of a commit.
+
+## Tests that were replaced
+
+- `damage.rs` lists `acknowledged` among the files whose damage is harmless, as the head is.
+- `a_repair_does_not_take_the_word_of_a_head_older_than_the_manifest`, `an_outage_while_commits_beyond_an_old_head_are_recovered` and `smuggling.rs::nor_is_one_taken_that_comes_before_any_sign_of_damage` put back an old head. They now also remove the third copy, so that they reach the same code, and assert the same.
+
+## What it cost
+
+One write of 24 bytes a commit, and no sync.
+
+**Left, and forced:** if the third copy is old too, and the log is cut within the first commit behind it, the files are byte for byte those that a power loss in that commit leaves. That is an expected failure, `a_loss_is_noticed_though_every_copy_of_the_head_is_old`.
+A power loss before the system has written the third copy back makes it old. A third sync in each commit would prevent that, and we did not pay it for a case of three faults. So the simulator, which cuts the power before it puts a file back, keeps its excuse.

@@ -1,0 +1,23 @@
+# Bug 87: damage that was never read stayed unseen
+
+## How it showed
+
+A flipped bit in an old fact or in the index was not found, however long the device ran, unless a question or an audit read it. A second fault could then take the last copy.
+
+## Cause
+
+Nothing read what nobody asked for.
+
+## Fix
+
+Maintenance reads a 24th of the log each hour, and at least 4,096 records, and the index and the card files at the end of each pass (`device/scrubbing.rs`). The first part is due ten minutes after a start. A small file keeps the place across restarts.
+
+## Test
+
+`library/store/faults/unread.rs`, on a virtual clock. Both tests were seen to fail without the fix.
+
+## What it cost
+
+A device that stays up reads its whole store once a day, and a small store every hour. That was not measured.
+
+**Left:** a device that never stays up for ten minutes reads nothing. The system may answer from its cache, and so hide damage until it drops those pages. A pass gets no further than [a bad sector of the log](bug-90-a-bad-sector.md).

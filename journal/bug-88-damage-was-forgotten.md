@@ -1,0 +1,23 @@
+# Bug 88: a restart forgot damage that had been found
+
+## How it showed
+
+A device found a damaged fact and lost power before its repair began. After the start it called itself sound, and no repair was due.
+
+## Cause
+
+Only the first step of the repair recorded the damage on disk.
+
+## Fix
+
+Whoever finds damage writes a note at once (`store/damage_note.rs`), and a start reads it. It names the store and its last repair, so an old note says nothing. A compaction or a snapshot that could not be undone writes none, since a restart mends that.
+
+## Test
+
+`library/store/faults/unread.rs::damage_that_was_found_outlasts_a_power_loss_before_the_repair`, which was seen to fail without the fix.
+
+## What it cost
+
+The call that finds damage waits for three syncs.
+
+**Left:** a disk that takes no write still forgets, until the damage is read again. That a repair which is always killed begins again is bug 55.

@@ -1,0 +1,28 @@
+# Bug 90: one unreadable sector stopped a device until a person acted
+
+## How it showed
+
+A sector of an index file that stayed unreadable failed every start or question that needed it, although the index can be made again. An existing test pinned that.
+
+## Cause
+
+No failed read counted as damage, since giving up bytes after a passing outage would lose facts.
+
+## Fix
+
+If a read of the index or a card file fails, a read of the other of the two succeeds, and the first then fails again, that is damage (`store/index/blocks.rs`). An outage of the whole disk never looks like that. The repair makes the index again, which loses nothing even if the guess was wrong.
+
+## Test
+
+`library/store/failed_reads.rs::an_index_with_a_bad_sector_is_made_again_and_that_costs_nothing`. Its case at the end of a table is the one for which the test that it replaces asserted, without the fix, that the store does not open.
+
+## Tests that were replaced
+
+- `removing_an_index_file_with_a_bad_sector_costs_nothing` asserted that the start fails, and that removing the file by hand costs nothing. The new test asserts that nothing is lost with no such help.
+- The simulator's `NoFalseDamage` allows damage on a device that has had a bad sector in one of those files. It still excuses no loss.
+
+## What it cost
+
+A read of the index that fails is tried up to six times instead of three, with up to three reads of the other file between.
+
+**Left, and not tried:** a bad sector of the log still stops every start or repair that needs it, until a person replaces it by zeros. Skipping it loses facts for good if it would have come back. `a_repair_gets_past_a_bad_sector_in_the_log` is an expected failure.
