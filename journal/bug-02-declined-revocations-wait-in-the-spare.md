@@ -60,7 +60,9 @@ A dropped revocation used to leave a mark, which a start turned into a catching 
 - The mark goes by a key's first enrollment, which a compaction, a repair or a wipe can take away. It then covers the whole network.
 
 Tests: `more_declined_revocations_than_the_spare_holds_…` and `a_thiefs_junk_on_a_full_disk_…`, which were expected failures and are unchanged, and `thieves/spare_overflow.rs`.
-One of those found a fault in the first draft, which knew a compaction by a number that every start resets.
+Nine of those ten were seen to fail on the code before. The tenth guards a fault that [the fix of bug 7](bug-07-revocations-during-a-repair.md#more-than-an-announcement-holds) brought out, and only its seed was seen to fail.
+Of 6,000 fresh seeds, run while the fix was made, that was the only one to fail.
+One of the tests found a fault in the first draft, which knew a compaction by a number that every start resets.
 
 ### Tests that were replaced
 
