@@ -117,41 +117,41 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | partly fixed |
-| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | partly fixed |
+| [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed, up to the spare's bounds |
+| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed, up to the spare's bounds |
 | [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | partly fixed |
 | [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | partly fixed |
 | [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
 | [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
-| [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | partly fixed |
-| [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | partly fixed |
+| [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed, for 224 revocations a call |
+| [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
 | [9](bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
 | [10](bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
 | [11](bug-11-forked-processes.md) | A forked process went on using the device | fixed |
-| [12](bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | partly fixed |
-| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | **open**: three attempts failed |
+| [12](bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | fixed |
+| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | **open** |
 | [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
 | [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
 | [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | partly fixed |
-| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed |
+| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | fixed; the rest is forced |
 | [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
-| [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | partly fixed |
+| [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
 | [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | partly fixed |
 | [21](bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
 | [22](bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
 | [23](bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
 | [24](bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
-| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed |
+| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | fixed; the rest is forced |
 | [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
 | [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
 | [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed |
-| [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | partly fixed |
+| [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
 | [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed |
 | [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
 | [33](bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
-| [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | partly fixed |
-| [35](bug-35-enroll-asks-nothing-for-a-known-key.md) | `enroll` asked nothing for a key that was enrolled | partly fixed |
+| [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
+| [35](bug-35-enroll-asks-nothing-for-a-known-key.md) | `enroll` asked nothing for a key that was enrolled | fixed |
 | [36](bug-36-old-key-of-a-rescued-tablet.md) | The console offered a rescued tablet's old key for the tablet | fixed |
 | [37](bug-37-who-asks-a-guardian.md) | A guardian was not told that the asker is revoked | fixed |
 | [38](bug-38-forged-cosignatures.md) | A forged cosignature was shown as a guardian's | fixed |
@@ -179,17 +179,31 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [60](bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
 | [61](bug-61-strangers-hang-the-examples.md) | A stranger hung the example transports | fixed |
 | [62](bug-62-a-killed-found-or-join.md) | A killed `found` or `join` left a broken folder | fixed |
-| [62](bug-62-an-interrupted-import-provision-or-export.md) | An interrupted `import`, `provision` or `export` | **open**: not reached |
+| [62](bug-62-an-interrupted-import-provision-or-export.md) | An interrupted `import`, `provision` or `export` | fixed |
 | [63](bug-63-news-before-the-modem.md) | Revocations from before a modem was plugged in waited for hundreds of turns | fixed |
 | [64](bug-64-bluez-restarts.md) | After a quick restart of BlueZ, the service was not registered again | fixed |
 | [65](bug-65-false-reasons.md) | False reasons | fixed |
-| [66](bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | partly fixed |
+| [66](bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | fixed |
 | [67](bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
-| [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | partly fixed |
-| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed |
+| [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
+| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | fixed; the rest is forced |
 | [70](bug-70-false-statements.md) | False statements in the documents | partly fixed |
 | [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
 | [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
-| [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | **open** |
-| [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | **open** |
-| [75](bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | **open** |
+| [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | fixed |
+| [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
+| [75](bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
+| [76](bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
+| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
+| [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
+| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: forced |
+| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | fixed; the rest is forced |
+| [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
+| [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
+| [88](bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
+| [89](bug-89-the-last-positions.md) | The log could run past its last position | fixed |
+| [90](bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed |
+| [91](bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
+| [95](bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
+| [98](bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
+| [99](bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | **open** |
