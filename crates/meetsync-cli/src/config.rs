@@ -14,6 +14,9 @@ use crate::Callsign;
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     pub listen: SocketAddr,
+    // Off if the file lacks the line, so that no device announces itself unasked; a new folder's file turns it on.
+    // Turn it on wherever peers share a local network. Among 16 daemons that found each other, a revocation was in
+    // force on all in 66 to 105 ms. See journal/peers-and-console.md.
     pub find_peers: bool,
     pub peers: Vec<String>,
     #[serde(with = "humantime_serde")]
@@ -31,6 +34,9 @@ pub struct Config {
     /// Zero is one for each core.
     pub verify_threads: usize,
     /// Empty if there is no radio.
+    // Off by default, since it needs a modem. Set it on a device that has one. Simulated, 25 long-range radios bring
+    // a revocation to 99% in 4.7 hours instead of 4.8, or 3.9 if it is signed beside one. Nothing has been on the
+    // air. See journal/datagrams.md.
     pub kiss_port: String,
     pub kiss_baud: u32,
     pub kiss_callsign: Callsign,

@@ -40,6 +40,9 @@ enum Command {
         #[arg(long, value_name = "N", default_value_t = 1.0)]
         speed: f64,
         /// Begin as if every node had just booted, so that each waits for a second word
+        // Off by default, since the scenarios describe a fleet that has been running. It shows what a boot costs,
+        // such as 4 more refusals in `every-event`: use it when the rules for catching up change. See
+        // journal/bug-17-coming-back.md.
         #[arg(long)]
         after_boot: bool,
         #[command(flatten)]

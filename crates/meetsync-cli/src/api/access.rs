@@ -38,6 +38,9 @@ pub struct ToSign {
     /// Up to 8 KiB.
     pub body: Hex,
     /// Adds this key's chain and the team's roster, for a verifier that may lack them.
+    // Off by default, since most verifiers hold those facts and the request grows. It saves a verifier that lacks
+    // them from waiting for them (gain not measured): use it for a key or a roster that is new. See
+    // journal/signed-requests.md.
     #[serde(default)]
     pub carry: bool,
 }

@@ -29,6 +29,8 @@ pub struct SuccessorConsentRequest {
     /// Whether a person has agreed that both can revoke this key for good, and that the keys below it come along.
     #[serde(default)]
     pub owner_agrees: bool,
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }

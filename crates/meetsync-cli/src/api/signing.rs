@@ -17,6 +17,8 @@ pub struct ConsentRequest {
     /// Whether a person has agreed that the sponsor, those above it and the guardians can revoke this key for good.
     #[serde(default)]
     pub owner_agrees: bool,
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }
@@ -33,6 +35,8 @@ pub struct EnrollRequest {
     /// How much the key's subtree may hold, in millions of bytes. Zero leaves it at the default.
     #[serde(default)]
     pub allowance_mb: u32,
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }
@@ -59,6 +63,8 @@ pub struct AllowanceRequest {
     pub key: Key,
     /// In millions of bytes.
     pub allowance_mb: u32,
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }
@@ -74,6 +80,8 @@ pub struct RosterRequest {
     /// By default, one more than the highest live version.
     pub version: Option<u64>,
     pub members: Vec<Key>,
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
 }

@@ -55,6 +55,9 @@ impl Device {
 
     /// Signs `body`, of up to 8 KiB, for the device `verifier` alone. Do not take that key from whoever hands over the
     /// challenge. `carry` adds this key's chain and the team's roster, for a verifier that may lack them.
+    // `carry`: off by default, since most verifiers hold those facts and the request grows. It saves a verifier that
+    // lacks them from waiting for them (gain not measured): use it for a key or a roster that is new. See
+    // journal/signed-requests.md.
     #[uniffi::method(default(carry = false))]
     pub fn sign_request(
         &self,

@@ -14,6 +14,8 @@ impl Device {
     /// Sponsors the key that gave `consent`; then hand it its `credentials`. Without a scope, it gets that of
     /// this device. `even_if_stale` is for a founder, who has nobody to meet yet. Every member can read
     /// the `label`.
+    // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[uniffi::method(default(scope = None, even_if_stale = false, label = None))]
     pub fn enroll(
         &self,
@@ -29,6 +31,8 @@ impl Device {
 
     /// Enrolls a key of this sponsor's again, so that its subtree may hold so many millions of bytes. If it
     /// has that much already, this returns the enrollment that gives it.
+    // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[uniffi::method(default(even_if_stale = false))]
     pub fn raise_allowance(&self, key: Key, allowance_mb: u32, even_if_stale: bool) -> Result<Fact> {
         Ok(self.inner()?.raise_allowance(&key, allowance_mb, when_stale(even_if_stale))?.into())
@@ -41,6 +45,8 @@ impl Device {
 
     /// Signs the roster that replaces the one from which `basis` was read. If that has changed since, it signs
     /// nothing and throws `Changed`.
+    // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[uniffi::method(default(even_if_stale = false))]
     pub fn edit_roster(
         &self,
@@ -54,6 +60,8 @@ impl Device {
 
     /// Signs a team's whole list of members, whatever the one in force says. Without a version, it follows the
     /// highest live one. To add or drop a member, use `edit_roster`: this could undo another's change.
+    // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[uniffi::method(default(version = None, even_if_stale = false))]
     pub fn sign_roster(
         &self,
@@ -72,6 +80,9 @@ impl Device {
 
     /// Agrees, as a guardian, to another device's plan. It cannot be taken back. It throws `UntrustedAsker` if a
     /// thief may have made the plan. If the person, told of that `standing`, agrees all the same, give it as `even_if`.
+    // `even_if`: off by default, since the key that asks may be a thief's, and a revocation is final. It lets an
+    // honest key that is cut off petition (gain not measured): use it only if you know who asks. See
+    // journal/bug-37-who-asks-a-guardian.md.
     #[uniffi::method(default(even_if = None))]
     pub fn cosign(&self, plan: RevocationPlan, even_if: Option<Standing>) -> Result<Cosignature> {
         Ok(self.inner()?.cosign_even_if(&plan, even_if.unwrap_or(Standing::Trusted))?)

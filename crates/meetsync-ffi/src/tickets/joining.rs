@@ -102,6 +102,9 @@ impl Device {
 
     /// Checks that a request is meant for this device, and signs nothing. It refuses the rescue of a revoked
     /// key, which its thief may ask for, unless `even_if_revoked`.
+    // `even_if_revoked`: off by default, since the thief may be the one who asks. It gives a revoked tablet a new key
+    // (gain not measured): use it only with the tablet in your hands. See
+    // journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
     #[uniffi::method(default(even_if_revoked = false))]
     pub fn read_request(&self, text: String, even_if_revoked: bool) -> Result<Request> {
         let whole = WholeRequest::read(&text)?;

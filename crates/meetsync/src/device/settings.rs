@@ -25,6 +25,9 @@ pub struct Settings {
     pub disk_reserve_bytes: u64,
     /// A limit on the second copy of the revocations. By default there is none, since the allowances bound it. Beyond
     /// a limit the room is shared fairly down the tree, and what is left out has only the store to keep it.
+    // Off by default, since a revocation beyond the limit has one copy only. It saves about 215 bytes for each of
+    // those: set it only if the second disk is too small for all. See
+    // journal/bug-01-every-revocation-is-kept-twice.md.
     pub max_second_copy_bytes: u64,
     /// How many threads may check one batch of facts, and how many meetings may work at once.
     pub verify_threads: usize,

@@ -23,6 +23,9 @@ pub struct Sign {
     #[arg(long)]
     pub team: Scope,
     /// Add this key's chain and the team's roster, for a verifier that may lack them
+    // Off by default, since most verifiers hold those facts and the request grows. It saves a verifier that lacks
+    // them from waiting for them (gain not measured): use it for a key or a roster that is new. See
+    // journal/signed-requests.md.
     #[arg(long)]
     pub carry: bool,
 }
@@ -51,12 +54,19 @@ pub struct Who {
 #[derive(Args)]
 pub struct KeyArgs {
     /// Keep the key encrypted under a passphrase, or change that passphrase
+    // Off by default, since a daemon could not start unattended. It keeps the key from whoever copies the folder
+    // (gain not measured): use it for a root or an admin. It has no journal entry.
     #[arg(long)]
     pub passphrase: bool,
     /// In a new folder: use the key in ssh-agent that this .pub file names, and store no secret key
+    // Off by default, since it needs a running agent. It keeps the secret key out of the folder (gain not measured):
+    // use it for a key in a hardware token. It has no journal entry.
     #[arg(long, value_name = "FILE", conflicts_with = "passphrase")]
     pub agent: Option<PathBuf>,
     /// No device has had that key before, so it cannot have forgotten a revocation
+    // Off by default, since a wiped device that claimed it could take a thief's word. It spares a new key the wait
+    // for a second witness (gain not measured): use it only for a key that was just made. See
+    // journal/bug-17-coming-back.md.
     #[arg(long, requires = "agent")]
     pub never_used: bool,
     /// Print it as OpenSSH writes a public key

@@ -61,6 +61,8 @@ pub struct Join {
     #[command(flatten)]
     pub guardians: ChosenGuardians,
     /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -85,21 +87,32 @@ pub struct Enroll {
     #[arg(long)]
     pub team: Option<Scope>,
     /// The team has no roster yet, and its name is not a slip
+    // Off by default, so that a slip in a team's name makes no new team. Use it for a team's first roster. There is
+    // no gain to measure, and it has no journal entry.
     #[arg(long, requires = "team")]
     pub new_team: bool,
     /// The key's nickname on this device [default: the one in the request]
     #[arg(long)]
     pub name: Option<Nickname>,
     /// Sign although this device may have missed a revocation, as a founder with nobody to meet must
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[arg(long)]
     pub even_if_stale: bool,
     /// Rescue a device whose own key was revoked, and that is back in safe hands
+    // Off by default, since the thief may be the one who asks. It gives a revoked tablet a new key (gain not
+    // measured): use it only with the tablet in your hands. See
+    // journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
     #[arg(long)]
     pub even_if_revoked: bool,
     /// Enroll a key that is or was enrolled already, as its second sponsor or on other terms
+    // Off by default, since a thief can replay a known key's request. It gives a key a second sponsor or other terms
+    // (gain not measured): use it when you mean just that. See journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
     #[arg(long)]
     pub even_if_known: bool,
     /// Do not ask first. In a rescue, this signs the successor roster too
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -126,9 +139,13 @@ pub struct Revoke {
     #[arg(long, conflicts_with_all = ["cosignatures", "for_later", "qr", "qr_file"])]
     pub preview: bool,
     /// Sign it but do not store it: print it, to be kept on paper until it is given to `meetsync import`
+    // Off by default, since it revokes nothing yet, and whoever finds the paper can use it. It lets a key be revoked
+    // when its sponsor is out of reach (gain not measured): use it ahead of time. It has no journal entry.
     #[arg(long)]
     pub for_later: bool,
     /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -141,6 +158,8 @@ pub struct Export {
     #[arg(required_unless_present = "urgent")]
     pub file: Option<PathBuf>,
     /// Only the latest revocations of admins and devices. The usual one fits in a LoRa packet
+    // Off by default, since it leaves out all other facts. The usual revocation is then 226 bytes, against 1.24 GiB
+    // for 3.8 million facts: use it for a code or a packet radio. See journal/admin-tools.md.
     #[arg(long)]
     pub urgent: bool,
     /// Only this key's revocation

@@ -42,15 +42,21 @@ pub struct Batch {
     #[arg(long)]
     pub dry_run: bool,
     /// Some of the teams have no roster yet, and their names are not slips
+    // Off by default, so that a slip in a team's name makes no new team. Use it for a team's first roster. There is
+    // no gain to measure, and it has no journal entry.
     #[arg(long)]
     pub new_teams: bool,
     /// Also write each device's welcome into this folder, for those that cannot meet this one
     #[arg(long, value_name = "FOLDER")]
     pub welcomes: Option<PathBuf>,
     /// Sign although this device may have missed a revocation or a newer roster
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[arg(long)]
     pub even_if_stale: bool,
     /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
 }
@@ -73,9 +79,13 @@ pub struct HandoverConsent {
     #[arg(long, value_name = "KEY")]
     pub from: Option<KeyName>,
     /// Consent although this device may have missed the successor's revocation
+    // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
+    // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[arg(long)]
     pub even_if_stale: bool,
     /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
     #[command(flatten)]
@@ -92,6 +102,8 @@ pub struct HandoverAccept {
     #[arg(long)]
     pub dry_run: bool,
     /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]
     pub yes: bool,
 }

@@ -67,7 +67,12 @@ enum ConsoleAction {
         label: Option<Label>,
         team: Option<Scope>,
         new_team: bool,
+        // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not
+        // measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
         even_if_stale: bool,
+        // Off by default, since the thief may be the one who asks. It gives a revoked tablet a new key (gain not
+        // measured): use it only with the tablet in your hands. See
+        // journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
         even_if_revoked: bool,
     },
     Rescue {
@@ -76,6 +81,8 @@ enum ConsoleAction {
     HandOver {
         ticket: String,
         leaver: Key,
+        // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not
+        // measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
         even_if_stale: bool,
     },
     Petition {
