@@ -83,3 +83,5 @@ A key that was passed over under a mark, and is first enrolled here under anothe
 
 `49f37b3` renews the seals before the spare takes a revocation, and spoils a seal that a backup shares by a hard link. Two attacks on that gave no wrong yes: a kill at each of the first 16 changes to the disk while a hard-linked seal is renewed, and a backup from before a carrier's call during a repair (`thieves/seals/restores.rs`).
 A power loss before the spoilt seal reaches the disk was not tried, and that write is not synced. `4db54c6` and `62da296` do not touch the spare or the second copy.
+
+`the_largest_mark_fits_a_slot` failed from the start, by one byte. It added the longest encoding of each lineage to a mark that already had the shortest. It now adds the difference: the largest mark has 1,268 bytes, and the limit is still 1,271.

@@ -68,6 +68,7 @@ mod tests {
         for first in 0..MAX_SUBTREES as u8 {
             mark.add(&(0..=MAX_CHAIN).map(|_| Key([first; 32])).collect(), Lineage::default());
         }
-        assert!(postcard::to_stdvec(&mark).unwrap().len() + 2 * LINEAGE_BYTES <= MAX_REVOCATION_BYTES);
+        let growth = LINEAGE_BYTES - postcard::to_stdvec(&Lineage::default()).unwrap().len();
+        assert!(postcard::to_stdvec(&mark).unwrap().len() + 2 * growth <= MAX_REVOCATION_BYTES);
     }
 }
