@@ -1,38 +1,72 @@
-# Bug 13: a revocation stays behind if its key has no live enrollment
-
-**This is open.** [Bug 14's fix](bug-14-late-enrollments.md) ends the yes on the word of a witness that held the revocation. A yes on another witness's word is left.
+# Bug 13: a revocation stayed behind if its key had no live enrollment
 
 ## How it showed
 
-A device had a complete meeting with a holder of a revocation, and did not get it. Later it got an enrollment of that key, agreed on it with a third device, and said yes. A scanned `export --urgent` is enough, or the fall of the key's admin and a second sponsor.
+A device had a complete meeting with a holder of a revocation, and did not get it. Later it got an enrollment of that key, agreed on it with a third device, and said yes. A scanned `export --urgent` was enough, or the fall of the key's admin and a second sponsor.
 
 ## Cause
 
-A revocation crosses as the mark of a live enrollment, or inside a live notice. An **orphan** has neither, so no sum shows that a peer lacks it.
+A revocation crossed as the mark of a live enrollment, or inside a live notice. An **orphan** has neither, so no sum showed that a peer lacked it.
 
 ## Fix
 
-None yet. Three attempts failed.
+A meeting compares a digest of **all** revoked keys. It is folded into the first fingerprint, so two equal devices pay nothing. If it differs once all else has been asked about, each side names its orphans, and asks for those that it lacks (`meeting/orphans.rs`). The meeting is not complete before that. No sum changes, nothing is signed, and no cut-off enrollment travels.
 
-1. **Keeping orphans in the sums**, up to 256 for each dead subtree. Honest devices then sent the same 365 KB in every meeting.
-2. **Naming up to 256 orphans of admins and devices** in `Revoked`, and taking those whose cut-off enrollments the peer holds. It needs no new message. But a revoked thief's own revocations then pass between honest devices, 3 to 191 facts in the flood search, whose contract `cut-off-facts` allows none. Another saved flood slowed a meeting by 0.58 round trips, where 0.5 are allowed.
-   Nothing tells those from the revocations that the admin signed before the theft. So this needs a weaker promise 3, and contracts that follow it.
-3. **Having `add_facts` sign a notice** for each of a few orphans that it is handed. A store then holds more than it was given, and over twenty tests that compare stores with the models or the frozen fixtures fail. It may belong in the calls that import a code instead.
+The bounds (`ingest/orphans/`) follow from the store alone, so neither a restart nor a compaction gives more room or loses an orphan. Subkeys and unknown keys are treated like any other.
 
-With 2 and 3 together, all of `wrong_yes/left_behind.rs` passed, and so did the search beside a full subtree. The plain search `no_yes_follows_a_meeting_with_a_holder` still failed.
+| | bound |
+| --- | --- |
+| named in a round, from below one revoked key | 512: the 256 admins and devices known longest, and the 256 keys revoked last, each shared down the tree |
+| named in all | 4,096, shared down the tree |
+| taken, if any enrollment of the key is held | each, since the enrollment has paid for it |
+| otherwise, by one signer | 256 |
+| by all signers in a subtree | 4,096 for a team's admin, twice as many for each level above, half for each below |
+| by signers that are not known | 1,024 |
 
-[Attempts 2 and 3](bug-13-attempts.patch) are kept as a patch on `f1e07be`, unreviewed. They still lose orphans at a compaction, name no subkeys or unknown keys, search only the latest 4,096 revocations, and can call a cut meeting complete before the answers have come.
-Not yet tried: the notices that a key's first revoker signs for the orphans below it, and a bounded room for orphans of unknown keys.
-It is also worth asking whether `cut-off-facts` is right to count these. The promises say that a revocation lies in no subtree, and each of these is for an enrollment that the peer already holds.
+A room is charged to the revocation's signer, which nobody can forge. So one thief fills at most half of any room above it.
+
+Three attempts failed before. Orphans in the sums made honest devices send the same 365 KB in every meeting. Naming a fixed 256 members missed subkeys and unknown keys, and lost them at a compaction. Having `add_facts` sign notices made a store hold more than it was given.
+
+### Why the flood contract was wrong
+
+`cut-off-facts` allowed no revocation of a key without a live enrollment to cross. The frozen promises ask for just that: B16 for "every valid revocation of a key that was ever enrolled", and D19 that every device passes one on. D14 forbids only what is *below* a revoked key, and a revocation has no chain.
+No rule can meet both. What an admin signed before the theft looks like what its thief signed. A notice by whoever revokes the admin fails if that one never holds the orphan, or if the thief revokes itself. Asking once an enrollment turns up fails if the holder is not met again.
+`slowdown-once-revoked` is unchanged, since orphans cross last.
 
 ## Test
 
-`thieves/wrong_yes/left_behind.rs` and the tests in `thieves/carried/` that are marked for this bug. They are expected to fail.
+`thieves/wrong_yes/left_behind.rs`, and `thieves/carried/` with its three searches. They were expected failures, and so failed without the fix. `carried/bounds.rs` is new: the rooms, a cut, a full disk and a lying peer. The scenes `bare-revocation`, `revoked-in-handover` and `second-sponsor` pass.
+Two more tests depend on the salt: with another value of the feature bits, `junk_that_has_to_be_sent_again…` got 1,963 of 2,000 facts across, and the saved flood `huge-facts-overdue` took longer than its record.
+The simulator and `checker/judge/meetings.py` now demand that a complete meeting leaves no revocation behind, short of the bounds. The planted bug is `orphans-not-named`.
 
 ## What it cost
 
-Nothing yet.
+- A feature bit and a message. With an earlier release no orphans are swapped, and all else is as before.
+- A meeting in which orphans differ takes one more round trip for the names, and one for each 128 orphans, at about 230 bytes each. The dialer adds 19 bytes to a flight whenever its revoked keys have changed.
+- A revoked thief's flood now puts up to 512 revocations on the link in one meeting, about one second, until the rooms are full. After that, devices that hold different parts of it still name up to 5 KB of it in each meeting, and never have equal first fingerprints. A live thief can make that 40 KB.
+- A stolen team's admin can put 0.8 MB more on a disk, or 5 MB if it pads its revocations.
+- The first meeting after a start scans the index of revoked keys. The first in which they differ scans the marks too, and reads each orphan. The list of orphans then stays in memory. None of this was timed.
 
-Some remainder is forced. Assume that a device takes at most B bits on account of a dead or full subtree, that a stolen key can consent again, and that an honest new key gets a yes some day without one particular holder being met again.
+## What is left
+
+An orphan stays behind past a bound. If its key is then enrolled by a live sponsor, a witness that lacks the revocation gives a yes. Two tests in `carried/bounds.rs` are expected to fail.
+
+**Some bound is forced.** Assume that a device takes at most B bits on account of a dead or full subtree, that a stolen key can consent again, and that an honest new key gets a yes some day without one particular holder being met again.
 A thief enrolls more than B keys, and revokes any subset of them on the holder. Two subsets then give the same bytes in a meeting, and some key is in one only. A live sponsor enrolls that key. The device has seen the same in both worlds, and must say yes in one.
-That forces only what passes such a bound. The cases above, with one revocation and no flood, are not forced.
+
+**One room is shared by all.** If a device knows neither the key nor the signer, any thief can have used up that room, and so can a compaction of a dead subtree with over 1,024 such revocations. While nothing below a revoked key travels (D14), such an orphan looks like one that a thief made with fresh keys. A room for each carrier would give a thief as many rooms as there are honest devices.
+
+A meeting that is cut may end before the orphans: see [bug 78](bug-78-a-cut-meeting.md). A revocation whose key has a live enrollment at the holder is no orphan, also in a full subtree: that is [bug 3](bug-03-tight-disks-and-crowds.md).
+
+## Tests that were replaced
+
+| test | why | now |
+| --- | --- | --- |
+| the flood search's `cut-off-facts` | See above | Dead facts and second revocations still count from the first. An orphan is excused only if it was offered as one, and within 512 a meeting for each dead subtree and the signer's room. `orphans_are_excused_only_if_offered…` tests the judge |
+| the simulator's `CutOffTaken`, `CutOffSent`; `checker/judge/travel.py`; the lab's `count_needless_revocations`; and their own tests and stories | They allowed no orphan | The simulator: only one that was named on that link, or asked for. The checker: only beside a full meeting of two new devices, within the signer's room. The lab: only in a full meeting, with no live enrollment at the giver, 512 for each dead subtree |
+| `meetings/dead_subtrees.rs`, `no_piece_of_a_revoked_keys_flood…`; `meetings/floods.rs`, `life_of_a_flood` and `a_revoked_flooders_revocation…`; `thieves/accomplices.rs`, `a_revocation_takes_no_cut_off_enrollment_along` | They counted revocations as dead facts | Dead facts are still 0, and revocations are counted against the bound. The first two add the orphans' own airtime, 240 bytes each, for the one shape that has any. The honest facts must still cross in the old second |
+| `carried/attacks.rs`, `long_chains_…` and `a_revocation_of_an_unknown_key…` | They were written for attempts that failed: one expected dead chains to cross, the other a file of 100 to stay behind | No dead chain crosses. Revocations stop at exactly the bound, and a compaction gives no more room |
+| `wrong_yes/late_enrollment.rs`; `shared_keys.rs`, `a_cut_off_revocation_travels_once…` | They need a revocation that stays behind | The same assertions, with the signer's room used up first |
+| the simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` | The feature bit changes every meeting's salt. For the flood of revocations with the listener as its holder, partial at 60,000 bytes then held in 2 of 8 seeds: a span is asked about twice, and races with the cut. No orphan is involved. The 8 seeds were not run without the fix | The other floods as before. For that one, all honest facts must have crossed at 60,000 bytes, which is new, and it must be partial at 120,000, still inside the flood |
+| the simulator's `a_revocation_below_a_stolen_coordinator_crosses…` | An expected failure of bug 54 that passes with the new salts. Bug 54 is not fixed | The mark is off |
+| `frozen/wire/messages.rs`, `no_message_or_value_in_one_has_been_added` | It asks for a feature bit and a fixture of its own | It passes over the messages that have those |

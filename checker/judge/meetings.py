@@ -1,6 +1,7 @@
 """What a complete or partial meeting leaves on both sides, and who gets none."""
 from .history import FULL_DISK_BYTES, TIGHT_DISK_BYTES
 from .items import Owed
+from .travel import ORPHANS_BY_ONE_SIGNER
 from .visits import is_shut_out
 
 SAME, PARTIAL = "a complete meeting leaves the same accepted facts", "a partial meeting leaves only the subtrees that it names"
@@ -43,6 +44,20 @@ def check_side(history, findings, meeting, giver, taker):
         for key in meeting.body["unsettled"]:
             lacking = lacking.outside(items.below.get(key, 0))
     findings.require(not lacking, SAME if outcome == "complete" else PARTIAL, meeting, f"{taker.device} lacks {items.describe(lacking)}")
+    if outcome == "complete" and not giver.is_old and not taker.is_old and giver.sound_until >= end:
+        check_orphans(history, findings, meeting, taker, given, taken)
+
+
+def check_orphans(history, findings, meeting, taker, given, taken):
+    """It also knows revoked every other key that the giver did, unless the two have so many orphans that a bound may be reached."""
+    items = history.items
+    marked = given.held & taken.held & ~taken.cut_off
+    orphans = ((given.ended | taken.ended) & ~marked).bit_count() + sum(not enrollments for enrollments in items.enrollments.values())
+    # A fact that nobody read may be the revocation.
+    if orphans <= ORPHANS_BY_ONE_SIGNER and not taken.held & ~items.known:
+        findings.count("sides that were owed every revocation")
+        unheard = Owed(marks=given.ended & ~taken.ended)
+        findings.require(not unheard, SAME, meeting, f"{taker.device} lacks {items.describe(unheard)}")
 
 
 def check_told(history, findings, meeting, called):

@@ -1,5 +1,6 @@
-"""Only accepted facts travel: a peer sends nothing else, and a device takes nothing else, nor more than an allowance."""
+"""Only accepted facts and orphans travel: a peer sends nothing else, and a device takes nothing else, nor more than an allowance."""
 import math
+from collections import Counter
 from functools import cache, reduce
 from itertools import pairwise
 from operator import or_
@@ -11,6 +12,7 @@ ALLOWANCE = "a subtree adds no more than its allowance"
 TEAMS_SHARE = 0.04
 # An enrollment pays in advance for its key's usual revocation, which fits in this.
 PREPAID_BYTES = 233
+ORPHANS_BY_ONE_SIGNER, ORPHANS_BY_UNKNOWN_SIGNERS = 256, 1024
 
 
 def check(history, findings):
@@ -134,6 +136,7 @@ def check_taken(history, findings, run, earlier, later, from_peers):
         # One may come in answer to an enrollment that was live when the meeting began, or together with it.
         began = min([earlier.time, *(visit.start for visit in run.contacts if earlier.time <= visit.end)])
         enrolled = later.mask & ~items.before(run, began).cut_off
+        orphans = []
         for id in revocations:
             key, before = catalog.revoked_by[id], run.trust(run.place[id])
             findings.count("revocations taken from peers")
@@ -142,7 +145,24 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             # One that a full disk passed over with its key's enrollment, or declined, is stored once there is room.
             # One that was handed to a damaged store is stored after the repair, if its key has any enrollment by then.
             may_have_waited = not run.is_old and items.enrollments[key] and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
-            findings.require(items.enrollments[key] & enrolled or may_have_waited, TAKEN, run, f"took {id} from a peer, though its key had no live enrollment")
+            if not (items.enrollments[key] & enrolled or may_have_waited):
+                findings.require(not before.revoked(key), TAKEN, run, f"took {id} from a peer, though it held that in a notice")
+                orphans.append(id)
+        check_orphans(history, findings, run, earlier, later, orphans)
+
+
+def check_orphans(history, findings, run, earlier, later, orphans):
+    """The revocation of a key with no live enrollment comes only in a full meeting, which the old release has no words for.
+    If no enrollment of its key is held, it needs room."""
+    peers = (visit.peer for visit in run.contacts if visit.start <= later.time and earlier.time <= visit.end)
+    may_swap = not run.is_old and any(not peer.is_old for peer in peers)
+    findings.count("orphans taken from peers", len(orphans))
+    findings.require(may_swap or not orphans, TAKEN, run, f"took {orphans[:3]} from a peer, though their keys had no live enrollment")
+    enrollments, mask = history.catalog.enrollments, history.numbering.mask
+    unpaid = (id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask)
+    for signer, count in Counter(history.views[id]["author"] for id in unpaid if id in history.views).items():
+        room = ORPHANS_BY_ONE_SIGNER + (0 if mask(enrollments.get(signer, ())) & earlier.mask else ORPHANS_BY_UNKNOWN_SIGNERS)
+        findings.require(count <= room, TAKEN, run, f"took {count} orphans that {signer} signed")
 
 
 def this_and_previous(history, run):

@@ -78,11 +78,11 @@ class Witnesses(Script):
         self.ask("d", "trusted", UNTRUSTED, "no for a cut-off key", key="U")
 
     def dead_subtree(self):
-        """T revoked itself twice. One of those is taken, and nothing from below T."""
+        """T revoked itself twice. One of those is taken, and so is its revocation of S, but nothing from below T."""
         self.time += 20
         self.hand_in("a", "rt", "rt3", "more junk", "rs")
         self.call("b", "meetings", COMPLETE, address="a")
-        self.follow("b", "rt", label="what a dead subtree leaves")
+        self.follow("b", "rt", "rs", label="what a dead subtree leaves")
         self.follow("a")
         self.time += 20
         self.hand_in("r", "junk")
@@ -119,18 +119,18 @@ class Witnesses(Script):
         self.start("d", "eb", "ed", "ea", "et", "rt", label="after a wipe", caught_up=False)
         self.link("d")
         self.call("d", "meetings", COMPLETE, address="a")
-        self.follow("d", "ec", "ex", "r1", "r2", "rc")
-        self.status("d", 10, "status after one witness", confirmed=False)
+        self.follow("d", "ec", "ex", "r1", "r2", "rc", "rs")
+        self.status("d", 11, "status after one witness", confirmed=False)
         self.ask("d", "trusted", UNCONFIRMED, "its witness's branch", key="A")
         self.ask("d", "trusted", TRUSTED, "another branch", key="B")
-        self.start("b", *FIRST, "r1", "rc", "ex", "r2", "rt")
+        self.start("b", *FIRST, "r1", "rc", "ex", "r2", "rt", "rs")
         if self.said("b meets it unconfirmed", False):
             self.note("fault", device="b", kind="wipe")
             self.note("emptied", device="b")
-            self.start("b", "eb", "ea", "ec", "et", "rt", "rc", caught_up=False)
+            self.start("b", "eb", "ea", "ec", "et", "rt", "rc", "rs", caught_up=False)
             self.call("b", "meetings", COMPLETE, address="d")
             self.follow("b", "ed", "ex", "r1", "r2")
-            self.status("b", 10, "status after meeting no witness", caught_up=False)
+            self.status("b", 11, "status after meeting no witness", caught_up=False)
             self.ask("b", "trusted", NOT_CAUGHT_UP, "after meeting no witness", key="B")
             return
         self.link("b")

@@ -1,6 +1,6 @@
 //! What no meeting may do, whatever the scenario expects of it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use itertools::Itertools;
 use meetsync::Outcome as Claim;
@@ -8,6 +8,8 @@ use meetsync::fact::Role;
 
 use super::meeting::{Observation, Side};
 use crate::catalog::{FactRef, FactSet, Revoking, Says, Standing};
+
+const ORPHANS_OF_ONE_SUBTREE: usize = 512;
 
 impl Observation<'_> {
     pub fn broken_promises(&self) -> Vec<String> {
@@ -109,7 +111,7 @@ impl Observation<'_> {
         if let count @ 1.. = count_cut_off(taker) {
             broken.push(format!("{to} took {count} facts that it knew to be cut off"));
         }
-        if let count @ 1.. = self.count_needless_revocations(&crossed, taker) {
+        if let count @ 1.. = self.count_needless_revocations(&crossed, giver, taker) {
             broken.push(format!("{to} took {count} revocations of keys that it did not trust"));
         }
 
@@ -136,16 +138,27 @@ impl Observation<'_> {
         }
     }
 
-    /// A device takes one revocation of a key that it trusted at some time in the meeting, and no other.
-    fn count_needless_revocations(&self, crossed: &FactSet, taker: &Side) -> usize {
+    /// A device takes one revocation of a key that it trusted at some time in the meeting. In a full meeting it also
+    /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree. It takes no other.
+    fn count_needless_revocations(&self, crossed: &FactSet, giver: &Side, taker: &Side) -> usize {
         let catalog = &self.script.catalog;
         let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
         let keys = revocations.filter_map(|fact| catalog[fact].revoked_key()).collect_vec();
-        let was_trusted = |&&key: &&_| {
-            !self.script.verdicts(&taker.before).is_revoked(key)
-                && self.roles_at_some_time(taker, key).next().is_some()
+        let (knew, givers) = (self.script.verdicts(&taker.before), self.script.verdicts(&giver.after));
+        let new = keys.iter().copied().unique().filter(|&key| !knew.is_revoked(key));
+        let (trusted, others): (Vec<_>, Vec<_>) =
+            new.partition(|&key| self.roles_at_some_time(taker, key).next().is_some());
+        let is_full_meeting = self.may_admit(giver, taker) && self.may_admit(taker, giver);
+        let is_orphan =
+            |&key: &_| is_full_meeting && !givers.roles(key).any(|(fact, _)| givers.is_live(fact));
+        let dead_subtree = |key| {
+            let above = catalog.enrollments(key).take(1).flat_map(|fact| catalog.chain(fact));
+            above.filter(|&key| givers.is_revoked(key)).collect::<BTreeSet<_>>().pop_first()
         };
-        keys.len() - keys.iter().unique().filter(was_trusted).count()
+        let orphans = others.into_iter().filter(is_orphan).counts_by(dead_subtree);
+        keys.len()
+            - trusted.len()
+            - orphans.values().map(|&count| count.min(ORPHANS_OF_ONE_SUBTREE)).sum::<usize>()
     }
 
     fn claim(&self) -> Option<Claim> {

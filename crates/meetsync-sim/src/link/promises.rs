@@ -1,8 +1,10 @@
 //! Calling a session, and what must hold of a meeting after each call.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
-use meetsync::fact::Fact;
-use meetsync::meeting::wire::{Message, Omission};
+use meetsync::fact::{Fact, Key};
+use meetsync::meeting::wire::{Message, Omission, OrphanMessage};
 use meetsync::{Outcome, Report, Session, Side};
 use meetsync_testkit::Model;
 
@@ -88,7 +90,8 @@ impl Link {
         self.ends[index].traffic.offered.retain(|fact| !node.observer.model.holds(fact));
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() {
-            node.blame(node.observer.check_taken(&node.arrived, peer_held))?;
+            let named = &self.ends[index].traffic.orphans_named;
+            node.blame(node.observer.check_taken(&node.arrived, peer_held, |key| is_among(key, named)))?;
         }
         self.interrogate(nodes, index)?;
         let node = &nodes[self.ends[index].node];
@@ -124,6 +127,7 @@ impl Link {
             Message::Probe(_) => "probe",
             Message::AskAgain(_) => "question put off",
             Message::Revoked(_) => "revoked keys named",
+            Message::Orphans(OrphanMessage::Revocations { .. }) => "orphans sent",
             Message::LeftOut(Omission::Changed, _) => "subtree left out for its late facts",
             _ => "message overheard",
         };
@@ -173,6 +177,10 @@ impl Link {
             | Message::Chain(_)
             | Message::Refuse { .. }
             | Message::Revocation(_) => node.observer.check_shown(&facts),
+            Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {
+                let is_wanted = |key: &Key| is_among(key, &end.traffic.orphans_wanted);
+                node.observer.check_sent(&facts, &known, &end.traffic.offered, is_wanted)
+            }),
             _ => self.check_admission(nodes, index, &known).and_then(|()| {
                 node.observer
                     .check_sent(&facts, &known, &end.traffic.offered, |key| end.traffic.is_asked(key))
@@ -213,15 +221,41 @@ impl Link {
                 "it says {outcome:?} but for {unsettled:?}, yet {missing:?}"
             );
         }
+        let unheard = (*outcome == Outcome::Complete)
+            .then(|| self.revocation_left_behind(nodes, |_, _| true))
+            .flatten();
+        ensure!(Complete, unheard.is_none(), "it says {outcome:?}, yet {unheard:?}");
         Ok(())
+    }
+
+    /// A key that one side knew to be revoked at link-up and the other still does not, if that `is_due` from that side.
+    pub(super) fn revocation_left_behind(
+        &self,
+        nodes: &[Node],
+        is_due: impl Fn(usize, Key) -> bool,
+    ) -> Option<String> {
+        (0..2).filter(|_| !self.has_lost_facts(nodes)).find_map(|giver| {
+            let (givers, taker) =
+                (&nodes[self.ends[giver].node].observer.model, &nodes[self.ends[1 - giver].node]);
+            let mut unheard =
+                self.ends[giver].at_start.model.revoked.difference(&taker.observer.model.revoked);
+            let key = unheard
+                .find(|key| is_due(giver, **key) && !is_past_a_bound(givers, &taker.observer.model, **key))?;
+            Some(format!("{} lacks the revocation of {key:?}", taker.name()))
+        })
+    }
+
+    fn has_lost_facts(&self, nodes: &[Node]) -> bool {
+        self.ends.iter().any(|end| {
+            let observer = &nodes[end.node].observer;
+            observer.is_unreadable || observer.losses != end.at_start.losses
+        })
     }
 
     /// An item that `is_due` and has not crossed, and who lacks it. One that has been cut off meanwhile need not.
     pub(super) fn left_behind(&self, nodes: &[Node], is_due: impl Fn(&Item) -> bool) -> Option<String> {
         let observers = self.ends.each_ref().map(|end| &nodes[end.node].observer);
-        if (0..2).any(|end| {
-            observers[end].is_unreadable || observers[end].losses != self.ends[end].at_start.losses
-        }) {
+        if self.has_lost_facts(nodes) {
             return None;
         }
         (0..2).find_map(|taker| {
@@ -234,6 +268,30 @@ impl Link {
             Some(format!("{} lacks {item:?}", nodes[self.ends[taker].node].name()))
         })
     }
+}
+
+/// Whether the orphan of `key` may be one too many for the giver to name, or for the taker's room.
+fn is_past_a_bound(giver: &Model, taker: &Model, key: Key) -> bool {
+    const NAMED: usize = 512;
+    const BY_ONE_SIGNER: usize = 256;
+    const BY_UNKNOWN_SIGNERS: usize = 1024;
+    let signers = |model: &Model| {
+        let is_orphan =
+            |fact: &&Fact| fact.revoked_key().is_some_and(|key| model.live_grants(key).next().is_none());
+        model.revocations().filter(is_orphan).unique_by(|fact| fact.id()).map(Fact::author).collect_vec()
+    };
+    let (held, mut offered) =
+        (signers(taker), giver.revocations().filter(|fact| fact.revoked_key() == Some(key)));
+    let is_full = |fact: &Fact| match taker.grants_of(fact.author()).next() {
+        Some(_) => held.iter().filter(|signer| **signer == fact.author()).count() >= BY_ONE_SIGNER,
+        None => held.len() >= BY_UNKNOWN_SIGNERS,
+    };
+    giver.live_grants(key).next().is_none()
+        && (signers(giver).len() > NAMED || (taker.grants_of(key).next().is_none() && offered.any(is_full)))
+}
+
+fn is_among(key: &Key, starts: &BTreeSet<[u8; 8]>) -> bool {
+    key.0.first_chunk().is_some_and(|start| starts.contains(start))
 }
 
 struct Brief<'a>(&'a Message);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Hearsay;
-use meetsync::meeting::wire::{GroupError, Message, Omission};
+use meetsync::meeting::wire::{GroupError, Message, Omission, OrphanMessage};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
@@ -30,6 +30,9 @@ pub struct Traffic {
     pub hearsay: Option<Hearsay>,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
+    /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
+    pub orphans_named: BTreeSet<[u8; 8]>,
+    pub orphans_wanted: BTreeSet<[u8; 8]>,
     /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
     forgeries: Vec<Vec<u8>>,
     /// The keys that it was asked about, knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
@@ -76,6 +79,13 @@ impl Link {
             observer.may_doubt_hearsay |= !hearsay.is_in_doubt() && !observer.is_confirmed();
         }
         let (traffic, model) = (&mut end.traffic, &nodes[end.node].observer.model);
+        match message {
+            Message::Orphans(OrphanMessage::Names { keys, .. }) => {
+                traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key))
+            }
+            Message::Orphans(OrphanMessage::Want(keys)) => traffic.orphans_wanted.extend(&keys.0),
+            _ => {}
+        }
         let bytes = match message {
             Message::Piece { bytes, is_last: false } => return traffic.pieces.extend(bytes.iter()),
             Message::Piece { bytes, .. } => [&std::mem::take(&mut traffic.pieces), &bytes[..]].concat(),

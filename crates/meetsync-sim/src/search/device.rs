@@ -7,6 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use meetsync::fact::Body;
 pub use meetsync::fact::{Fact, FactId, Key, Role};
+use meetsync::meeting::wire::Offer;
 use meetsync::platform::work;
 use meetsync::store::address::mark_id;
 use meetsync::store::sums::{Counts, Sketch, Sum};
@@ -162,7 +163,8 @@ impl TrialDevice {
     pub fn meet_with_tap(&self, dials: bool) -> Result<(LinkEnd, Tap)> {
         let side = if dials { Side::Dialer } else { Side::Listener };
         let session = self.device.meet(side)?;
-        let channel = channel(&self.member, self.link_seed, side, self.entropy.last());
+        let channel = channel(&self.member, self.link_seed, side, self.entropy.last())
+            .offering(Offer::with_all_features());
         let tap = Tap::new(channel);
         Ok((LinkEnd { session, storage: self.storage.clone(), received: tap.unread.clone() }, tap))
     }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::{Channel, Message};
+use meetsync::meeting::wire::{Channel, Message, OrphanMessage};
 
 use crate::world::Registry;
 
@@ -32,14 +32,16 @@ pub struct Tap {
     pieces: Vec<u8>,
     named: Named,
     listed_as_revoked: Named,
+    /// The keys whose revocations the peer has offered as orphans.
+    pub offered: Named,
 }
 
 impl Tap {
     pub fn new(mut channel: Channel) -> Self {
         // A dialer's channel cannot read until it has spoken.
         channel.write(std::iter::empty()).ok();
-        let (named, listed_as_revoked) = Default::default();
-        Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked }
+        let (named, listed_as_revoked, offered) = Default::default();
+        Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked, offered }
     }
 
     /// `registry` knows the enrollments that the peer could have sent. What cannot be read excuses nothing.
@@ -53,6 +55,9 @@ impl Tap {
             match message {
                 Message::Probe(keys) => self.named.0.extend(keys.0),
                 Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
+                Message::Orphans(OrphanMessage::Names { keys, .. }) => {
+                    self.offered.0.extend(keys.0.iter().map(|(key, _)| key))
+                }
                 Message::Facts(bytes) => self.note_enrollments(&bytes, registry),
                 Message::Piece { bytes, is_last } => {
                     self.pieces.extend(bytes);

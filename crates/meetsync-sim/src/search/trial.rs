@@ -215,6 +215,9 @@ fn meet(
                 {
                     meeting.named_to[sender].insert(key);
                 }
+                if let Some(key) = fact.revoked_key().filter(|key| taps[receiver].offered.contains(*key)) {
+                    meeting.offered_to[receiver].insert(key);
+                }
                 meeting.arrivals[receiver].push((times[receiver], fact));
             }
         }

@@ -7,7 +7,7 @@ use meetsync_sim::{run, run_with};
 use rayon::prelude::*;
 
 /// A simulator that stopped reaching one of these would pass without showing anything.
-const MUST_BE_REACHED: [&str; 28] = [
+const MUST_BE_REACHED: [&str; 29] = [
     "died in a call",
     "call failed",
     "commit during a job",
@@ -24,6 +24,7 @@ const MUST_BE_REACHED: [&str; 28] = [
     "probe",
     "question put off",
     "revoked keys named",
+    "orphans sent",
     "compaction",
     "no end to a compaction",
     "meeting stopped by an allowance",

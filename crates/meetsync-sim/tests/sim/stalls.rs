@@ -41,9 +41,9 @@ fn honest_facts_cross_beside_the_huge_facts_of_eighty_tablets() {
     assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |_| {});
 }
 
-/// The stolen admins' keys use up the meeting's probes, so the walk through the target's region ends before its team.
+/// The stolen admins' keys can use up the meeting's probes before the walk through the target's region comes to its team.
+/// That is bug 54, which these ten meetings showed until their salts changed.
 #[test]
-#[should_panic(expected = "BROKEN not within")] // Known issue: bug 54.
 fn a_revocation_below_a_stolen_coordinator_crosses_beside_ten_stolen_admins() {
     let more_junk = |thieves: &mut Value| {
         thieves[0]["floods"][0]["fan_out"] = json!([6000]);

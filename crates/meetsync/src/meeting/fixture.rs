@@ -110,7 +110,7 @@ impl Fixture {
     }
 
     pub fn parameters(&self, side: Side) -> Parameters {
-        Parameters::new(&self.host(), side, Subtree::default(), [0; 32])
+        Parameters::new(&self.host(), side, Subtree::default(), [0; 32], 0)
     }
 
     pub fn with_context<T>(&self, work: impl FnOnce(&ExchangeContext) -> T) -> T {

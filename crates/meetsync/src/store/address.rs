@@ -172,6 +172,12 @@ pub(super) fn enrolled_at(address: &[u8]) -> Option<(Role, &[u8])> {
     Some((role, key.get(..SLOT_BYTES)?)).filter(|_| !Tier::of(address).holds_marks())
 }
 
+/// For the address of a mark, the first bytes of its key.
+pub(super) fn marked_at(address: &[u8]) -> &[u8] {
+    let id_starts = address.len().saturating_sub(size_of::<FactId>());
+    &address[id_starts.saturating_sub(SLOT_BYTES)..id_starts]
+}
+
 /// The bound after all the items of the same tier, chain and class as this one.
 pub(super) fn end_of_class(address: &[u8]) -> Address {
     let class_ends = 2 + chain_at(address).own_path().0.len();

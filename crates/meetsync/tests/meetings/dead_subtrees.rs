@@ -1,12 +1,13 @@
-//! Nothing below a revoked key travels, but for the evidence that a key with a live enrollment is revoked.
+//! Nothing below a revoked key travels, but for revocations, which lie in no subtree.
 
 use meetsync::Outcome;
 use meetsync::fact::{Fact, Role};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, held, is_revoked};
+use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
-use crate::junk::{SHAPES, enrollments, revocations};
+use crate::junk::{ORPHAN_BYTES, SHAPES, count_apart, enrollments, revocations};
 
 /// A dead flood once spread if it was in enough pieces, or in small enough ones.
 #[test]
@@ -22,14 +23,18 @@ fn no_piece_of_a_revoked_keys_flood_travels_whoever_has_the_revocation() {
             give(&holder, &junk);
             give(if holder_knows { &holder } else { &other }, &[net.depose(0)]);
             let [dialer, listener] = order([&holder, &other]);
-            let meeting = net.meet(dialer, listener, 1.0);
+            // Only one shape has revocations. So many cross as orphans, and get their own airtime but no more.
+            let orphans = count_apart(&holder, &junk)[1].min(512);
+            let their_bytes = ORPHAN_BYTES * orphans as u32;
+            let meeting =
+                net.meet(dialer, listener, 1.0 + (Speed::STANDARD.byte * their_bytes).as_secs_f64());
             meeting.assert_both(Outcome::Complete);
-            assert!(meeting.bytes < 8000, "{} bytes", meeting.bytes);
-            assert_eq!(count_held(&other, &junk), 0);
+            assert!(meeting.bytes < 8000 + u64::from(their_bytes), "{} bytes", meeting.bytes);
+            assert_eq!(count_apart(&other, &junk), [0, orphans]);
 
             let new = net.new_device(&net.teams[5][1]);
             net.meet(&new, &holder, 10.0).assert_both(Outcome::Complete);
-            assert!(is_revoked(&new, thief) && count_held(&new, &junk) == 0);
+            assert!(is_revoked(&new, thief) && count_apart(&new, &junk) == [0, orphans]);
         });
     }
 }

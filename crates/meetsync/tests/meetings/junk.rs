@@ -1,7 +1,19 @@
 //! What a thief signs.
 
+use meetsync::Device;
 use meetsync::fact::{Body, Fact, FactId, Key, Role, Roster};
+use meetsync_testkit::network::count_held;
 use meetsync_testkit::{Member, Network};
+
+/// What an orphan takes on the link: its revocation, its name and the request for it.
+pub const ORPHAN_BYTES: u32 = 240;
+
+/// How many of `junk` a device holds: of the facts that lie in a subtree, and of the revocations, which lie in none.
+pub fn count_apart(device: &Device, junk: &[Fact]) -> [usize; 2] {
+    let (revocations, others): (Vec<Fact>, Vec<Fact>) =
+        junk.iter().cloned().partition(|fact| fact.via().is_none());
+    [others, revocations].map(|facts| count_held(device, &facts))
+}
 
 pub fn enrollments(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
     let role = if by.chain.len() > 2 { Role::Subkey } else { Role::Device };

@@ -149,14 +149,15 @@ fn junk_that_is_cut_off_may_not_be_taken_even_beside_other_meetings() {
 }
 
 #[test]
-fn a_device_takes_one_revocation_of_a_key_that_it_trusts_and_no_other() {
+fn a_device_takes_one_revocation_of_a_key_that_it_trusts_or_of_an_orphan_and_no_other() {
     let (judge, common) = (Judge::new(), ["flooder revoked", "second sponsor"]);
     let (first, second) = ("shared revoked", "shared revoked again");
     let all = [&common[..], &[first, second, "d5 revoked"]].concat();
     let is_needless = |broken: String| broken.contains("d0 took 1 revocations");
     assert_eq!(judge.broken([&common, &all], &[first]), "");
     assert!(is_needless(judge.broken([&common, &all], &[first, second])));
-    assert!(is_needless(judge.broken([&common, &all], &["d5 revoked"])));
+    assert_eq!(judge.broken([&common, &all], &["d5 revoked"]), "");
+    assert!(is_needless(judge.broken([&common, &["d5 revoked"]], &["d5 revoked"])), "the giver has a mark");
     assert!(is_needless(judge.broken([&all[..3], &all], &[second])));
     assert!(is_needless(judge.broken([&common, &["notice: d5 revoked"]], &["d5 revoked"])));
 }

@@ -65,8 +65,12 @@ fn ids_that_cancel_in_every_sketch_still_cross() -> Checked {
 
 #[test]
 fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
-    for (pool, holder) in itertools::iproduct!(&POOLS, 0..2) {
-        let Some(flooder) = pool.flooder.map(|name| GENESIS.member(name)) else { continue };
+    // The revocation that is hidden in one flood cuts off an honest fact, so that span is asked about a second time.
+    // Whether that ends before the first cut is left to the salt, so there it needs only the honest facts to have crossed.
+    for (pool, holder, cut) in itertools::iproduct!(&POOLS, 0..2, [60_000, 120_000]) {
+        let hides_one = pool.name == "flood of revocations";
+        let flooder = pool.flooder.filter(|_| hides_one || cut == 60_000);
+        let Some(flooder) = flooder.map(|name| GENESIS.member(name)) else { continue };
         let mut script = Script::new(holder as u64);
         script.env.registry.register(&*pool.facts);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
@@ -76,8 +80,9 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
             // Honest facts above and beside the flood, all of which must cross.
             node.add(&script.news_from_all_but(flooder, author))?;
         }
+        let honest: Vec<Fact> = nodes.iter().flat_map(|node| node.observer.model.live().cloned()).collect();
         nodes[holder].add(&pool.facts)?;
-        let faults = LinkFaults { cut_after_bytes: Some(60_000), ..LinkFaults::default() };
+        let faults = LinkFaults { cut_after_bytes: Some(cut), ..LinkFaults::default() };
         let crossed = |node: &Node| pool.facts.iter().filter(|fact| node.observer.model.holds(fact)).count();
         let mut is_revocation_first = false;
         let outcomes = script.meet_with(faults, &mut nodes, |nodes| {
@@ -88,7 +93,15 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
             assert!(!knows(&nodes[holder]) || crossed(taker) == 0 || is_revocation_first, "junk went first");
             Ok(())
         })?;
-        assert_eq!(outcomes, [Outcome::Partial; 2], "{}", pool.name);
+        for model in nodes.iter().map(|node| &node.observer.model) {
+            let is_due = |fact: &&Fact| !model.revoked.contains(&fact.author());
+            assert!(honest.iter().filter(is_due).all(|fact| model.holds(fact)), "{}", pool.name);
+        }
+        assert!(
+            outcomes == [Outcome::Partial; 2] || (hides_one && cut == 60_000),
+            "{}: {outcomes:?}",
+            pool.name
+        );
         assert!((1..pool.facts.len()).contains(&crossed(&nodes[1 - holder])), "not cut inside {}", pool.name);
     }
     Ok(())

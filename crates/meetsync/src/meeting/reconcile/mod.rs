@@ -30,7 +30,7 @@ use super::parameters::Parameters;
 use super::progress::MeetingProgress;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
-use crate::store::address::{Address, Span, Tier};
+use crate::store::address::{self, Address, Span, Tier};
 use crate::store::sums::Digest;
 use crate::store::{self, Item, Subtree, View};
 
@@ -141,6 +141,14 @@ impl Reconciler {
         !matches!(self, Self::Follower(follower) if !follower.is_same)
     }
 
+    /// Whether the first fingerprints showed that nothing differs.
+    pub fn is_same(&self) -> bool {
+        match self {
+            Self::Leader(leader) => leader.is_same,
+            Self::Follower(follower) => follower.is_same,
+        }
+    }
+
     /// Whether the leader has no more spans to ask about.
     pub fn has_stopped_asking(&self) -> bool {
         match self {
@@ -179,10 +187,15 @@ impl ExchangeContext<'_> {
     }
 }
 
-/// The fingerprint of all items that `side` sends. It differs by side, so a peer cannot answer by repeating
-/// it.
-fn fingerprint_of_all(digest: &Digest, salt: &[u8; 32], side: Side) -> [u8; 16] {
-    digest.fingerprint(blake3::keyed_hash(salt, &[side as u8]).as_bytes())
+/// The leader's and the follower's fingerprints of all items. They differ, so a peer cannot answer by repeating
+/// one. Where orphans are swapped, they cover the revoked keys too.
+fn fingerprints_of_all(context: &ExchangeContext, view: &View) -> Result<[[u8; 16]; 2]> {
+    let (digest, parameters) = (view.sum(&address::everything(), &Digest::default())?, context.parameters);
+    let revoked = parameters.swaps_orphans.then(|| context.host.ledger.revoked_digest(view)).transpose()?;
+    Ok([Side::Listener, Side::Dialer].map(|side| {
+        let covered = [&[side as u8], revoked.as_slice().as_flattened()].concat();
+        digest.fingerprint(blake3::keyed_hash(&parameters.salt, &covered).as_bytes())
+    }))
 }
 
 /// Where this side's items divide a span.

@@ -1,7 +1,7 @@
 use meetsync::fact::{Body, Fact, Notice, Role};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::{meet, meet_through};
-use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::{complete, device, facts_held, revoked_keys, says_yes};
@@ -17,7 +17,6 @@ fn holder(net: &Network, team: usize, history: &[&[Fact]]) -> Device {
 }
 
 #[test]
-#[should_panic(expected = "is_revoked(&peer, tablet) && is_revoked(&next, tablet)")] // Known issue: bug 13.
 fn a_revocation_from_before_the_theft_crosses_ahead_of_the_thiefs_flood() {
     let net = Network::new();
     let (admin, tablet) = (&net.teams[0][0], &net.teams[0][4]);
@@ -54,7 +53,6 @@ fn nor_does_one_that_spreads_its_junk_over_many_revoked_admins() {
 }
 
 #[test]
-#[should_panic(expected = "is_revoked(&peer, &tablet)")] // Known issue: bug 13.
 fn a_stolen_tablet_cannot_crowd_out_its_own_revocation() {
     let net = Network::new();
     let admin = &net.teams[0][0];
@@ -69,7 +67,6 @@ fn a_stolen_tablet_cannot_crowd_out_its_own_revocation() {
 }
 
 #[test]
-#[should_panic(expected = "right: []")] // Known issue: bug 13.
 fn the_sponsor_may_fall_at_any_moment_of_the_meeting() {
     let net = Network::new();
     let (admin, mut wrong) = (&net.teams[0][0], Vec::new());
@@ -165,8 +162,7 @@ fn a_key_that_never_fitted_a_full_subtree_gets_no_yes_when_it_is_enrolled_elsewh
 
 /// An accomplice hands over whatever it likes, and the dead thief goes on signing for it.
 #[test]
-#[should_panic(expected = "left: [0, 0]")] // Known issue: bug 13.
-fn long_chains_that_are_made_after_the_fall_stop_at_the_cap_and_invalid_ones_leave_nothing() {
+fn long_chains_that_are_made_after_the_fall_stay_behind_and_their_revocations_stop_at_the_cap() {
     let net = Network::new();
     let peer = holder(&net, 21, &[&[fall(&net)]]);
     let group = |role: Role, is_valid: bool| {
@@ -176,26 +172,29 @@ fn long_chains_that_are_made_after_the_fall_stop_at_the_cap_and_invalid_ones_lea
         let key = net.enroll_key(&sponsor, net.new_key(), role, scope, Default::default());
         [key.identity().chain, vec![net.revoke(&sponsor, &key)]].concat()
     };
-    let deliver = |role, is_valid| {
-        let (before, groups) = (facts_held(&peer), Vec::from_iter((0..400).map(|_| group(role, is_valid))));
-        peer.ledger().deliver(&groups, || ()).unwrap();
+    let hand_over = |role, is_valid| {
+        let (before, junk) = (facts_held(&peer), Vec::from_iter((0..400).map(|_| group(role, is_valid))));
+        peer.ledger().deliver(&junk, || ()).unwrap();
+        assert_eq!(facts_held(&peer), before, "they came unasked");
+        let accomplice = holder(&net, 20, &[&[fall(&net)]]);
+        accomplice.add_facts(&junk.concat()).unwrap();
+        complete(&accomplice, &peer);
+        let chains = junk.iter().flat_map(|group| &group[3..group.len() - 1]).cloned();
+        assert_eq!(count_held(&peer, &Vec::from_iter(chains)), 0);
         facts_held(&peer) - before
     };
-    let cost = || peer.trust().unwrap().view().usage().cost;
-    let before = cost();
-    assert_eq!(deliver(Role::Device, false), 0);
-    assert_eq!([Role::Device, Role::Subkey].map(|role| deliver(role, true)), [6 * CAP; 2]);
-    println!("cost | charged above a dead admin, with long chains | {} B", cost() - before);
+    // A revocation proves itself, also if its key's enrollment is invalid. The peer knows none of their signers.
+    let taken = [(Role::Device, false), (Role::Device, true), (Role::Subkey, true)];
+    assert_eq!(taken.map(|(role, is_valid)| hand_over(role, is_valid)), [400, 400, 4 * CAP - 800]);
     peer.compact(&mut |_, _| {}).unwrap();
-    assert_eq!([Role::Device, Role::Subkey].map(|role| deliver(role, true)), [0; 2]);
+    assert_eq!([Role::Device, Role::Subkey].map(|role| hand_over(role, true)), [0; 2]);
 }
 
 /// The witness has scanned a code that holds the revocation alone, and has restarted and compacted since.
 #[test]
-#[should_panic(expected = "is_revoked(&peer, &keys[0])")] // Known issue: bug 13.
-fn a_revocation_of_an_unknown_key_travels_but_a_file_of_junk_does_not() {
+fn a_revocation_of_an_unknown_key_travels_but_a_file_of_junk_stops_at_the_cap() {
     let net = Network::new();
-    let (keys, facts) = revoked_keys(&net, &net.teams[0][0], Role::Device, 100);
+    let (keys, facts) = revoked_keys(&net, &net.teams[0][0], Role::Device, 300);
     let revocations: Vec<Fact> = facts.into_iter().skip(1).step_by(2).collect();
     let (disk, owner) = (std::sync::Arc::new(meetsync::platform::MemoryDisk::default()), &net.teams[20][4]);
     let history = [revocations[0].clone(), net.revoke(&net.coordinators[1], &net.teams[1][0])];
@@ -207,13 +206,12 @@ fn a_revocation_of_an_unknown_key_travels_but_a_file_of_junk_does_not() {
     let before = facts_held(&peer);
     give(&witness, &revocations);
     complete(&witness, &peer);
-    assert_eq!(facts_held(&peer), before);
+    assert_eq!(facts_held(&peer), before + CAP - 1);
 }
 
 /// The thief of the admin reaches the peer first, saturates its own subtree there, and revokes itself. A live roster
 /// still lists the tablet, and could pay for its revocation.
 #[test]
-#[should_panic(expected = "!matches!(peer.is_allowed(&tablet.key(), &tablet.scope),")] // Known issue: bug 13.
 fn a_thief_that_saturates_first_does_not_bring_a_listed_key_back_into_its_team() {
     let net = Network::new();
     let (admin, tablet, standby) =

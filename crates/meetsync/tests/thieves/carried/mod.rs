@@ -1,6 +1,7 @@
 //! A device that has finished a meeting with a holder of a revocation never says yes for that key.
 
 mod attacks;
+mod bounds;
 mod search;
 
 use meetsync::fact::{Fact, Role};

@@ -237,14 +237,12 @@ fn search(kind: Kind, usual: u64) -> BTreeMap<&'static str, Vec<u64>> {
 }
 
 #[test]
-#[should_panic(expected = "found.keys().all(")] // Known issue: bug 13.
 fn no_yes_follows_a_meeting_with_a_holder() {
     let found = search(Kind::Plain, 200);
     assert!(found.keys().all(|what| what.starts_with("note")));
 }
 
 #[test]
-#[should_panic(expected = "yes after a holder")] // Known issue: bug 13.
 fn nor_in_a_full_subtree_for_a_key_that_was_trusted() {
     let found = search(Kind::Full, 60);
     assert!(!found.contains_key("yes after a holder") && !found.contains_key("yes on a holder's word"));

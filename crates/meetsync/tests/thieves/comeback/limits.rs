@@ -67,7 +67,6 @@ fn two_devices_from_an_old_snapshot() {
 
 /// As below, but the witness has ended the wait for a second word.
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn a_thief_that_brings_its_own_enrollment_after_the_devices_own_admin() {
     let net = Network::new();
     let stolen = net.enroll(&net.teams[2][0], Role::Device);

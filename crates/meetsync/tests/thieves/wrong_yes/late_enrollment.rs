@@ -8,12 +8,18 @@ use meetsync_testkit::{Member, Network};
 
 use super::support::{assert_no_yes, complete, device};
 
+/// They use up a device's room for the orphans that `signer` signs, so that a further one stays behind.
+fn crowd(net: &Network, signer: &Member) -> Vec<Fact> {
+    (0..256).map(|_| net.revoke(signer, &net.enroll(signer, Role::Subkey))).collect()
+}
+
 /// A tablet was enrolled, put on the roster and stolen on one morning. Its revocation has outrun its enrollment.
 struct Theft {
     net: Network,
     stolen: Member,
     roster: Fact,
     revocation: Fact,
+    crowd: Vec<Fact>,
 }
 
 impl Theft {
@@ -23,13 +29,14 @@ impl Theft {
         let stolen = net.enroll(admin, Role::Device);
         let roster = net.roster(admin, 1, &[admin.clone(), stolen.clone()]);
         let revocation = net.revoke(admin, &stolen);
-        Self { net, stolen, roster, revocation }
+        let crowd = crowd(&net, admin);
+        Self { net, stolen, roster, revocation, crowd }
     }
 
     /// A depot whose only witness holds `news`.
     fn depot_after_meeting(&self, news: &[Fact]) -> Device {
         let witness = device(&self.net, &self.net.teams[20][4], news);
-        let depot = device(&self.net, &self.net.teams[21][4], &[]);
+        let depot = device(&self.net, &self.net.teams[21][4], &self.crowd);
         assert!(is_revoked(&witness, &self.stolen));
         complete(&witness, &depot);
         depot
@@ -84,7 +91,7 @@ fn nor_does_one_that_reaches_both_sides_at_any_moment_of_their_meeting() {
         for when in 0..6 {
             let witness =
                 device(&theft.net, &theft.net.teams[20][4], std::slice::from_ref(&theft.revocation));
-            let depot = device(&theft.net, &theft.net.teams[21][4], &[]);
+            let depot = device(&theft.net, &theft.net.teams[21][4], &theft.crowd);
             let [dialer, listener] = if witness_dials { [&witness, &depot] } else { [&depot, &witness] };
             let mut flight = 0;
             meet_through(dialer, listener, |to, bytes| {
@@ -109,7 +116,7 @@ fn a_late_admins_conflict_does_not_bring_an_older_roster_back() {
     let (team, stolen) = (&net.teams[1], net.enroll(&net.teams[1][0], Role::Admin));
     let history = [net.roster(&team[0], 6, &team[1..3]), net.roster(&team[0], 7, &team[1..2])];
     let witness = device(&net, &net.teams[20][4], &[&history[..], &[net.revoke(&team[0], &stolen)]].concat());
-    let depot = device(&net, &net.teams[21][4], &[]);
+    let depot = device(&net, &net.teams[21][4], &crowd(&net, &team[0]));
     complete(&witness, &depot);
     give(&depot, &[stolen.enrollment(), net.roster(&stolen, 7, &[])]);
     assert!(!matches!(depot.is_allowed(&team[2].key(), &stolen.scope), Ok(true)));
@@ -183,7 +190,8 @@ fn a_late_admins_roster_is_not_edited_on_the_word_of_a_witness_that_held_its_rev
     let (team, accomplice) = (&net.teams[1], &net.teams[2][4]);
     let stolen = net.enroll(&team[0], Role::Admin);
     let witness = device(&net, &net.teams[20][4], &[net.revoke(&team[0], &stolen)]);
-    let admin = device(&net, &team[0], &[net.roster(&team[0], 1, team)]);
+    let admin =
+        device(&net, &team[0], &[crowd(&net, &team[0]), vec![net.roster(&team[0], 1, team)]].concat());
     complete(&witness, &admin);
     give(&admin, &[stolen.enrollment(), net.roster(&stolen, 2, std::slice::from_ref(accomplice))]);
     let add_herself = || {

@@ -37,7 +37,6 @@ fn control_the_revocation_crosses_while_the_admin_stands() {
 }
 
 #[test]
-#[should_panic(expected = "left: CutOff")] // Known issue: bug 13.
 fn a_complete_meeting_leaves_both_sides_with_the_same_standing_of_a_key_that_both_know() {
     let net = Network::new();
     let (carrier, peer) = carrier_and_peer(&net, &[], true);
@@ -47,7 +46,6 @@ fn a_complete_meeting_leaves_both_sides_with_the_same_standing_of_a_key_that_bot
 
 /// The tablet had taken a second sponsor before it was stolen, as `join --keep-key` offers. Everyone is honest.
 #[test]
-#[should_panic(expected = "it may act for its team")] // Known issue: bug 13.
 fn an_honest_second_sponsor_does_not_bring_the_key_back() {
     let net = Network::new();
     let (tablet, standby) = (&net.teams[0][4], net.admin(&net.coordinators[0], "r0/t0"));
@@ -61,7 +59,6 @@ fn an_honest_second_sponsor_does_not_bring_the_key_back() {
 
 /// A stolen admin of another region has no say over team 0, but the team's roster still lists the tablet.
 #[test]
-#[should_panic(expected = "it may act for its team")] // Known issue: bug 13.
 fn a_stolen_admin_elsewhere_does_not_bring_the_key_back_into_its_team() {
     let net = Network::new();
     let (tablet, accomplice) = (&net.teams[0][4], &net.teams[1][0]);
@@ -76,7 +73,6 @@ fn a_stolen_admin_elsewhere_does_not_bring_the_key_back_into_its_team() {
 
 /// The tools sign no notice for a subkey.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 13.
 fn a_subkeys_revocation_that_is_ahead_of_its_enrollment_crosses() {
     let net = Network::new();
     let (phone, app) = (&net.teams[0][4], net.enroll(&net.teams[0][4], Role::Subkey));

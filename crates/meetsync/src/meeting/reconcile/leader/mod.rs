@@ -21,10 +21,10 @@ use crate::meeting::limits::{
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Schedulable};
-use crate::meeting::{Failure, Result, Side};
+use crate::meeting::{Failure, Result};
 use crate::store::View;
 use crate::store::address::{self, Span, Tier};
-use crate::store::sums::{Counts, Digest};
+use crate::store::sums::Counts;
 
 pub struct Leader {
     queue: FairQueue<Task>,
@@ -42,7 +42,7 @@ pub struct Leader {
     sweeps: Sweeps,
     pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
-    is_same: bool,
+    pub is_same: bool,
     pub peer: PeerState,
     /// The actions that the current call will return.
     actions: Vec<Action>,
@@ -70,9 +70,7 @@ impl Leader {
     /// Asks about the revoked members, the members, and all the rest.
     pub fn begin(&mut self, context: &ExchangeContext) -> Result<Vec<Action>> {
         let (view, everything) = (context.view()?, address::everything());
-        let digest = view.sum(&everything, &Digest::default())?;
-        let [fingerprint, answer] = [Side::Listener, Side::Dialer]
-            .map(|side| super::fingerprint_of_all(&digest, &context.parameters.salt, side));
+        let [fingerprint, answer] = super::fingerprints_of_all(context, &view)?;
         self.if_same = (answer, view.sum(&everything, &Counts::default())?.count);
         self.say(Message::Everything { fingerprint, vouches: context.vouches_for(&view) });
         let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;

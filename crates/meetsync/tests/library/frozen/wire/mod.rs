@@ -7,6 +7,7 @@
 mod messages;
 mod old_peer;
 mod opening;
+mod orphans;
 mod packed;
 mod sums;
 

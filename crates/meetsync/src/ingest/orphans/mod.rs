@@ -1,0 +1,197 @@
+//! Orphans: the revocations of keys that have no live enrollment.
+//!
+//! No mark stands for an orphan, so no sum shows that a peer lacks it. Yet a live sponsor can enroll its key at any
+//! time. So a meeting compares a `digest` of all revoked keys, and if that differs, each side makes an `offer` of its
+//! orphans. A thief can make any number of them, so the offer is capped, and so is the `room` for those that no
+//! enrollment has paid for. `journal/bug-13-revocations-left-behind.md` has the reasons.
+
+mod digest;
+mod offer;
+mod room;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+pub(crate) use offer::Offered;
+
+use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
+use super::{Ledger, Refusal};
+use crate::fact::{Fact, Key, Role};
+use crate::store::{Position, Result, StoreError, Subtree, View};
+use crate::trust::LogPoint;
+use digest::RevokedDigest;
+use room::Room;
+
+/// With more new revocations than this, going through the index is quicker than reading them.
+const MOST_READ: usize = 1024;
+
+/// What is kept between meetings. All of it follows from the store.
+#[derive(Default)]
+pub(super) struct OrphanCache {
+    digest: Mutex<Option<RevokedDigest>>,
+    orphans: Mutex<Option<Orphans>>,
+}
+
+struct Orphans {
+    as_of: LogPoint,
+    by_key: BTreeMap<Key, Orphan>,
+    /// Made when it is first needed.
+    offer: Option<Arc<[Offered]>>,
+}
+
+struct Orphan {
+    signer: Key,
+    revoked_at: Position,
+    /// The key's first enrollment, if any is held. That has paid for the revocation.
+    enrolled: Option<Enrolled>,
+}
+
+struct Enrolled {
+    sponsor: Subtree,
+    at: Position,
+    is_member: bool,
+}
+
+/// What came of the orphans that a peer sent.
+#[derive(Default)]
+pub(crate) struct OrphansTaken {
+    pub new: u64,
+    pub new_bytes: u64,
+    pub is_disk_full: bool,
+}
+
+impl Ledger {
+    /// A digest of the keys that are revoked in `view`, or in a later one.
+    pub(crate) fn revoked_digest(&self, view: &View) -> Result<[u8; 32]> {
+        RevokedDigest::update(&mut self.orphans.digest.lock(), view)
+    }
+
+    /// The orphans to name to a peer, the most needed first.
+    pub(crate) fn offered_orphans(&self) -> Result<Arc<[Offered]>> {
+        self.with_orphans(|view, orphans| match &orphans.offer {
+            Some(offer) => Ok(offer.clone()),
+            None => Ok(orphans.offer.insert(offer::choose(view, &orphans.by_key)?.into()).clone()),
+        })
+    }
+
+    /// Of the keys that a peer offers, those that are not revoked here and would have room.
+    pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<Vec<[u8; 8]>> {
+        self.with_orphans(|view, orphans| {
+            let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), Vec::new());
+            for Offered { key, signer } in offered {
+                let is_wanted = match view.key_with_prefix(key)? {
+                    Some(enrolled) => !view.is_revoked(&enrolled)?,
+                    None if view.revoking_any(key)?.next().transpose()?.is_some() => false,
+                    None => {
+                        let root = view.roots().iter().find(|root| root.0.starts_with(signer)).copied();
+                        room.take(root.or(view.key_with_prefix(signer)?))?
+                    }
+                };
+                wanted.extend(is_wanted.then_some(*key));
+            }
+            Ok(wanted)
+        })
+    }
+
+    /// Stores the valid revocations among `facts` that revoke a key anew, and are paid for or have room.
+    pub(crate) fn take_orphans(&self, facts: &[Fact]) -> Result<OrphansTaken> {
+        let verified: Vec<_> = self.verify(facts).into_iter().flatten().collect();
+        // The lock keeps other meetings from counting on the same room.
+        let taken = self.with_orphans(|view, orphans| {
+            let (mut room, mut taken) = (Room::new(view, &orphans.by_key), OrphansTaken::default());
+            // Counted before the commit begins, so that no other waits for that.
+            room.count()?;
+            let mut commit_builder = CommitBuilder::begin(self, verified.iter(), None)?;
+            for fact in &verified {
+                let Some(key) = fact.as_revocation().map(|revocation| revocation.key) else { continue };
+                if commit_builder.transaction.is_revoked(&key)?
+                    || (view.first_subtree(&key)?.is_none() && !room.take(Some(fact.author()))?)
+                {
+                    continue;
+                }
+                match commit_builder.admit(fact, FactSource::Peer)? {
+                    AddOutcome::New => {
+                        (taken.new, taken.new_bytes) =
+                            (taken.new + 1, taken.new_bytes + fact.bytes().len() as u64)
+                    }
+                    AddOutcome::Refused(Refusal::DiskFull) => taken.is_disk_full = true,
+                    _ => {}
+                }
+            }
+            commit_builder.commit().map(|()| taken)
+        });
+        match taken {
+            Err(StoreError::Full) => Ok(OrphansTaken { is_disk_full: true, ..OrphansTaken::default() }),
+            taken => taken,
+        }
+    }
+
+    fn with_orphans<T>(&self, work: impl FnOnce(&View, &mut Orphans) -> Result<T>) -> Result<T> {
+        let mut kept = self.orphans.orphans.lock();
+        let view = self.store().view()?;
+        let orphans = match kept.take().filter(|kept| kept.as_of.generation == view.generation()) {
+            Some(mut orphans) => orphans.update(&view).map(|()| orphans)?,
+            None => {
+                let mut orphans =
+                    Orphans { as_of: LogPoint::of(&view), by_key: BTreeMap::new(), offer: None };
+                orphans.add(&view, view.revoked_without_marks()?).map(|()| orphans)?
+            }
+        };
+        work(&view, kept.insert(orphans))
+    }
+}
+
+impl Orphans {
+    fn update(&mut self, view: &View) -> Result<()> {
+        let since = std::mem::replace(&mut self.as_of, LogPoint::of(view)).end;
+        if since == view.end() {
+            return Ok(());
+        }
+        for enrollment in view.late_enrollments(since)? {
+            if let Some(key) = enrollment?.fact.subject()
+                && self.by_key.remove(&key).is_some()
+            {
+                self.offer = None;
+                // That enrollment may have been cut off since.
+                self.add(view, [key])?;
+            }
+        }
+        let new = view.revoked_keys(since..view.end(), MOST_READ)?;
+        let mut may_have_cut_off = new.len() == MOST_READ;
+        for (_, key) in &new {
+            may_have_cut_off = may_have_cut_off || (may_sponsor(view, key)? && view.is_enrolled(key)?);
+        }
+        if may_have_cut_off {
+            self.offer = None;
+            self.add(view, view.revoked_without_marks()?)
+        } else {
+            self.add(view, new.into_iter().map(|(_, key)| key))
+        }
+    }
+
+    /// Adds those of some revoked keys that have no live enrollment.
+    fn add(&mut self, view: &View, keys: impl IntoIterator<Item = Key>) -> Result<()> {
+        for key in keys {
+            if self.by_key.contains_key(&key) || view.is_enrolled(&key)? {
+                continue;
+            }
+            let Some(record) = view.revoking(&key)? else { continue };
+            let Some(signer) = record.fact.revocation().map(Fact::author) else { continue };
+            let enrolled = view.first_enrollment(&key)?.map(|link| Enrolled {
+                sponsor: link.chain.clone(),
+                at: link.at,
+                is_member: link.enrollment().role != Role::Subkey,
+            });
+            self.by_key.insert(key, Orphan { signer, revoked_at: record.at, enrolled });
+            self.offer = None;
+        }
+        Ok(())
+    }
+}
+
+fn may_sponsor(view: &View, key: &Key) -> Result<bool> {
+    let highest = view.enrollments(key)?.next().transpose()?;
+    Ok(view.roots().contains(key) || highest.is_some_and(|link| link.enrollment().role != Role::Subkey))
+}

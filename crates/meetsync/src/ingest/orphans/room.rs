@@ -1,0 +1,85 @@
+//! The room for the orphans of keys of which no enrollment is held.
+//!
+//! A signature cannot be forged, so each counts against its signer and the keys above that. A subtree has half the
+//! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
+
+use std::collections::{BTreeMap, HashMap};
+
+use itertools::Itertools;
+
+use super::Orphan;
+use crate::fact::Key;
+use crate::store::{Result, Subtree, View};
+
+const ONE_SIGNER: usize = 256;
+/// A root's subtree has half of this.
+const NETWORK: usize = 32_768;
+pub(super) const UNKNOWN_SIGNERS: usize = 1024;
+
+pub(super) struct Room<'a> {
+    view: &'a View,
+    /// They are counted only once some room is needed.
+    uncounted: Option<&'a BTreeMap<Key, Orphan>>,
+    by_signer: HashMap<Key, usize>,
+    by_subtree: HashMap<Subtree, usize>,
+    by_unknown: usize,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(view: &'a View, held: &'a BTreeMap<Key, Orphan>) -> Self {
+        Self {
+            view,
+            uncounted: Some(held),
+            by_signer: HashMap::new(),
+            by_subtree: HashMap::new(),
+            by_unknown: 0,
+        }
+    }
+
+    pub fn count(&mut self) -> Result<()> {
+        let unpaid = self.uncounted.take().into_iter().flat_map(BTreeMap::values);
+        let signers = unpaid.filter(|orphan| orphan.enrolled.is_none()).map(|orphan| orphan.signer);
+        for (count, signer) in signers.sorted().dedup_with_count() {
+            self.charge(self.view.first_subtree(&signer)?, count);
+        }
+        Ok(())
+    }
+
+    /// Takes a place for an orphan by `signer`, and returns whether there was one.
+    pub fn take(&mut self, signer: Option<Key>) -> Result<bool> {
+        self.count()?;
+        let subtree = signer.map(|signer| self.view.first_subtree(&signer)).transpose()?.flatten();
+        let fits = match (signer, &subtree) {
+            (Some(signer), Some(subtree)) => {
+                let has_room = |depth| {
+                    self.by_subtree.get(&subtree.up_to(depth)).is_none_or(|used| *used < NETWORK >> depth)
+                };
+                self.by_signer.get(&signer).is_none_or(|used| *used < ONE_SIGNER)
+                    && (1..=subtree.len()).all(has_room)
+            }
+            _ => self.by_unknown < UNKNOWN_SIGNERS,
+        };
+        if fits {
+            self.charge(subtree, 1);
+        }
+        Ok(fits)
+    }
+
+    /// An operator, or a compaction, can leave more than there is room for. Only what fits counts further up, or one
+    /// thief's flood would fill its region's room.
+    fn charge(&mut self, signer: Option<Subtree>, mut count: usize) {
+        let Some((key, subtree)) = signer.as_ref().and_then(|subtree| Some((subtree.last()?, subtree)))
+        else {
+            self.by_unknown += count;
+            return;
+        };
+        let mut add = |used: &mut usize, most: usize| {
+            count = count.min(most - *used);
+            *used += count;
+        };
+        add(self.by_signer.entry(*key).or_default(), ONE_SIGNER);
+        for depth in (1..=subtree.len()).rev() {
+            add(self.by_subtree.entry(subtree.up_to(depth)).or_default(), NETWORK >> depth);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+//! The messages of feature bit 0, which go only to a peer that has offered it. The bytes follow `docs/protocol.md`.
+
+use meetsync::meeting::wire::{List, Message, Offer, OrphanMessage};
+
+use super::{assert_is_read_and_written_back, encode, variants};
+
+pub const NUMBER: u8 = 26;
+
+#[test]
+fn they_are_still_written_and_read_in_the_same_way() {
+    let names =
+        OrphanMessage::Names { signers: List(vec![*b"a signer"]), keys: List(vec![(*b"some key", 300)]) };
+    let frozen: [(OrphanMessage, &[u8]); 6] = [
+        (OrphanMessage::Fingerprint(*b"its fingerprint."), b"\x00its fingerprint."),
+        (OrphanMessage::Same, b"\x01"),
+        (names, b"\x02\x01a signer\x01some key\xac\x02"),
+        (OrphanMessage::Want(List(vec![*b"some key"])), b"\x03\x01some key"),
+        (OrphanMessage::Revocations { facts: b"file".to_vec().into(), is_last: true }, b"\x04\x04file\x01"),
+        (OrphanMessage::Done { is_disk_full: true }, b"\x05\x01"),
+    ];
+    assert_eq!(usize::from(variants::<OrphanMessage>(&[])), frozen.len());
+    for (message, bytes) in frozen {
+        let bytes = [&[NUMBER], bytes].concat();
+        assert_eq!(encode(&Message::Orphans(message)), bytes);
+        assert_is_read_and_written_back::<Message>(&bytes);
+    }
+    assert_eq!(Offer::with_all_features().features & 1, 1);
+}

@@ -1,0 +1,188 @@
+//! What a thief's orphans may cost, and whose they cannot crowd out.
+
+use meetsync::fact::{Fact, Role, file};
+use meetsync::meeting::wire::{List, Message, Offer, OrphanMessage};
+use meetsync::{Device, Fault, Outcome, Side};
+use meetsync_testkit::link::{both_ways, meet, meet_through};
+use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{FaultyDisk, Member, Network};
+
+use super::{complete, device, facts_held, revoked_keys};
+use crate::by_hand::{Call, assert_ended_because, channel_of};
+
+fn holder(net: &Network, team: usize, history: &[Fact]) -> Device {
+    device(net, &net.teams[team][4], history)
+}
+
+/// So many revocations by `by`, of keys whose enrollments nobody holds.
+fn bare(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
+    (0..count).map(|_| net.revoke(by, &net.enroll(by, Role::Subkey))).collect()
+}
+
+fn by_strangers(net: &Network, count: usize) -> Vec<Fact> {
+    let keys = (0..count).map(|_| net.enroll(&net.teams[0][4], Role::Subkey));
+    keys.map(|key| net.revoke(&key, &key)).collect()
+}
+
+/// What a stolen admin signs with so many puppets of its own, each of which has a room.
+fn by_puppets(net: &Network, thief: &Member, puppets: usize) -> Vec<Fact> {
+    let puppets = (0..puppets).map(|_| net.enroll(thief, Role::Device));
+    puppets.flat_map(|puppet| [vec![puppet.enrollment()], bare(net, &puppet, 256)].concat()).collect()
+}
+
+#[test]
+fn a_thief_that_has_filled_every_room_that_it_can_crowds_out_no_other_team() {
+    let net = Network::new();
+    let (thief, neighbour) = (&net.teams[0][0], &net.teams[3][0]);
+    let floods = [by_puppets(&net, thief, 17), by_puppets(&net, thief, 17), by_strangers(&net, 1100)];
+    let peer = holder(&net, 21, &[]);
+    let before = facts_held(&peer);
+    floods.iter().for_each(|flood| _ = complete(&holder(&net, 20, flood), &peer));
+    assert_eq!(facts_held(&peer) - before, 2 * 17 + 4096 + 1024);
+
+    let honest = [bare(&net, neighbour, 3), bare(&net, &net.coordinators[0], 3)].concat();
+    complete(&holder(&net, 20, &[floods.concat(), honest.clone()].concat()), &peer);
+    assert_eq!(count_held(&peer, &honest), honest.len());
+    assert_eq!(facts_held(&peer) - before, 2 * 17 + 4096 + 1024 + 6);
+}
+
+#[test]
+fn nor_does_one_whose_flood_the_operator_has_handed_in() {
+    let net = Network::new();
+    let peer = holder(&net, 21, &bare(&net, &net.teams[0][0], 9000));
+    let honest = bare(&net, &net.teams[3][0], 1);
+    complete(&holder(&net, 20, &honest), &peer);
+    assert_eq!(count_held(&peer, &honest), 1);
+}
+
+#[test]
+fn neither_a_restart_nor_a_compaction_gives_more_room() {
+    let net = Network::new();
+    let (disk, owner) = (std::sync::Arc::new(FaultyDisk::default()), &net.teams[21][4]);
+    let fall = [net.revoke(&net.coordinators[0], &net.teams[0][0])];
+    let carrier = holder(&net, 20, &[&bare(&net, &net.teams[0][0], 400)[..], &fall].concat());
+    let peer = net.device_on(disk.clone(), owner, &fall);
+    assert_eq!(complete(&carrier, &peer)[1].facts_received, 256);
+    peer.compact(&mut |_, _| {}).unwrap();
+    drop(peer);
+    assert_eq!(complete(&carrier, &net.restart(disk, owner, Default::default()))[1].facts_received, 0);
+}
+
+/// Both have had the others for long. The last was on its way when the admin fell.
+#[test]
+fn the_latest_revocation_in_a_large_dead_subtree_crosses() {
+    both_ways(|order| {
+        let net = Network::new();
+        let admin = &net.teams[0][0];
+        let (tablet, old) =
+            (net.enroll(admin, Role::Device), revoked_keys(&net, admin, Role::Device, 1500).1);
+        let history = [old, vec![tablet.enrollment(), net.revoke(&net.coordinators[0], admin)]].concat();
+        let (carrier, peer) = (holder(&net, 20, &history), holder(&net, 21, &history));
+        let [dialer, listener] = order([&carrier, &peer]);
+        assert!(complete(dialer, listener).iter().all(|report| report.bytes_sent < 1500));
+        give(&carrier, &[net.revoke(admin, &tablet)]);
+        assert!(complete(dialer, listener).iter().all(|report| report.bytes_sent < 8000));
+        assert!(is_revoked(&peer, &tablet));
+    });
+}
+
+#[test]
+fn a_meeting_that_is_cut_before_an_orphan_has_crossed_is_complete_for_neither_side() {
+    let net = Network::new();
+    let orphans = bare(&net, &net.teams[0][0], 200);
+    for (carrier_dials, cut) in itertools::iproduct!([true, false], 0..14) {
+        let both = [holder(&net, 20, &orphans), holder(&net, 21, &[])];
+        let (dialer, mut flight) = (usize::from(!carrier_dials), 0);
+        let reports = meet_through(&both[dialer], &both[1 - dialer], |to, bytes| {
+            flight += 1;
+            if flight <= cut {
+                to.receive(bytes);
+            }
+        });
+        let is_complete = reports.iter().any(|report| report.outcome == Outcome::Complete);
+        assert!(!is_complete || count_held(&both[1], &orphans) == orphans.len(), "{cut}: {reports:?}");
+    }
+}
+
+#[test]
+fn nor_is_one_in_which_a_full_disk_declines_it() {
+    both_ways(|order| {
+        let (net, disk) = (Network::new(), std::sync::Arc::new(FaultyDisk::default()));
+        let carrier = holder(&net, 20, &bare(&net, &net.teams[0][0], 1));
+        let peer = net.device_on(disk.clone(), &net.teams[21][4], &[]);
+        disk.fill_up();
+        let [dialer, listener] = order([&carrier, &peer]);
+        for report in meet(dialer, listener) {
+            assert!(report.outcome == Outcome::Cut && report.reason.unwrap().contains("a disk is full"));
+            assert_ne!(report.fault, Some(Fault::Link));
+        }
+    });
+}
+
+fn start_of(revocation: &Fact) -> [u8; 8] {
+    *revocation.revoked_key().unwrap().0.first_chunk().unwrap()
+}
+
+/// A leader that has named these revocations as signed by `signer`.
+fn offer(net: &Network, victim: &Device, signer: &Member, revocations: &[Fact]) -> Call {
+    let channel = channel_of(&net.teams[0][4], Side::Listener).offering(Offer::with_all_features());
+    let mut call = Call::over(channel, Side::Listener, victim);
+    let keys = revocations.iter().map(|revocation| (start_of(revocation), 0)).collect();
+    let signers = List(vec![*signer.key().0.first_chunk().unwrap()]);
+    call.say([Message::Orphans(OrphanMessage::Names { signers, keys })]).listen();
+    call
+}
+
+fn sending(revocations: &[Fact]) -> [Message; 1] {
+    [Message::Orphans(OrphanMessage::Revocations { facts: file::encode(revocations).into(), is_last: true })]
+}
+
+#[test]
+fn a_peer_that_names_another_signer_does_not_get_that_ones_room() {
+    let net = Network::new();
+    let (thief, honest) = (&net.teams[0][4], &net.teams[3][0]);
+    let (victim, junk) = (holder(&net, 21, &bare(&net, thief, 250)), bare(&net, thief, 100));
+    offer(&net, &victim, honest, &junk).say(sending(&junk)).listen();
+    assert_eq!(count_held(&victim, &junk), 6);
+}
+
+#[test]
+fn a_peer_may_send_only_what_was_asked_for_and_ask_only_once_for_what_was_offered() {
+    let net = Network::new();
+    let thief = &net.teams[0][4];
+    let (own, junk) = (bare(&net, &net.teams[3][0], 1), bare(&net, thief, 2));
+    let victim = holder(&net, 21, &own);
+    let mut call = offer(&net, &victim, thief, &junk[..1]);
+    call.say(sending(&junk)).listen();
+    assert_ended_because(call.session.finish(), "not asked for");
+    assert_eq!(count_held(&victim, &junk), 0);
+
+    let mut call = offer(&net, &victim, thief, &[]);
+    let want = Message::Orphans(OrphanMessage::Want(List(vec![start_of(&own[0])])));
+    call.say([want.clone()]).listen().say([want]).listen();
+    assert_eq!(call.count_heard(Message::carries_facts), 1);
+    assert_ended_because(call.session.finish(), "not offered");
+}
+
+/// Only its dead chain could show where it lies, and nothing below a revoked key travels.
+#[test]
+#[should_panic(expected = "the orphan stayed behind")] // Known issue: bug 13.
+fn a_thief_does_not_crowd_out_an_orphan_of_which_neither_key_nor_signer_is_known() {
+    let net = Network::new();
+    let phone = net.enroll(&net.teams[3][0], Role::Device);
+    let (apps, revoked) = revoked_keys(&net, &phone, Role::Subkey, 1);
+    let fall = net.revoke(&net.coordinators[0], &net.teams[3][0]);
+    let peer = holder(&net, 21, &[]);
+    complete(&holder(&net, 19, &by_strangers(&net, 1024)), &peer);
+    complete(&holder(&net, 20, &[vec![phone.enrollment(), fall], revoked].concat()), &peer);
+    assert!(is_revoked(&peer, &apps[0]), "the orphan stayed behind");
+}
+
+#[test]
+#[should_panic(expected = "the orphan stayed behind")] // Known issue: bug 13.
+fn every_orphan_of_a_flood_crosses() {
+    let net = Network::new();
+    let (flood, peer) = (bare(&net, &net.teams[0][0], 300), holder(&net, 21, &[]));
+    complete(&holder(&net, 20, &flood), &peer);
+    assert!(count_held(&peer, &flood) == flood.len(), "the orphan stayed behind");
+}
