@@ -176,6 +176,7 @@ impl Link {
             | Message::ShowChain
             | Message::Chain(_)
             | Message::Refuse { .. }
+            | Message::LastWords(_)
             | Message::Revocation(_) => node.observer.check_shown(&facts),
             Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_wanted = |key: &Key| is_among(key, &end.traffic.orphans_wanted);

@@ -1,11 +1,13 @@
 //! An honest device whose admin is revoked gets no meeting, but is still a carrier of revocations and still answers.
 
-use meetsync::Outcome;
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Fact, Role, file};
+use meetsync::meeting::wire::{LastWords, Message, Offer};
+use meetsync::{Outcome, Side};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::support::{complete, device, dock, says_yes};
+use crate::by_hand::{Call, channel_of};
 
 /// Eight tablets of other teams, and their revocations.
 fn thefts(net: &Network) -> (Vec<&Member>, Vec<Fact>) {
@@ -58,15 +60,40 @@ fn a_cut_off_carrier_hands_over_two_hundred_revocations() {
 }
 
 #[test]
-#[should_panic(expected = "right: 300")] // Known issue: bug 20.
 fn a_cut_off_carrier_hands_over_any_number_of_revocations() {
     assert_eq!(handed_over_of(300, Role::Device), 300);
 }
 
 #[test]
-#[should_panic(expected = "right: 1")] // Known issue: bug 20.
 fn a_cut_off_carrier_hands_over_the_revocation_of_anothers_subkey() {
     assert_eq!(handed_over_of(1, Role::Subkey), 1);
+}
+
+/// A refused peer may send only so much, since it may be the thief.
+#[test]
+#[should_panic(expected = "right: 700")] // Known issue: bug 20.
+fn a_cut_off_carrier_hands_over_more_than_one_call_has_room_for() {
+    assert_eq!(handed_over_of(700, Role::Device), 700);
+}
+
+#[test]
+fn a_forged_revocation_among_the_further_ones_ends_the_hearing() {
+    let net = Network::new();
+    let (stolen, revocations) = thefts(&net);
+    let mut forged = revocations[0].bytes().to_vec();
+    forged[150] ^= 1;
+    for is_forged in [false, true] {
+        let victim = device(&net, &net.teams[21][4], &[net.depose(0)]);
+        let channel = channel_of(&net.teams[0][0], Side::Listener).offering(Offer::with_all_features());
+        let named = stolen.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
+        let first = if is_forged { &forged[..] } else { revocations[0].bytes() };
+        let sent =
+            [first, revocations[1].bytes()].map(|fact| LastWords::Revocations(file::encode([fact]).into()));
+        let mut call = Call::over(channel, Side::Listener, &victim);
+        call.say([Message::LastWords(LastWords::Names(named))]).listen();
+        call.say(sent.map(Message::LastWords)).listen();
+        assert_eq!(is_revoked(&victim, stolen[1]), !is_forged);
+    }
 }
 
 #[test]

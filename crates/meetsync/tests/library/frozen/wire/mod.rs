@@ -4,6 +4,7 @@
 //! If a test here fails, the change would part this release from those in the field. What `docs/protocol.md` lists
 //! under "What this implementation chooses" can change without any of them failing.
 
+mod last_words;
 mod messages;
 mod old_peer;
 mod opening;
