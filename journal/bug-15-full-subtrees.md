@@ -47,4 +47,6 @@ The simulator catches `full-subtree-not-surveyed` and `full-subtree-not-probed`,
 
 By reading, two things are left. A peer drops the answer to a first probe if 8,192 facts are in its queue, and the survey does not ask again in that meeting; 30,000 honest facts over links of four speeds did not bring that about. And a link that is cut between the last acknowledgement and its answers still gives partial.
 
+The first is mended since: 4,096 answers have room however full the queue is (`a_full_queue_still_has_room…` in `transfer/outbox.rs`). The second is left. That meeting was cut, its report names the subtree, and the yes is that of [bug 78](bug-78-a-cut-meeting.md). Calling it cut would take two more round trips in every partial meeting, which was not tried.
+
 A second check agrees with the two replacements in `known_full.rs`: partial was false while a probe was unanswered. One now also asserts that no held-back fact is sent while the probes are answered. In 1,500 fresh seeds, the new rule changed one of 688 undisturbed meetings that were not complete, from partial to cut.
