@@ -1,0 +1,26 @@
+# Bug 78: an older agreement gives a yes after a meeting that was cut
+
+**This is open, and forced.**
+
+## How it showed
+
+A device had agreed on everything with a witness. A carrier of eight revocations called, and the link went after its announcement, which holds five and a sketch of the others. The device went on saying yes for the other three, although the sketch showed that something was missing.
+
+## Cause
+
+Only a revocation, or a fact that the device itself declines, ends an agreement early. What a peer merely says does not.
+
+## Fix
+
+None. The count and the sketch are not signed, and a thief has the members' secret. So it can send, byte for byte, the count and sketch that an honest carrier would send about any keys that it likes, and hang up: a mark's id is a hash of public keys. The device has then seen the same in both worlds.
+If it refuses about those keys, one thief stops answers outside its own subtree, as often as it likes. If it does not, it gives this yes. Refusing only inside the caller's own subtree would end nothing here, since carriers bring news of other teams.
+
+The same holds for two releases with no version in common, once their 224 revocations each are used up. No such release exists.
+
+## Test
+
+`thieves/wrong_yes/cut_short.rs`. The first test is expected to fail. The second shows the answers that a refusal would cost.
+
+## What it cost
+
+Nothing. The yes names its witness and its age, and ends with the next meeting with a carrier that lasts a few round trips.
