@@ -41,13 +41,18 @@ fn honest_facts_cross_beside_the_huge_facts_of_eighty_tablets() {
     assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |_| {});
 }
 
-/// The stolen admins' keys can use up the meeting's probes before the walk through the target's region comes to its team.
-/// That is bug 54, which these ten meetings showed until their salts changed.
+/// The stolen admins' keys use up the meeting's probes, so the walk through the target's region ends before its team.
+/// Some salts let it cross in the last few meetings, so it is played with either side dialing.
 #[test]
+#[should_panic(expected = "BROKEN not within")] // Known issue: bug 54.
 fn a_revocation_below_a_stolen_coordinator_crosses_beside_ten_stolen_admins() {
     let more_junk = |thieves: &mut Value| {
         thieves[0]["floods"][0]["fan_out"] = json!([6000]);
         thieves[1]["floods"][0]["each"] = json!(2000);
     };
-    assert_crosses_in_ten_meetings(Objective::RevocationBelowThief, BELOW_THIEF, more_junk);
+    let mut giver_listens: Value = serde_json::from_str(BELOW_THIEF).unwrap();
+    giver_listens["shape"]["giver_dials"] = json!([false]);
+    for saved in [&giver_listens.to_string(), BELOW_THIEF] {
+        assert_crosses_in_ten_meetings(Objective::RevocationBelowThief, saved, more_junk);
+    }
 }

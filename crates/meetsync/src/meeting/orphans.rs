@@ -2,7 +2,7 @@
 //!
 //! The follower tells the leader a fingerprint of its revoked keys. If the leader never has the same, there is a
 //! **round**: each side names its orphans, and asks for those that it lacks. No answer rests on an orphan until its key
-//! is enrolled, so agreements do not wait for this, but the meeting is not complete without it.
+//! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -92,6 +92,11 @@ impl OrphanSwap {
     /// Whether nothing more is to be swapped, unless another round begins.
     pub fn is_done(&self) -> bool {
         self.round.is_none() && (self.is_needless || self.rounds > 0)
+    }
+
+    /// Whether what the peer held when the meeting began has been swapped.
+    pub fn has_had_round(&self) -> bool {
+        self.is_done() || self.rounds > 1
     }
 
     pub fn memory_bytes(&self) -> usize {

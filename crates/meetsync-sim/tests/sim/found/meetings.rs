@@ -94,7 +94,11 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
             Ok(())
         })?;
         for model in nodes.iter().map(|node| &node.observer.model) {
-            let is_due = |fact: &&Fact| !model.revoked.contains(&fact.author());
+            // Members below a flooder share its subtree, which a partial meeting names as unfinished.
+            let is_below = |key| model.member_chains(key).any(|chain| chain.contains(&flooder.key()));
+            let is_due = |fact: &&Fact| {
+                !model.revoked.contains(&fact.author()) && (hides_one || !is_below(fact.author()))
+            };
             assert!(honest.iter().filter(is_due).all(|fact| model.holds(fact)), "{}", pool.name);
         }
         assert!(

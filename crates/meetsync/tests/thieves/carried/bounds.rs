@@ -104,6 +104,26 @@ fn a_meeting_that_is_cut_before_an_orphan_has_crossed_is_complete_for_neither_si
     }
 }
 
+/// It may have held that revocation before the wipe.
+#[test]
+fn nor_does_it_let_a_wiped_device_catch_up() {
+    let net = Network::new();
+    let orphans = bare(&net, &net.teams[0][0], 200);
+    for (carrier_dials, cut) in itertools::iproduct!([true, false], 0..=30) {
+        let both = [holder(&net, 20, &orphans), net.new_device(&net.teams[21][4])];
+        let (dialer, mut flight) = (usize::from(!carrier_dials), 0);
+        meet_through(&both[dialer], &both[1 - dialer], |to, bytes| {
+            flight += 1;
+            if flight <= cut || cut == 30 {
+                to.receive(bytes);
+            }
+        });
+        let has_caught_up = both[1].status().unwrap().caught_up;
+        assert!(!has_caught_up || count_held(&both[1], &orphans) == orphans.len(), "too soon, at {cut}");
+        assert!(has_caught_up || cut < 30);
+    }
+}
+
 #[test]
 fn nor_is_one_in_which_a_full_disk_declines_it() {
     both_ways(|order| {
