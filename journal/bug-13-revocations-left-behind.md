@@ -10,7 +10,7 @@ A revocation crossed as the mark of a live enrollment, or inside a live notice. 
 
 ## Fix
 
-A meeting compares a digest of **all** revoked keys. It is folded into the first fingerprint, so two equal devices pay nothing. If it differs once all else has been asked about, each side names its orphans, and asks for those that it lacks (`meeting/orphans.rs`). The meeting is not complete before that. No sum changes, nothing is signed, and no cut-off enrollment travels.
+A meeting compares a digest of **all** revoked keys. It is folded into the first fingerprint, so two equal devices pay nothing. If it differs once all else has been asked about, each side names its orphans, and asks for those that it lacks (`meeting/orphans.rs`). The meeting is not complete before that, and [no device catches up](bug-100-caught-up-before-the-orphans.md). No sum changes, nothing is signed, and no cut-off enrollment travels.
 
 The bounds (`ingest/orphans/`) follow from the store alone, so neither a restart nor a compaction gives more room or loses an orphan. Subkeys and unknown keys are treated like any other.
 
@@ -67,6 +67,7 @@ A meeting that is cut may end before the orphans: see [bug 78](bug-78-a-cut-meet
 | `meetings/dead_subtrees.rs`, `no_piece_of_a_revoked_keys_flood…`; `meetings/floods.rs`, `life_of_a_flood` and `a_revoked_flooders_revocation…`; `thieves/accomplices.rs`, `a_revocation_takes_no_cut_off_enrollment_along` | They counted revocations as dead facts | Dead facts are still 0, and revocations are counted against the bound. The first two add the orphans' own airtime, 240 bytes each, for the one shape that has any. The honest facts must still cross in the old second |
 | `carried/attacks.rs`, `long_chains_…` and `a_revocation_of_an_unknown_key…` | They were written for attempts that failed: one expected dead chains to cross, the other a file of 100 to stay behind | No dead chain crosses. Revocations stop at exactly the bound, and a compaction gives no more room |
 | `wrong_yes/late_enrollment.rs`; `shared_keys.rs`, `a_cut_off_revocation_travels_once…` | They need a revocation that stays behind | The same assertions, with the signer's room used up first |
-| the simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` | The feature bit changes every meeting's salt. For the flood of revocations with the listener as its holder, partial at 60,000 bytes then held in 2 of 8 seeds: a span is asked about twice, and races with the cut. No orphan is involved. The 8 seeds were not run without the fix | The other floods as before. For that one, all honest facts must have crossed at 60,000 bytes, which is new, and it must be partial at 120,000, still inside the flood |
-| the simulator's `a_revocation_below_a_stolen_coordinator_crosses…` | An expected failure of bug 54 that passes with the new salts. Bug 54 is not fixed | The mark is off |
+| the simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` | The feature bit changes every meeting's salt. For the flood of revocations with the listener as its holder, partial at 60,000 bytes then held in 2 of 8 seeds: a span is asked about twice, and races with the cut. No orphan is involved. The 8 seeds were not run without the fix | The other floods as before, and all honest facts outside the flooder's subtree must have crossed, which is new. For that one, all honest facts must have crossed at 60,000 bytes, and it must be partial at 120,000, still inside the flood. **This is looser** at 60,000 bytes, where it now ends cut |
+| the simulator's `a_revocation_below_a_stolen_coordinator_crosses…` | An expected failure of bug 54 that passes with the new salts. Bug 54 is not fixed | It plays the same case with the giver listening too, which still fails. The mark stays |
+| `comeback/limits.rs`, `a_thief_that_brings_its_own_enrollment_after_the_devices_own_admin` | An expected failure of bug 17 that this fixes | The mark is off |
 | `frozen/wire/messages.rs`, `no_message_or_value_in_one_has_been_added` | It asks for a feature bit and a fixture of its own | It passes over the messages that have those |

@@ -102,7 +102,7 @@ These broke, and were mended. The mends have had no check of their own.
 | Seed 72001845: the simulator still forbade a first witness to confirm under a second sponsor, though another witness had vouched for it | It allows that, and only that | the seed |
 
 **The argument holds** for two images, and for a witness that has not heard. It also covers two devices that start from one old snapshot, whose twin is a fleet that starts from a stick.
-For the thief of the own admin, and for an old bundle in a network of two, it holds only because a lone team and a first pair must answer without an operator. These are expected failures. So is a thief that brings its own enrollment after the wait has ended, if no witness held that enrollment: the witness held the revocation, so that is [bug 13](bug-13-revocations-left-behind.md).
+For the thief of the own admin, and for an old bundle in a network of two, it holds only because a lone team and a first pair must answer without an operator. These are expected failures. A thief that brings its own enrollment no longer gets a yes after an honest witness, since [that hands over the orphan](bug-13-revocations-left-behind.md).
 
 The replaced tests pinned the old rule, and their replacements were read and found as strict, but for two, which have been narrowed since: the judges allowed `unconfirmed` after any later start, and `snapshots.py` excused a compaction. That check did not cover `Hearsay`, the rule for snapshots, or what the judges have changed for them.
 
