@@ -13,6 +13,9 @@ use super::view::View;
 /// The backlog adds entries without adding facts, so a flush is also due when the memtable has this many
 /// entries for each fact that it may hold.
 const MAX_ENTRIES_PER_FACT: usize = 8;
+/// A merge begins again at each start. If the process never lives long enough for it, it gains a table with each
+/// run. So with more inputs than this, the newest are merged first.
+const MAX_MERGE_INPUTS: usize = 16;
 
 /// Which work is under way.
 #[derive(Default)]
@@ -118,10 +121,31 @@ impl Store {
         let tables = &view.index.tables;
         let free =
             tables.iter().rposition(|table| jobs.merging.contains(&table.number)).map_or(0, |busy| busy + 1);
-        let inputs = due_to_merge(&tables[free..]);
-        let fits = || self.has_room_for(inputs.iter().map(|table| table.bytes).sum());
-        let merge = (!inputs.is_empty() && fits()).then(|| Job::Merge(inputs.to_vec()));
-        merge.or((has_backlog && !jobs.processing_backlog).then_some(Job::Backlog))
+        let mut inputs = self.merge_that_fits(&tables[free..], u64::MAX);
+        let is_crowded = inputs.len() > MAX_MERGE_INPUTS;
+        while is_crowded && let narrower @ [_, ..] = due_to_merge(&inputs[1..]) {
+            inputs = narrower;
+        }
+        let merge = (!inputs.is_empty()).then(|| Job::Merge(inputs.to_vec()));
+        let backlog = (has_backlog && !jobs.processing_backlog).then_some(Job::Backlog);
+        // A merge that never ends must not keep the device from being a witness.
+        if is_crowded || view.has_exact_sums() { merge.or(backlog) } else { backlog.or(merge) }
+    }
+
+    /// The widest merge that is due, has room, and reads at most `most_bytes`.
+    pub(super) fn merge_that_fits<'a>(
+        &self,
+        mut tables: &'a [Arc<SortedTable>],
+        most_bytes: u64,
+    ) -> &'a [Arc<SortedTable>] {
+        loop {
+            let inputs = due_to_merge(tables);
+            let bytes = inputs.iter().map(|table| table.bytes).sum();
+            if inputs.is_empty() || (bytes <= most_bytes && self.has_room_for(bytes)) {
+                return inputs;
+            }
+            tables = &inputs[1..];
+        }
     }
 
     pub(crate) fn process_backlog(&self) -> Result<()> {
@@ -189,7 +213,7 @@ impl Store {
 /// The newest tables, if together they are 1.5 times as large as the one before them. So each entry is
 /// rewritten about once for every tripling, and a large table, which other devices may share, is left alone
 /// longest.
-pub(super) fn due_to_merge(tables: &[Arc<SortedTable>]) -> &[Arc<SortedTable>] {
+fn due_to_merge(tables: &[Arc<SortedTable>]) -> &[Arc<SortedTable>] {
     let newer = |first: usize| tables[first + 1..].iter().map(|table| table.bytes).sum::<u64>();
     let first = (0..tables.len()).find(|first| newer(*first) >= tables[*first].bytes * 3 / 2);
     &tables[first.unwrap_or(tables.len())..]

@@ -17,7 +17,7 @@ use super::head::Head;
 use super::health::Health;
 use super::index::{Index, SortedTable};
 use super::log::{Extent, Log, Position, Record, SEGMENTS};
-use super::maintenance::{due_to_merge, numbers};
+use super::maintenance::numbers;
 use super::manifest::Manifest;
 use super::salvage::Salvage;
 use super::view::View;
@@ -271,7 +271,7 @@ impl Store {
             |index: Index| index.write_table(&*self.disk, self.new_table_number(), view.context.clone());
         let flushed = write(view.index.unflushed())?;
         let mut index = Index::of(view.index.tables.iter().cloned().chain([flushed]));
-        let inputs = due_to_merge(&index.tables).to_vec();
+        let inputs = self.merge_that_fits(&index.tables, u64::MAX).to_vec();
         if !inputs.is_empty() {
             index.replace(&numbers(&inputs), &write(Index::of(inputs.clone()))?);
             inputs.iter().try_for_each(|table| SortedTable::remove(&*self.disk, table.number))?;

@@ -34,10 +34,33 @@ fn the_tables_stay_few_on_a_roomy_disk() {
 
 /// Each table is an open file, and every lookup and every sum of a meeting goes through them all.
 #[test]
-#[should_panic(expected = " tables")] // Known issue: bug 56.
 fn and_on_one_that_has_room_for_small_merges_only() {
     let tables = tables_with(400_000);
     assert!(tables <= 12, "{tables} tables");
+}
+
+/// Each run gains a table, and is killed in any merge that takes the oldest one.
+#[test]
+fn and_though_no_run_is_long_enough_for_the_widest_merge() {
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &net.filler(200), settings(64));
+    let oldest = tablet.files("index-").remove(0);
+    for _ in 0..60 {
+        tablet.device.add_facts(&net.filler(64)).unwrap();
+        loop {
+            let before = tablet.store.image();
+            if !tablet.device.maintain().unwrap() {
+                break;
+            }
+            if !tablet.files("index-").contains(&oldest) {
+                tablet.store.restore(before);
+                break;
+            }
+        }
+        tablet = tablet.restart();
+    }
+    let tables = tablet.files("index-").len();
+    assert!(tables <= 20, "{tables} tables");
 }
 
 /// Removes an index file, which the promises say costs nothing, and returns what the repair makes of that.
@@ -63,7 +86,6 @@ fn a_lost_index_is_rebuilt_on_a_roomy_disk() {
 
 /// The index takes about 1.1 MB.
 #[test]
-#[should_panic(expected = "is missing")] // Known issue: bug 56.
 fn and_on_one_that_has_room_for_it_and_half_as_much_again() {
     assert_eq!(repair_with(550_000), Ok(()));
 }
