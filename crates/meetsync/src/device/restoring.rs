@@ -22,7 +22,11 @@ impl Device {
         // It may have caught up since a repair whose release failed.
         let may_have_overdue =
             !self.store().is_caught_up() || self.store().view().is_ok_and(|view| view.was_rebuilt());
-        if may_have_overdue && let Err(error) = self.0.ledger.release_overdue() {
+        // A long release is left to maintenance, so that the device starts.
+        if may_have_overdue
+            && !self.0.ledger.is_releasing()
+            && let Err(error) = self.0.ledger.release_overdue()
+        {
             tracing::warn!(%error, "could not release the pending facts that are due");
         }
         self.0.ledger.store_own_chain(&self.0.identity.chain);

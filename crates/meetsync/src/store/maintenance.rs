@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::Store;
-use super::error::Result;
+use super::error::{Result, StoreError};
 use super::index::{Index, SortedTable};
 use super::view::View;
 
@@ -16,6 +16,8 @@ const MAX_ENTRIES_PER_FACT: usize = 8;
 /// A merge begins again at each start. If the process never lives long enough for it, it gains a table with each
 /// run. So with more inputs than this, the newest are merged first.
 const MAX_MERGE_INPUTS: usize = 16;
+/// A second or two of merging. Long work does no more at once, so that it gets further in each short run.
+pub(super) const BRIEF_MERGE_BYTES: u64 = 32 << 20;
 
 /// Which work is under way.
 #[derive(Default)]
@@ -39,6 +41,13 @@ enum Job {
 impl Jobs {
     pub fn retry(&mut self) {
         self.stalled = false;
+    }
+
+    /// The tables after the last that is being merged.
+    fn free_tables<'a>(&self, view: &'a View) -> &'a [Arc<SortedTable>] {
+        let tables = &view.index.tables;
+        let busy = tables.iter().rposition(|table| self.merging.contains(&table.number));
+        &tables[busy.map_or(0, |busy| busy + 1)..]
     }
 
     fn set_busy(&mut self, job: &Job, busy: bool) {
@@ -80,6 +89,28 @@ impl Store {
         self.run_job(Job::Flush)
     }
 
+    /// Does the flush and the brief merge that are due, for a caller that makes many commits in a row.
+    pub(crate) fn make_room_in_memory(&self) -> Result<()> {
+        if self.is_low_on_space() {
+            return Err(StoreError::Full);
+        }
+        self.run_if_due(|jobs, view| {
+            (!jobs.flushing && view.unflushed >= self.options.flush_after_facts).then_some(Job::Flush)
+        })?;
+        self.run_if_due(|jobs, view| {
+            let inputs = self.merge_that_fits(jobs.free_tables(view), BRIEF_MERGE_BYTES);
+            (!inputs.is_empty()).then(|| Job::Merge(inputs.to_vec()))
+        })
+    }
+
+    fn run_if_due(&self, due: impl FnOnce(&Jobs, &View) -> Option<Job>) -> Result<()> {
+        let mut jobs = self.jobs.lock();
+        let Some(job) = due(&jobs, &self.view()?) else { return Ok(()) };
+        jobs.set_busy(&job, true);
+        drop(jobs);
+        self.run_job(job)
+    }
+
     /// The damage that was last repaired.
     pub fn repaired(&self) -> Option<String> {
         self.jobs.lock().repaired.clone()
@@ -118,10 +149,7 @@ impl Store {
         // have them all.
         let has_backlog = !view.backlog.is_empty()
             && (!has_many_entries || (self.is_low_on_space() && !view.has_all_marks()));
-        let tables = &view.index.tables;
-        let free =
-            tables.iter().rposition(|table| jobs.merging.contains(&table.number)).map_or(0, |busy| busy + 1);
-        let mut inputs = self.merge_that_fits(&tables[free..], u64::MAX);
+        let mut inputs = self.merge_that_fits(jobs.free_tables(&view), u64::MAX);
         let is_crowded = inputs.len() > MAX_MERGE_INPUTS;
         while is_crowded && let narrower @ [_, ..] = due_to_merge(&inputs[1..]) {
             inputs = narrower;

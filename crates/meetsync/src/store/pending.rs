@@ -23,18 +23,27 @@ impl View {
 
     /// The pending facts whose `via` has arrived. Some may be invalid.
     pub fn overdue(&self) -> Result<Vec<Fact>> {
-        let mut facts = Vec::new();
+        Ok(self.overdue_from(&[], usize::MAX)?.0)
+    }
+
+    /// About `most_bytes` of them, from the index entry `from` on, and the entry at which to go on.
+    pub fn overdue_from(&self, from: &[u8], most_bytes: usize) -> Result<(Vec<Fact>, Option<Vec<u8>>)> {
+        let (mut facts, mut bytes) = (Vec::new(), 0);
         let mut scan = self.index.scan(&schema::pending())?;
-        while let Some((fields, at)) = scan.rest() {
+        scan.skip_to(from)?;
+        while let Some((fields, at)) = scan.rest().filter(|_| bytes < most_bytes) {
             if !self.has_come(fields)? {
                 scan.skip_group(size_of::<FactId>())?;
                 continue;
             }
             let fact = self.read(at)?.fact;
-            facts.extend(self.get(&fact.id())?.is_none().then_some(fact));
+            if self.get(&fact.id())?.is_none() {
+                bytes += fact.bytes().len();
+                facts.push(fact);
+            }
             scan.advance()?;
         }
-        Ok(facts)
+        Ok((facts, scan.entry().map(<[u8]>::to_vec)))
     }
 
     /// Whether `fact`, which lacks `missing`, is stored as pending.

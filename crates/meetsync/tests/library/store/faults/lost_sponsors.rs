@@ -1,11 +1,15 @@
 //! One flipped bit in a coordinator's enrollment makes all below it wait, until that enrollment comes back.
 
-use meetsync::Settings;
-use meetsync::fact::Fact;
-use meetsync_testkit::network::count_held;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meetsync::fact::{Fact, Role};
+use meetsync::{Device, DiskError, Error, Settings};
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::network::{count_held, give, maintain};
 use meetsync_testkit::{Member, Network};
 
-use super::support::{BEYOND_CORRECTION, Tablet, find};
+use super::support::{BEYOND_CORRECTION, Tablet, dock, find};
 
 /// The most bytes of the log that are indexed in memory alone, while `lost` and all below it come back into force.
 /// A fact there takes about 1.6 KB of memory during its commit. The first region has signed 8,000 facts, or 1.1 MB.
@@ -35,8 +39,94 @@ fn a_team_comes_back_in_bounded_memory() {
 
 /// If the enrollment is on the device's own chain, every start does this, so one that runs out of memory never starts.
 #[test]
-#[should_panic(expected = "bytes of the log")] // Known issue: bug 57.
 fn and_so_does_a_region() {
     let most = most_in_memory(|net| &net.coordinators[0]);
     assert!(most < BOUND, "{most} bytes of the log");
+}
+
+/// A device that holds all that the first region has signed, but not the enrollment of its coordinator.
+fn without_coordinator(net: &Network) -> (Tablet<'_>, Vec<Fact>) {
+    let history: Vec<Fact> = (0..8).flat_map(|team| net.filler_in(3 * team..3 * team + 1, 1000)).collect();
+    let tablet = Tablet::new(net, &net.teams[20][4], &history, Settings::default());
+    tablet.flip(find(&tablet.log(), net.coordinators[0].enrollment().bytes()) + 100, BEYOND_CORRECTION);
+    (tablet.mended(), history)
+}
+
+fn held(device: &Device) -> u64 {
+    device.ledger().store().view().unwrap().len()
+}
+
+/// The test above looks only between calls.
+#[test]
+fn nor_is_more_in_memory_after_any_commit_on_the_way() {
+    let net = Network::new();
+    let (tablet, history) = without_coordinator(&net);
+    let most = Arc::new(AtomicU64::new(0));
+    let (device, seen) = (tablet.device.clone(), most.clone());
+    tablet.device.on_change(move || {
+        let view = device.ledger().store().view().unwrap();
+        seen.fetch_max(view.end() - view.unflushed_from(), Ordering::Relaxed);
+    });
+    tablet.device.add_facts(&[net.coordinators[0].enrollment()]).unwrap();
+    assert_eq!(count_held(&tablet.device, &history), history.len());
+    assert!((1..BOUND * 3 / 2).contains(&most.load(Ordering::Relaxed)), "{most:?} bytes of the log");
+}
+
+#[test]
+fn a_question_between_two_commits_first_puts_the_rest_in_force() {
+    let net = Network::new();
+    let (tablet, history) = without_coordinator(&net);
+    tablet.take_from_peer(&[net.coordinators[0].enrollment()]);
+    assert!(count_held(&tablet.device, &history) < history.len() && tablet.device.needs_maintenance());
+
+    tablet.store.fill_up();
+    let question = || tablet.device.is_trusted(&net.teams[0][0].key());
+    assert!(matches!(question(), Err(Error::Disk(DiskError::Full))));
+    tablet.store.make_room();
+    drop(question());
+    assert_eq!(count_held(&tablet.device, &history), history.len());
+}
+
+/// This store has caught up and was never repaired, so only the marker tells its next start of the work.
+#[test]
+fn after_a_kill_or_a_power_loss_at_any_step_a_question_sees_all_or_nothing() {
+    let net = Network::new();
+    let admin = net.enroll(&net.root, Role::Admin);
+    let members: Vec<Member> = (0..600).map(|_| net.enroll(&admin, Role::Subkey)).collect();
+    let rosters: Vec<Fact> = (1..=90).map(|version| net.roster(&admin, version, &members)).collect();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    tablet.device.add_facts(&rosters).unwrap();
+    let (before, mut was_half_done) = (tablet.store.image(), false);
+    for fault in [DiskFault::Kill, DiskFault::PowerLoss] {
+        for step in 0.. {
+            tablet.store.restore(before.clone());
+            tablet = tablet.restart();
+            tablet.store.fail_after(step, fault);
+            drop(tablet.device.add_facts(&[admin.enrollment()]));
+            let is_done = tablet.store.halted().is_none();
+            tablet.store.stop_failing();
+            tablet.store.recover_from(fault);
+            tablet = tablet.restart();
+            was_half_done |= (1..rosters.len()).contains(&count_held(&tablet.device, &rosters));
+            drop(tablet.device.is_trusted(&admin.key()));
+            let due = count_held(&tablet.device, &[admin.enrollment()]) * rosters.len();
+            assert_eq!(count_held(&tablet.device, &rosters), due, "{fault:?} at step {step}");
+            if is_done {
+                break;
+            }
+        }
+    }
+    assert!(was_half_done);
+}
+
+#[test]
+fn a_meeting_that_brings_the_enrollment_ends_in_agreement() {
+    let net = Network::new();
+    let (tablet, history) = without_coordinator(&net);
+    let peer = Tablet::new(&net, &net.teams[19][4], &[], Settings::default());
+    give(&peer.device, &history[..3000]);
+    (0..2).for_each(|_| dock(&tablet.device, &peer.device));
+    maintain(&tablet.device);
+    assert_eq!(count_held(&tablet.device, &history), history.len());
+    assert_eq!(held(&peer.device), held(&tablet.device));
 }
