@@ -1,6 +1,6 @@
 # Bug 56: a merge that does not fit blocks all smaller ones
 
-**Open. Not reached yet:** no fix has been tried in the project.
+**Found by:** an independent tester of the store, at full size.
 
 ## How it showed
 
@@ -8,12 +8,19 @@ On a disk with room for small merges only, the tables of the index grew in numbe
 
 ## Cause
 
-Maintenance and repair try only the widest merge that is due (`store/maintenance.rs`, `store/repair.rs`), and a merge begins again at each start.
+Maintenance and repair tried only the widest merge that is due (`store/maintenance.rs`, `store/repair.rs`), and a merge begins again at each start.
 
 ## Fix
 
-None yet. The known way is to take the widest merge that has room, and to merge the newest tables first once there are many.
+- Maintenance and repair take the widest merge that is due **and has room**.
+- Once a merge would have more than 16 inputs, the newest tables are merged first. So a wide merge that never ends leaves room for the narrow ones.
+- Otherwise the backlog goes before a merge while the sums are not exact, so such a merge does not keep the device from being a witness.
 
 ## Test
 
-Two in `library/store/faults/maintenance.rs` are expected to fail. `Merges` in `full_size/test_short_runs.py`, outside the test command, has the short-lived process.
+In `library/store/faults/maintenance.rs`, the two that were expected to fail pass unchanged, and `and_though_no_run_is_long_enough_for_the_widest_merge` is new.
+`Merges` in `full_size/test_short_runs.py`, outside the test command, is the first case.
+
+## What it cost
+
+Narrow merges write some entries once more. A single merge still begins again at each start: one that outlasts every run is never done, and wastes the rest of each run. Nothing waits for it.
