@@ -3,14 +3,15 @@
 //! The first step replaces the index, which makes the store one of the current format. It leaves the log and
 //! the head alone, so a torn commit or damage is handled as at any other start. The second step rewrites the
 //! log in today's records, like a compaction that drops nothing. The store works without that, so if it fails it
-//! is tried again at a later start.
+//! is tried again at a later start. Both note their [progress](super::progress).
 
 use super::Store;
 use super::compaction::Keep;
-use super::error::{Result, StoreError};
+use super::error::{Result, StoreError, unless_damaged};
 use super::health::Health;
-use super::log::Form;
+use super::log::{Form, Position};
 use super::manifest::Manifest;
+use super::progress::{self, Progress, Stage};
 use super::view::View;
 
 /// The free space that rewriting asks for, as a percentage of the old log. With the benchmarks' facts the new log
@@ -36,27 +37,55 @@ impl Store {
         }
         tracing::info!("converting the store of an earlier release; it is safe to stop this at any point");
         let disk = &*self.disk;
+        let earlier = Progress::read(disk, manifest)
+            .filter(|it| matches!(it.stage, Stage::Converting) && it.at <= manifest.indexed);
+        // The tables of an earlier run may have been damaged since.
+        let resumed =
+            earlier.map(|earlier| unless_damaged(self.index_log(manifest, Some(earlier), progress)));
+        let view =
+            resumed.transpose()?.flatten().map_or_else(|| self.index_log(manifest, None, progress), Ok)?;
+        manifest.update(disk, |manifest| {
+            manifest.indexing.take_index_of(&view);
+            manifest.indexing.awaits_conversion = false;
+        })
+    }
+
+    fn index_log(
+        &self,
+        manifest: &Manifest,
+        earlier: Option<Progress>,
+        progress: &mut dyn FnMut(u64, u64),
+    ) -> Result<View> {
+        let disk = &*self.disk;
         let log = manifest.open_log(disk, Health::silent())?;
         let mut view = View::empty(manifest.network, &self.options, log, Health::silent());
         let all = view.log.bytes_before(manifest.indexed);
         // The old index goes first, to make room for the new.
-        manifest.remove_other_tables(disk)?;
-        for (count, record) in view.log.records(0, manifest.indexed).enumerate() {
+        manifest.remove_other_tables(disk, earlier.as_ref())?;
+        if let Some(earlier) = earlier {
+            view.open_index(disk, &earlier.indexing)?;
+            view.end = earlier.at;
+        }
+        let flush = |view: &mut View, at: Position| {
+            self.flush_privately(view, |view| {
+                Progress::of(Stage::Converting, at, view).write(disk, progress::owner(manifest))
+            })
+        };
+        for (count, record) in view.log.records(view.end, manifest.indexed).enumerate() {
             let record = record?;
             if count % RECORDS_PER_REPORT == 0 {
                 progress(view.log.bytes_before(record.at), 2 * all);
             }
             self.index_privately(&mut view, &record)?;
+            if self.is_private_flush_due(&view) {
+                flush(&mut view, record.end())?;
+            }
         }
-        self.flush_privately(&mut view)?;
-        manifest.update(disk, |manifest| {
-            manifest.take_index_of(&view);
-            manifest.indexing.awaits_conversion = false;
-        })
+        flush(&mut view, manifest.indexed).map(|()| view)
     }
 
     /// The second step, if it is due. It reports the second half of `progress`.
-    pub(super) fn pack_log(&self, progress: &mut dyn FnMut(u64, u64)) {
+    pub(super) fn pack_log(&self, earlier: Option<Progress>, progress: &mut dyn FnMut(u64, u64)) {
         let is_due = self.manifest.lock().indexing.has_unconverted_records;
         let Some(view) = self.view().ok().filter(|_| is_due) else { return };
         let is_packed = matches!(view.records().next(), Some(Ok(first)) if first.form != Form::Unconverted);
@@ -64,9 +93,9 @@ impl Store {
         let needs_bytes = view.log.bytes_before(view.end) / 100 * percent;
         // It would keep the old files, and their room, for as long as it is held.
         drop(view);
-        let packed = if self.has_room_for(needs_bytes) {
+        let packed = if earlier.is_some() || self.has_room_for(needs_bytes) {
             tracing::info!(needs_bytes, "rewriting the store's facts");
-            self.rewrite_log(Keep::All, &mut |done, all| progress(all + done, 2 * all))
+            self.rewrite_log(Keep::All, earlier, &mut |done, all| progress(all + done, 2 * all))
         } else {
             Err(StoreError::Full)
         };

@@ -39,9 +39,12 @@ impl<'a> Copies<'a> {
     }
 
     /// Makes it durable.
-    pub fn finish(self) -> Result<Extent> {
+    pub fn sync(&self) -> Result<()> {
         self.file.sync()?;
-        self.disk.sync_names()?;
-        Ok(self.written)
+        Ok(self.disk.sync_names()?)
+    }
+
+    pub fn finish(self) -> Result<Extent> {
+        self.sync().map(|()| self.written)
     }
 }

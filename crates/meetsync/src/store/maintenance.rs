@@ -120,7 +120,7 @@ impl Store {
     fn run_job(&self, job: Job) -> Result<()> {
         let was_damaged = self.view().is_err();
         let result = match &job {
-            Job::Repair => self.repair(&mut |_, _| {}),
+            Job::Repair => self.repair(),
             Job::Flush => self.view().and_then(|view| self.flush(&view)),
             Job::Backlog => self.process_backlog(),
             Job::Merge(tables) => self.view().and_then(|view| self.merge(&view, tables)),

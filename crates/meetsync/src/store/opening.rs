@@ -10,6 +10,7 @@ use super::health::Health;
 use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::Manifest;
+use super::progress::{Progress, Stage};
 use super::view::View;
 use super::{ManifestCache, Store, StoreOptions, damage_note, files};
 use crate::fact::{NetworkId, verify_on};
@@ -48,21 +49,32 @@ impl Store {
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
         };
-        let started =
-            store.index_afresh(&mut manifest, progress).and_then(|()| store.start(&mut manifest, &health));
+        let packing =
+            Progress::read(&*store.disk, &manifest).filter(|it| matches!(it.stage, Stage::Packing(_)));
+        let started = store
+            .index_afresh(&mut manifest, progress)
+            .and_then(|()| store.start(&mut manifest, &health, packing.as_ref()));
         if let Some((view, appender)) = unless_damaged(health.watch(started))? {
             damage_note::keep(&store.disk, &manifest, &health);
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;
-        store.pack_log(progress);
+        store.pack_log(packing, progress);
         store.keep_reserve();
         Ok(store)
     }
 
-    fn start(&self, manifest: &mut Manifest, health: &Arc<Health>) -> Result<(View, Appender)> {
-        let loaded = load(&*self.disk, manifest, &self.options, health)?;
-        if let Err(error) = manifest.remove_discarded(&*self.disk) {
+    fn start(
+        &self,
+        manifest: &mut Manifest,
+        health: &Arc<Health>,
+        packing: Option<&Progress>,
+    ) -> Result<(View, Appender)> {
+        let loaded = load(&*self.disk, manifest, &self.options, health, packing)?;
+        if packing.is_none()
+            && let Err(error) =
+                Progress::remove(&*self.disk).and_then(|()| manifest.remove_discarded(&*self.disk))
+        {
             tracing::warn!(%error, "could not tidy up after a compaction");
         }
         Ok(loaded)
@@ -94,6 +106,7 @@ pub(super) fn load(
     manifest: &Manifest,
     options: &StoreOptions,
     health: &Arc<Health>,
+    packing: Option<&Progress>,
 ) -> Result<(View, Appender)> {
     if let Some(what) = &manifest.damage {
         return Err(damaged(what));
@@ -122,7 +135,7 @@ pub(super) fn load(
     appender.discard_tail()?;
     // Make the manifest that was read durable before removing the tables that another one may name.
     disk.sync_names()?;
-    manifest.remove_other_tables(disk)?;
+    manifest.remove_other_tables(disk, packing)?;
     Ok((view, appender))
 }
 

@@ -1,34 +1,40 @@
 //! Repairs a damaged store: keeps every intact record where it is, and rebuilds the index.
 //!
-//! It first [restores](restoring) what it can. No other byte of a segment changes, since a snapshot may share the
+//! It first [restores](super::restoring) what it can. No other byte of a segment changes, since a snapshot may share the
 //! file. If any acknowledged fact is gone, the store no longer counts as caught up, so the device answers nothing
 //! until a complete meeting has brought the fact back. A failed read aborts the repair, which is tried again
-//! later: only bytes that were read and found wrong are given up.
+//! later: only bytes that were read and found wrong are given up. It notes its [progress](super::progress) as it
+//! goes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
 
 use super::appender::Appender;
 use super::copies::Copies;
-use super::error::{Result, unless_damaged};
+use super::error::{Result, StoreError, unless_damaged};
 use super::head::Head;
 use super::health::Health;
-use super::index::{Index, SortedTable};
+use super::index::Index;
 use super::log::{Extent, Log, Position, Record, SEGMENTS};
-use super::maintenance::numbers;
 use super::manifest::Manifest;
-use super::salvage::Salvage;
-use super::view::View;
-use super::{ManifestCache, Store, damage_note, files, opening, restoring};
+use super::progress::{self, Progress, Stage};
+use super::reindexing::STEPS_PER_NOTE;
+use super::restoring::Restoring;
+use super::{ManifestCache, Store, damage_note, files, opening};
 use crate::fact::NetworkId;
 
-/// Rebuilding the index flushes this many times less often, since speed then matters more than memory.
-const FLUSH_FACTOR: usize = 8;
-
 impl Store {
-    pub(super) fn repair(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<()> {
+    pub(super) fn repair(&self) -> Result<()> {
+        let attempt = || match self.go_on_repairing() {
+            // What an earlier run had done may have been damaged since.
+            Err(error @ StoreError::Damaged(_)) => Progress::remove(&*self.disk).and(Err(error)),
+            result => result,
+        };
+        unless_damaged(attempt())?.map_or_else(attempt, Ok)
+    }
+
+    fn go_on_repairing(&self) -> Result<()> {
         let disk = &*self.disk;
         let _no_compaction = self.exclusive_job.lock();
         let mut manifest = self.manifest.lock();
@@ -38,7 +44,7 @@ impl Store {
         // Restoring takes long, and a restart must not forget the damage meanwhile.
         manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
         damage_note::remove(disk)?;
-        restoring::restore(disk, &manifest)?;
+        let is_restored = self.restore(&manifest)?;
         let head = unless_damaged(Head::read(disk))?;
         // A head that is older than the manifest cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
@@ -54,12 +60,20 @@ impl Store {
         })?;
         // The old index goes first, to make room for the new.
         self.current.write().index = Index::default();
-        manifest.remove_other_tables(disk)?;
+        let read_progress =
+            || Progress::read(disk, &manifest).filter(|it| matches!(it.stage, Stage::Repairing(_)));
+        manifest.remove_other_tables(disk, read_progress().as_ref())?;
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let acknowledged = written.max(manifest.indexed);
         let mut segments = self.segments(manifest.network, acknowledged)?;
-        for segment in &segments {
+        // Read it again, since segments may have moved.
+        let earlier = read_progress();
+        if earlier.is_none() {
+            manifest.remove_other_tables(disk, None)?;
+        }
+        let begun = earlier.as_ref().map_or(0, |earlier| earlier.at);
+        for segment in segments.iter().filter(|segment| segment.start >= begun) {
             // A compaction that failed may have left a file behind, which nothing ever synced.
             let is_stray = segment.segment < manifest.segment
                 && !manifest.closed.iter().any(|extent| extent.segment == segment.segment);
@@ -68,13 +82,14 @@ impl Store {
                 self.make_durable(segment, durable)?;
             }
         }
-        segments.extend(self.copy_hidden(manifest.network, &segments, acknowledged)?);
         // Take a new id unless the head has the same, so that a repair never makes a manifest from before a
         // wipe match the head.
         let is_same_store = head.is_some_and(|head| head.store == manifest.id);
         let mut repaired =
             Manifest::empty(manifest.network, if is_same_store { manifest.id } else { self.options.new_id });
-        let view = self.reindex(&segments, &mut repaired, progress)?;
+        let (view, found) = self.reindex(&manifest, &mut segments, acknowledged, earlier, is_restored)?;
+        (repaired.closed, repaired.indexing.has_unconverted_records) =
+            (found.closed, found.has_unconverted_records);
         let is_whole = manifest.extents().iter().all(|old| covers(&repaired.closed, old, acknowledged));
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = repaired.closed.last().is_some_and(|last| last.end > acknowledged);
@@ -84,7 +99,7 @@ impl Store {
         }
         (repaired.unconfirmed_branch, repaired.indexing.watched) =
             (manifest.unconfirmed_branch.clone(), manifest.indexing.watched.clone());
-        repaired.take_index_of(&view);
+        repaired.indexing.take_index_of(&view);
         repaired.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
         repaired.close_log(disk)?;
         // Replacing the head erases the evidence of a loss, so that is recorded first.
@@ -92,9 +107,10 @@ impl Store {
             manifest.update(disk, |manifest| manifest.forget_past())?;
         }
         *manifest = opening::create(disk, repaired)?;
+        Progress::remove(disk)?;
 
         let (view, reopened) =
-            opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()))?;
+            opening::load(disk, &manifest, &self.options, &Arc::new(damaged.after_repair()), None)?;
         damage_note::keep(&self.disk, &manifest, &view.context.health);
         tracing::warn!(what, facts = view.len(), lost_some = !is_whole, "the store is repaired");
         *self.manifest_cache.write() = ManifestCache::of(&manifest);
@@ -102,6 +118,22 @@ impl Store {
         *appender = Some(reopened);
         *self.current.write() = view;
         Ok(())
+    }
+
+    /// Restores as much of the log as no earlier run has, and returns whether that was all of it.
+    fn restore(&self, manifest: &Manifest) -> Result<bool> {
+        let start = match Progress::read(&*self.disk, manifest) {
+            Some(Progress { stage: Stage::Repairing(_), .. }) => return Ok(false),
+            Some(Progress { stage: Stage::Restoring, at, .. }) => at,
+            _ => 0,
+        };
+        let (mut restoring, mut from) = (Restoring::new(&*self.disk, manifest), start);
+        while let Some(at) = restoring.restore(from, from + STEPS_PER_NOTE * self.step_bytes())? {
+            Progress { stage: Stage::Restoring, at, indexing: Default::default() }
+                .write(&*self.disk, progress::owner(manifest))?;
+            from = at;
+        }
+        Ok(start == 0)
     }
 
     /// Every segment file that has anything in it, whatever the manifest says.
@@ -159,29 +191,6 @@ impl Store {
         Ok(moved)
     }
 
-    /// Extents cannot overlap, so a record that begins inside another is copied to a new segment, and both are kept.
-    fn copy_hidden(
-        &self,
-        network: NetworkId,
-        segments: &[Extent],
-        acknowledged: Position,
-    ) -> Result<Option<Extent>> {
-        let start = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
-        let log = Log::open(&*self.disk, segments, network, Health::silent())?;
-        let mut copies = None;
-        for segment in segments {
-            let mut records = log.records(segment.start, segment.end);
-            while let Some(hidden) = records.next_hidden()? {
-                let copies = match &mut copies {
-                    Some(copies) => copies,
-                    None => copies.insert(Copies::create(&*self.disk, start, &self.options.nonce_key)?),
-                };
-                hidden.into_iter().try_for_each(|record| copies.add_hidden(record))?;
-            }
-        }
-        copies.map(Copies::finish).transpose()
-    }
-
     /// The logs that `last` may be the end of: with all the `earlier` segments, or without one that overlaps
     /// another. Where two overlap, the later one hides records in the other that `last` may refer to.
     fn readings(&self, network: NetworkId, earlier: &[Extent], last: Extent) -> Result<Vec<Log>> {
@@ -206,99 +215,6 @@ impl Store {
         }
         Ok(file.sync()?)
     }
-
-    /// Indexes every intact record, and notes in `repaired` where they are.
-    fn reindex(
-        &self,
-        segments: &[Extent],
-        repaired: &mut Manifest,
-        progress: &mut dyn FnMut(u64, u64),
-    ) -> Result<View> {
-        let health = Arc::new(Default::default());
-        let mut view = View::empty(
-            repaired.network,
-            &self.options,
-            Log::open(&*self.disk, segments, repaired.network, Arc::clone(&health))?,
-            health,
-        );
-        let all = view.log.bytes_before(Position::MAX);
-        let mut stranded = BTreeSet::new();
-        for segment in segments {
-            // Even with no intact record, it may have a card that others need.
-            repaired.closed.push(Extent { end: segment.start, ..*segment });
-            let mut salvage = Salvage::new(&view.log, segment, &self.options)?;
-            while let Some(record) = salvage.next(&view)? {
-                match repaired.closed.last_mut() {
-                    Some(last) if (last.segment, last.end) == (segment.segment, record.at) => {
-                        last.end = record.end()
-                    }
-                    _ => repaired.closed.push(Extent { start: record.at, end: record.end(), ..*segment }),
-                }
-                repaired.indexing.has_unconverted_records |= record.is_of_earlier_format;
-                spare_stranded_cards(&mut view, &record, &repaired.closed, &mut stranded)?;
-                self.index_privately(&mut view, &record)?;
-                if view.unflushed == 1 {
-                    progress(view.log.bytes_before(record.at), all);
-                }
-            }
-        }
-        self.flush_privately(&mut view)?;
-        Ok(view)
-    }
-
-    /// Indexes a record, unless its fact is already held, in a view that no manifest names yet.
-    pub(super) fn index_privately(&self, view: &mut View, record: &Record) -> Result<()> {
-        if view.get(&record.fact.id())?.is_none() {
-            view.end = record.at;
-            view.index_record(record)?;
-        } else {
-            // A repair may find a fact twice, and records may refer to either card.
-            view.index_card_of(record);
-        }
-        if view.unflushed >= self.options.flush_after_facts.saturating_mul(FLUSH_FACTOR) {
-            self.flush_privately(view)?;
-        }
-        Ok(())
-    }
-
-    /// Flushes and merges a view that no manifest names yet.
-    pub(super) fn flush_privately(&self, view: &mut View) -> Result<()> {
-        // Even an empty table takes 27 KB.
-        if view.index.entries_in_memory() == 0 {
-            return Ok(());
-        }
-        let write =
-            |index: Index| index.write_table(&*self.disk, self.new_table_number(), view.context.clone());
-        let flushed = write(view.index.unflushed())?;
-        let mut index = Index::of(view.index.tables.iter().cloned().chain([flushed]));
-        let inputs = self.merge_that_fits(&index.tables, u64::MAX).to_vec();
-        if !inputs.is_empty() {
-            index.replace(&numbers(&inputs), &write(Index::of(inputs.clone()))?);
-            inputs.iter().try_for_each(|table| SortedTable::remove(&*self.disk, table.number))?;
-        }
-        (view.index, view.unflushed) = (index, 0);
-        Ok(())
-    }
-}
-
-/// Gives a spare to each card that `record` refers to and that has outlived its own record, so that it has two copies
-/// again. `stranded` has those that were seen before.
-fn spare_stranded_cards(
-    view: &mut View,
-    record: &Record,
-    intact: &[Extent],
-    stranded: &mut BTreeSet<Position>,
-) -> Result<()> {
-    for at in view.log.cards_under(record)? {
-        let extent = intact.get(intact.partition_point(|extent| extent.end <= at));
-        if extent.is_none_or(|extent| at < extent.start)
-            && stranded.insert(at)
-            && let Some(card) = view.log.card_at(at)?
-        {
-            view.index_spare_card(at, &card);
-        }
-    }
-    Ok(())
 }
 
 /// Whether the acknowledged part of `old` is intact.

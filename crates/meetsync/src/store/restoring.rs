@@ -6,7 +6,7 @@
 //! Only bytes that belong to no intact record are written. A snapshot that shares the file shares the damage, and
 //! so is mended too.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -15,7 +15,7 @@ use super::error::{Result, unless_damaged};
 use super::head::Head;
 use super::health::Health;
 use super::index::{CardFile, Cards, Index, ReadContext, SortedTable, schema};
-use super::log::{Extent, Log, MAX_RECORD_BYTES, Position, SEGMENTS};
+use super::log::{Extent, Log, MAX_RECORD_BYTES, Place, Position, SEGMENTS};
 use super::manifest::Manifest;
 use crate::platform::Disk;
 
@@ -24,26 +24,37 @@ use crate::platform::Disk;
 /// and the slower search of earlier formats is given up.
 const FREE_SEARCHES: usize = 8;
 
-struct Restoring<'a> {
+pub(super) struct Restoring<'a> {
     disk: &'a dyn Disk,
     manifest: &'a Manifest,
     /// Where the manifest says that records are.
     extents: Vec<Extent>,
+    /// The searches that have failed in the current segment, and where the next may begin.
+    failures: usize,
+    search_from: Position,
 }
 
-/// All that it writes is durable when it returns.
-pub(super) fn restore(disk: &dyn Disk, manifest: &Manifest) -> Result<()> {
-    let restoring = Restoring { disk, manifest, extents: manifest.extents() };
-    let mut end = 0;
-    for segment in restoring.segments()? {
-        // A file may be missing or cut short.
-        restoring.restore_cards(end..segment.start)?;
-        end = restoring.restore_segment(&segment)?;
+impl<'a> Restoring<'a> {
+    pub fn new(disk: &'a dyn Disk, manifest: &'a Manifest) -> Self {
+        Self { disk, manifest, extents: manifest.extents(), failures: 0, search_from: 0 }
     }
-    Ok(())
-}
 
-impl Restoring<'_> {
+    /// Restores the log `from` the start of a record to about `pause`, and returns where to go on, if anywhere. All
+    /// that it writes is durable when it returns.
+    pub fn restore(&mut self, from: Position, pause: Position) -> Result<Option<Position>> {
+        let mut end = (from == 0).then_some(0);
+        for segment in self.segments()?.iter().filter(|segment| segment.end > from) {
+            // A file may be missing or cut short.
+            end.map(|end| self.restore_cards(end..segment.start)).transpose()?;
+            match self.restore_segment(segment, from.max(segment.start), pause)? {
+                ControlFlow::Break(paused) => return Ok(Some(paused)),
+                ControlFlow::Continue(intact_until) => end = Some(intact_until),
+            }
+            (self.failures, self.search_from) = (0, 0);
+        }
+        Ok(None)
+    }
+
     /// The files that the manifest names or is too old to know, each up to where the next begins.
     fn segments(&self) -> Result<Vec<Extent>> {
         let mut segments: Vec<Extent> = Vec::new();
@@ -58,23 +69,35 @@ impl Restoring<'_> {
         Ok(segments)
     }
 
-    /// Returns where its last intact record ends.
-    fn restore_segment(&self, segment: &Extent) -> Result<Position> {
+    /// Returns where it has paused, or else where the segment's last intact record ends.
+    fn restore_segment(
+        &mut self,
+        segment: &Extent,
+        mut from: Position,
+        pause: Position,
+    ) -> Result<ControlFlow<Position, Position>> {
         let log = Log::open(self.disk, &self.segments()?, self.manifest.network, Health::silent())?;
-        let (mut from, mut search_from, mut failures) = (segment.start, 0, 0);
-        while let Some(damage) = log.records(from, segment.end).first_damage()? {
-            if damage >= search_from && self.extents.iter().any(|it| (it.start..it.end).contains(&damage)) {
-                let may_be_old = self.manifest.indexing.has_unconverted_records && failures < FREE_SEARCHES;
+        loop {
+            let mut records = log.records(from, segment.end).part(Place::at(from), pause);
+            let Some(damage) = records.first_damage()? else {
+                let at = records.position();
+                return Ok(if at < segment.end { ControlFlow::Break(at) } else { ControlFlow::Continue(at) });
+            };
+            if damage >= self.search_from
+                && self.extents.iter().any(|it| (it.start..it.end).contains(&damage))
+            {
+                let may_be_old =
+                    self.manifest.indexing.has_unconverted_records && self.failures < FREE_SEARCHES;
                 if let Some(correction) = log.correction(damage, may_be_old)?.filter(|it| it.at < segment.end)
                 {
                     self.write(segment.segment, &[(correction.at, vec![correction.byte])])?;
                     tracing::warn!(position = correction.at, "a flipped bit in the log is corrected");
-                    (from, search_from) = (damage, damage + 1);
+                    (from, self.search_from) = (damage, damage + 1);
                     continue;
                 }
-                failures += 1;
-                if failures > FREE_SEARCHES {
-                    search_from = damage + MAX_RECORD_BYTES as u64;
+                self.failures += 1;
+                if self.failures > FREE_SEARCHES {
+                    self.search_from = damage + MAX_RECORD_BYTES as u64;
                 }
             }
             let mut next = self.next_record(&log, damage..segment.end)?;
@@ -82,10 +105,9 @@ impl Restoring<'_> {
             if self.restore_cards(damage..next.unwrap_or(segment.end))? {
                 next = self.next_record(&log, damage..segment.end)?;
             }
-            let Some(next) = next else { return Ok(damage) };
+            let Some(next) = next else { return Ok(ControlFlow::Continue(damage)) };
             from = next;
         }
-        Ok(segment.end)
     }
 
     /// The first record in `range` that is intact, or else is the first after the gap of an earlier repair.

@@ -2,7 +2,7 @@
 //!
 //! Past damage that could not be [undone](super::restoring), nothing says where the next record begins. What looks
 //! like one may lie inside a fact of a thief's. In the records of earlier formats, which have no nonce, the damage
-//! need not show at all. So all of a segment that is damaged, or has such records, is verified again.
+//! need not show at all. So from the first damage or such record on, the rest of a segment is verified again.
 
 use std::collections::VecDeque;
 
@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::StoreOptions;
 use super::error::Result;
-use super::log::{Extent, Log, Record, Records};
+use super::log::{Place, Record, Records};
 use super::view::View;
 use crate::fact::verify_on;
 
@@ -25,10 +25,13 @@ pub(super) struct Salvage<'a> {
 }
 
 impl<'a> Salvage<'a> {
-    pub fn new(log: &Log, segment: &Extent, options: &'a StoreOptions) -> Result<Self> {
-        let records = || log.records(segment.start, segment.end);
-        let may_be_damaged = records().may_be_damaged()?;
-        Ok(Self { records: records(), options, may_be_damaged, well_signed: VecDeque::new() })
+    pub fn new(records: Records, may_be_damaged: bool, options: &'a StoreOptions) -> Self {
+        Self { records, options, may_be_damaged, well_signed: VecDeque::new() }
+    }
+
+    /// Where to go on, once it has given all its records.
+    pub fn place(&self) -> Place {
+        self.records.place()
     }
 
     /// The next record that may be indexed in `view`, which has all before it.

@@ -27,6 +27,7 @@ pub(super) use packing::{Card, EarlierRecords, PackedRecord};
 use record::{BadRecord, UncheckedRecord};
 pub(super) use record::{Form, LogChecksum, MAX_RECORD_BYTES, Staged};
 pub use record::{NonceKey, Record};
+pub(super) use records::Place;
 pub use records::Records;
 use unpacking::{RecordUnpacker, SignerSource, UnpackError};
 

@@ -1,5 +1,7 @@
 //! Reads the log in order.
 
+use serde::{Deserialize, Serialize};
+
 use super::record::{MAX_RECORD_BYTES, Record};
 use super::{Log, Position, lost};
 use crate::store::error::Result;
@@ -13,11 +15,44 @@ pub struct Records {
     buffer_start: Position,
     /// What begins before this may lie inside a damaged fact.
     doubtful_until: Position,
+    /// A repair stops at the first end of a record from here on.
+    pause: Position,
+}
+
+/// Where a repair goes on reading.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Place {
+    pub position: Position,
+    doubtful_until: Position,
+}
+
+impl Place {
+    pub fn at(position: Position) -> Self {
+        Self { position, doubtful_until: position }
+    }
 }
 
 impl Records {
     pub(super) fn new(log: Log, start: Position, end: Position) -> Self {
-        Self { log, position: start, end, buffer: Vec::new(), buffer_start: start, doubtful_until: start }
+        Self {
+            log,
+            position: start,
+            end,
+            buffer: Vec::new(),
+            buffer_start: start,
+            doubtful_until: start,
+            pause: end,
+        }
+    }
+
+    /// The records from a place at which another reader has paused, up to `pause`.
+    pub(in crate::store) fn part(self, from: Place, pause: Position) -> Self {
+        let Place { position, doubtful_until } = from;
+        Self { doubtful_until, pause, ..Self::new(self.log, position, self.end) }
+    }
+
+    pub(in crate::store) fn place(&self) -> Place {
+        Place { position: self.position, doubtful_until: self.doubtful_until }
     }
 
     /// Where the next record is looked for.
@@ -31,6 +66,9 @@ impl Records {
     /// adds the same to that whatever its nonce is. So near damage it must be well signed, which in format 14 keeps
     /// it from covering a nonce. [`Self::next_hidden`] finds what it can still cover.
     pub(in crate::store) fn salvage(&mut self) -> Result<Option<Record>> {
+        if self.position >= self.pause {
+            return Ok(None);
+        }
         while self.skip_gap() {
             let at = self.position;
             match self.parse_here()? {
@@ -72,7 +110,7 @@ impl Records {
 
     /// Whether the bytes may be other than those that were written. It reports no damage.
     pub(in crate::store) fn may_be_damaged(mut self) -> Result<bool> {
-        while self.skip_gap() {
+        while self.skip_gap() && self.position < self.pause {
             if self.parse_here()?.is_none_or(|record| record.is_of_earlier_format) {
                 return Ok(true);
             }
@@ -81,8 +119,8 @@ impl Records {
     }
 
     /// Where the bytes first fail to be a record, if anywhere. It reports no damage.
-    pub(in crate::store) fn first_damage(mut self) -> Result<Option<Position>> {
-        while self.skip_gap() {
+    pub(in crate::store) fn first_damage(&mut self) -> Result<Option<Position>> {
+        while self.skip_gap() && self.position < self.pause {
             if self.parse_here()?.is_none() {
                 return Ok(Some(self.position));
             }

@@ -35,7 +35,6 @@ fn control_a_repair_ends_in_one_long_run() {
 
 /// Together they last four times as long as the control's.
 #[test]
-#[should_panic(expected = "it is still damaged")] // Known issue: bug 55.
 fn and_in_many_short_ones() {
     assert!(is_mended_by_runs_of(100), "it is still damaged");
 }
