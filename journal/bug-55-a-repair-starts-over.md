@@ -1,6 +1,6 @@
 # Bug 55: a repair starts over at each start
 
-**Open. Not reached yet:** no fix has been tried in the project.
+**Found by:** an independent tester of the store, at full size.
 
 ## How it showed
 
@@ -8,12 +8,27 @@ With three million facts a repair takes about two minutes of one core. A process
 
 ## Cause
 
-A repair first removes the index, and no manifest names the new one until it is whole (`store/repair.rs`). By its code, a conversion does the same.
+A repair read the log four times, and no manifest named its new index until that was whole. Both steps of a conversion did the same, and kept the device from starting meanwhile.
 
 ## Fix
 
-None yet. The known way is to record the progress in the manifest with each table, and to go on from there. Until then, one run that is long enough mends the store.
+The file `progress` says how far the job has got, and names the tables so far (`store/progress.rs`). It is replaced atomically, after all that it names is durable and before a merge removes its inputs.
+
+- A repair first restores the log, and notes that every 8 MB. It then looks for damage, indexes and searches for hidden records in steps of 512 KB, and notes each flush (`store/reindexing.rs`).
+- Both steps of a conversion note each flush. A start keeps the half-written log and its tables.
+- These jobs merge at most 32 MB at once, or an eighth of the index. Maintenance does the rest afterwards.
+- The note counts only for the same store, since the same repair or compaction, and with the same files of the log before its position. If they differ, or what it names is damaged, the job begins again.
+- A run that goes on from a note still corrects bits that have flipped since in what is left. Damage in what is done is found later, as it would be after the repair.
+
+A segment is now verified from its first sign of damage, or first record of an earlier format, and no longer from its start. Nothing before that can have been planted.
 
 ## Test
 
-`and_in_many_short_ones` in `library/store/faults/short_runs.rs` is expected to fail. It kills each run after 100 changes to the disk. `Repair.test_it_ends_…` in `full_size/test_short_runs.py` is the first case, outside the test command.
+In `library/store/faults/short_runs.rs`, `and_in_many_short_ones` passes unchanged. Beside it are a kill and a power loss at each step, runs that are limited in their reads, and damage to each file between two runs.
+That last test found that our first version took a new flipped bit at the end of the log for a loss. `it_ends_in_many_short_runs` in `library/frozen/conversion.rs` is for conversions.
+
+## What it cost
+
+Three more syncs for each flush of these jobs. A store has more tables after them, until maintenance has merged those.
+
+**Left:** a few rare steps still begin again, so each must fit in one run: crossing one unbroken stretch of damage, moving segments that overlap, and rewriting a log whose head and manifest are both lost. So does a compaction.

@@ -20,4 +20,4 @@ Whoever finds damage writes a note at once (`store/damage_note.rs`), and a start
 
 The call that finds damage waits for three syncs.
 
-**Left:** a disk that takes no write still forgets, until the damage is read again. That a repair which is always killed begins again is bug 55.
+**Left:** a disk that takes no write still forgets, until the damage is read again.

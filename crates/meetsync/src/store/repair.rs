@@ -52,6 +52,16 @@ impl Store {
         let is_same_log = unless_damaged(fits)? == Some(true)
             && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
                 == Some(manifest.log_checksum);
+        let read_progress = |manifest: &Manifest| {
+            Progress::read(disk, manifest).filter(|it| matches!(it.stage, Stage::Repairing(_)))
+        };
+        // It was the same in the run that restored it, so restore it again before taking that for a loss.
+        if !is_same_log
+            && (manifest.caught_up || manifest.made_with.is_some())
+            && read_progress(&manifest).is_some()
+        {
+            return Err(StoreError::Damaged(what));
+        }
         manifest.update(disk, |manifest| {
             if !is_same_log {
                 manifest.forget_past();
@@ -60,15 +70,13 @@ impl Store {
         })?;
         // The old index goes first, to make room for the new.
         self.current.write().index = Index::default();
-        let read_progress =
-            || Progress::read(disk, &manifest).filter(|it| matches!(it.stage, Stage::Repairing(_)));
-        manifest.remove_other_tables(disk, read_progress().as_ref())?;
+        manifest.remove_other_tables(disk, read_progress(&manifest).as_ref())?;
 
         let written = head.map_or(0, |head| head.end.max(appender.as_ref().map_or(0, Appender::end)));
         let acknowledged = written.max(manifest.indexed);
         let mut segments = self.segments(manifest.network, acknowledged)?;
         // Read it again, since segments may have moved.
-        let earlier = read_progress();
+        let earlier = read_progress(&manifest);
         if earlier.is_none() {
             manifest.remove_other_tables(disk, None)?;
         }

@@ -411,3 +411,26 @@ fn nor_after_a_crash_or_a_power_loss_at_any_write_of_that_repair() {
         assert!(honest.iter().all(|fact| phone.fact(&fact.id()).unwrap().is_some()));
     }
 }
+
+/// Each of the two steps takes more changes to the disk than one run gets.
+#[test]
+fn it_ends_in_many_short_runs() {
+    for (format, fault) in
+        itertools::iproduct!(FIRST_FORMAT..STORE_FORMAT, [DiskFault::Kill, DiskFault::PowerLoss])
+    {
+        let disk = FaultyDisk::holding(frozen(format));
+        let runs = (1..40).find(|_| {
+            disk.fail_after(40, fault);
+            drop(Device::open(Platform::on(Arc::new(disk.clone())), roots()[0].identity(), settings()));
+            let is_done = disk.halted().is_none();
+            disk.stop_failing();
+            disk.recover_from(fault);
+            is_done
+        });
+        assert!(
+            runs.is_some_and(|runs| runs > 2) && is_rewritten(&disk, format),
+            "{format}, {fault:?}: {runs:?}"
+        );
+        assert_unharmed(&open(Arc::new(disk)), &story().0);
+    }
+}
