@@ -13,7 +13,7 @@ Old news is what the store holds when the broadcast is made, at the daemon's sta
 `test_modem.py`: `test_news_from_before_the_modem_came_is_sent_at_once`.
 
 ## What it cost
-Nothing. What was revoked before the daemon started is still old news, since nothing records what has been sent.
+Nothing. What was revoked before the daemon started still waited: that is [bug 135](bug-135-a-start-silences-the-radio.md).
 
 ## The independent check
 The change was read, and the first cases passed again. No new attack was run.

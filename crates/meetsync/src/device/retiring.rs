@@ -1,18 +1,20 @@
 //! Ends a key that this device had before it moved, was promoted or was rescued. If that key stayed trusted and its
 //! secret stayed here, revoking the device's present key would not keep its thief out.
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
-use crate::fact::{Author, Body, Fact, Key, Notice, Proof, Revocation, Role, Signer};
-use crate::store::Store;
+use crate::fact::{Author, Body, Fact, Key, NetworkId, Notice, Proof, Revocation, Role, Signer};
+use crate::ingest::Ledger;
+use crate::store::{self, read_note, write_note};
 use crate::trust::{Standing, Trust};
 
 const FILE: &str = "retiring";
 
 /// The revocations that old keys have signed of themselves, until peers have vouched for the store. That may be an old
-/// copy, from before the key became an admin's.
+/// copy, from before the key became an admin's. Nobody can sign them again, so they are kept on both disks.
 pub(super) struct HeldBack(Mutex<Vec<Held>>);
 
 #[derive(Serialize, Deserialize)]
@@ -24,9 +26,20 @@ struct Held {
 }
 
 impl HeldBack {
-    pub fn read(store: &Store) -> Self {
-        Self(Mutex::new(store.read_note(FILE).unwrap_or_default()))
+    pub fn read(ledger: &Ledger) -> Self {
+        let notes = ledger.disks().filter_map(|disk| read_note::<(NetworkId, Vec<Held>)>(disk, FILE));
+        let held = notes.filter(|(network, _)| *network == ledger.network()).flat_map(|(_, held)| held);
+        Self(Mutex::new(held.unique_by(|one| one.key).collect()))
     }
+}
+
+/// One copy will do, or a second disk that has failed would keep the old secret from being erased.
+fn save(ledger: &Ledger, held: &[Held]) -> store::Result<()> {
+    ledger
+        .disks()
+        .map(|disk| write_note(disk, FILE, &(ledger.network(), held)))
+        .reduce(Result::or)
+        .unwrap_or(Ok(()))
 }
 
 impl Device {
@@ -64,7 +77,7 @@ impl Device {
             held.retain(|one| one.key != *old);
             let facts = [revocation, notice].map(|fact| fact.bytes().to_vec());
             held.push(Held { key: *old, facts, first_witness: None });
-            self.store().write_note(FILE, &*held)?;
+            save(&self.0.ledger, &held)?;
             drop(held);
             self.release_held_back()?;
         }
@@ -94,7 +107,7 @@ impl Device {
                         held.remove(at);
                     }
                 }
-                self.store().write_note(FILE, &*held)?;
+                save(&self.0.ledger, &held)?;
             }
         }
         Ok(())

@@ -8,6 +8,9 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
 use super::Store;
 use super::error::{Result, unless_damaged};
 use super::files::{self, CHECKSUM_BYTES};
@@ -34,6 +37,8 @@ pub struct SpareFile {
     name: String,
     allocated_slots: usize,
     small_slots: usize,
+    /// Held for when the process has no descriptor left, which keeps the second copy from taking a revocation too.
+    last_opened: Mutex<Option<Arc<dyn File>>>,
 }
 
 impl Store {
@@ -43,6 +48,7 @@ impl Store {
             small_slots: if second_disk.is_some() { SMALL_SLOTS } else { SMALL_SLOTS_IN_STORE },
             disk: second_disk.unwrap_or_else(|| self.disk.clone()),
             name: format!("spare-{:016x}", network.short()),
+            last_opened: Mutex::default(),
         }
     }
 }
@@ -69,6 +75,7 @@ impl SpareFile {
     /// The slots that are in use, each with its bytes unless those are damaged.
     pub fn read(&self) -> Result<Vec<(usize, Option<Vec<u8>>)>> {
         let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(Vec::new()) };
+        *self.last_opened.lock() = Some(file.clone());
         let mut slots = Vec::new();
         for (slot, flag) in files::read(&*file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
             if is_set(flag) {
@@ -124,10 +131,15 @@ impl SpareFile {
     }
 
     fn open(&self) -> Result<Arc<dyn File>> {
-        match self.disk.open(&self.name) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(self.disk.create(&self.name)?),
-            file => Ok(file?),
-        }
+        let mut last = self.last_opened.lock();
+        let file = match self.disk.open(&self.name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(&self.name),
+            Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
+                last.clone().ok_or(error)
+            }
+            file => file,
+        }?;
+        Ok(last.insert(file).clone())
     }
 }
 

@@ -149,6 +149,10 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         let new = own_key::new_secret()?;
         made = request(&new)?;
         context.folder.replace_secret(&new)?;
+        // Or a new device that had first scanned the wrong invitation would count as wiped.
+        if !status.caught_up {
+            context.folder.mark_fresh()?;
+        }
         tell_of_new_key(context, current.key());
         signer = Arc::new(new);
     }

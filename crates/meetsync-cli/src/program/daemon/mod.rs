@@ -6,6 +6,7 @@
 //! time.
 
 mod console;
+mod descriptors;
 mod directory;
 mod embedded;
 mod following;
@@ -55,6 +56,7 @@ pub fn serve(
     on_ready: impl FnOnce(Ready),
 ) -> Result<()> {
     memory::limit_retention();
+    descriptors::raise_limit();
     let mut node = open_node(folder)?;
     let runtime = runtime()?;
     let result = runtime.block_on(async {
@@ -116,6 +118,7 @@ async fn run(
     tasks.spawn(memory::release_when_idle(node.clone()));
     let accepting = tasks.spawn(meetings::accept(node.clone(), peers));
     last_to_end.spawn(peers::run(node.clone(), bluetooth));
+    let clients = descriptors::Clients::new(clients);
     let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
     last_to_end.spawn(async { drop(api.await) });
 

@@ -118,10 +118,10 @@ impl Broadcast {
             if self.timers.get(key).is_some_and(|timer| timer.substitute == substitute) {
                 continue;
             }
-            // Nothing records which were sent before a restart, so the older ones start with longer
-            // intervals.
-            let doublings = if is_old { DOUBLINGS.min(place) } else { 0 };
-            let due = self.turn + wait(doublings, &mut self.random);
+            // Nothing records which were sent before a restart. So each is sent once, the latest first, and the older
+            // ones then go on with longer intervals.
+            let place = if is_old { place } else { 0 };
+            let (doublings, due) = (DOUBLINGS.min(place), self.turn + 1 + u64::from(place));
             let first_subtree = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
             self.timers.insert(
                 *key,

@@ -1,0 +1,38 @@
+"""A new tablet scans the wrong invitation first."""
+
+import unittest
+
+from support import YES, ProcessTest
+
+
+class SecondJoin(ProcessTest):
+    def assert_a_new_tablet_answers_in_its_team(self, first_invitation_is_wrong):
+        root = self.founder().serve()
+        admin = root.sponsor("admin", "--role", "admin", "--scope", "north").serve()
+        other = root.sponsor("other", "--role", "admin", "--scope", "south")
+        admin.meet(root)
+        tablet = self.device("tablet")
+        tablet.ok("join", (other if first_invitation_is_wrong else admin).ok("invite")["invitation"])
+        # Its service runs. Any command that opens the store does as well.
+        tablet.serve()
+        request = tablet.ok("join", admin.ok("invite")["invitation"])["request"]
+        tablet.address = tablet.ok("status")["listen"]
+        admin.ok("enroll", request, "--yes", "--team", "north/t", "--new-team")
+        mate = admin.sponsor("mate", "--team", "north/t").serve()
+        for _ in range(3):
+            mate.meet(admin)
+            tablet.meet(admin)
+            tablet.meet(mate)
+        answer = tablet.run("check", "self", "--team", "north/t")
+        self.assertEqual(answer.returncode, YES, answer.stderr)
+        self.assertTrue(tablet.ok("status")["confirmed"])
+
+    def test_after_a_wrong_invitation(self):
+        self.assert_a_new_tablet_answers_in_its_team(True)
+
+    def test_control_with_the_right_one_twice(self):
+        self.assert_a_new_tablet_answers_in_its_team(False)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,23 @@
+# Bug 130: the revocations that `provision` brought had one copy
+
+**Found by:** an independent tester of the operator's tools.
+
+## How it showed
+
+A tablet was provisioned from a snapshot that revokes a thief, and lay switched off. It then lost one file, met an honest peer that had not heard, and trusted the thief.
+
+## Cause
+
+The command builds the new store with no second disk, and only the next start filled the second copy. The library's `provision`, which apps call, did fill it.
+
+## Fix
+
+The command opens the folder once after the swap, before it reports success.
+
+## Test
+
+`ProvisionedRevocations` in `processes/test_provisioning.py`. Its two tests fail without the fix, and its controls pass.
+
+## What it cost
+
+`provision` takes as much longer as the first start did.

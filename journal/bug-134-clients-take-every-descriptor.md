@@ -1,0 +1,23 @@
+# Bug 134: a thousand idle clients of the API shut out every carrier
+
+**Found by:** an independent tester of the clients and connectors.
+
+## How it showed
+
+Under the usual limit of 1,024 open files, 1,100 idle connections kept a carrier's call from being accepted, and the device went on trusting the thief. A revocation that came over one of them was acknowledged with one copy, and a wipe forgot it.
+
+## Cause
+
+The API accepted connections until no descriptor was left. The second copy and the spare are both opened by name for each write.
+
+## Fix
+
+The daemon raises its limit to 65,536, or as far as it may, and the API's clients get half of it. The library keeps the spare's file open, and uses that descriptor when it can get no other.
+
+## Test
+
+`processes/test_descriptors.py`. Its five tests fail without the fix, and its controls pass.
+
+## What it cost
+
+The API's guide promised any number of connections, which no process can keep. Beyond half the limit they now wait. A device holds one more descriptor.
