@@ -122,6 +122,9 @@ impl Ledger {
             }
             commit_builder.commit().map(|()| taken)
         });
+        if !taken.as_ref().is_ok_and(|taken| !taken.is_disk_full) {
+            self.note_declined_orphans(&verified);
+        }
         match taken {
             Err(StoreError::Full) => Ok(OrphansTaken { is_disk_full: true, ..OrphansTaken::default() }),
             taken => taken,

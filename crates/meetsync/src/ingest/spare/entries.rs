@@ -23,8 +23,8 @@ const WHOLE_SHARE: usize = 8;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
 #[repr(u8)]
 pub(in crate::ingest) enum Why {
-    /// A full disk passed over it along with its key's enrollment. The key is not trusted here, so no yes is at
-    /// stake yet, and beyond their share these are the first to make way.
+    /// A full disk passed over it along with its key's enrollment, or it is an orphan. The key is not trusted here,
+    /// so no yes is at stake yet, and beyond their share these are the first to make way.
     PassedOver = 0,
     /// A peer sent it while the store could not tell whether its key is known.
     Unsorted = 1,

@@ -131,6 +131,18 @@ impl Ledger {
         self.keep(contents.map(|content| Entry::new(content, None)).collect());
     }
 
+    /// Keeps the orphans that were asked for, and that the store then did not take. Not if neither the key nor the
+    /// signer is known: any thief can make those, and no subtree could stand for them once they overflow.
+    pub(super) fn note_declined_orphans(&self, orphans: &[Verified]) {
+        let Ok(view) = self.store().view() else { return };
+        let entry = |fact: &Verified| {
+            let key = fact.revoked_key().filter(|key| !view.is_revoked(key).is_ok_and(|is| is))?;
+            let subtree = [key, fact.author()].iter().find_map(|key| view.first_subtree(key).ok()?)?;
+            Some(Entry::new(Content::Revocation(Why::PassedOver, Fact::clone(fact)), Some(subtree)))
+        };
+        self.keep(orphans.iter().filter(|fact| self.is_proved(fact)).filter_map(entry).collect());
+    }
+
     /// Keeps revocations that cannot be unpacked, since the store cannot be read.
     pub(crate) fn note_packed(&self, packing: Packing, bytes: &[u8]) {
         if (1..=crate::fact::limits::MAX_REVOCATION_BYTES).contains(&bytes.len()) {

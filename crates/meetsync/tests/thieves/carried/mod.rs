@@ -2,6 +2,7 @@
 
 mod attacks;
 mod bounds;
+mod declined;
 mod search;
 
 use meetsync::fact::{Fact, Role};
