@@ -1,26 +1,35 @@
-# Bug 99: a device stops doubting a root once it is left with a chain under that root
+# Bug 99: a device stopped doubting a root once it was left with a chain under that root
 
-**Open. It has no test yet, and it is not settled whether the library or the simulator is wrong.**
+**Found by:** the simulator, in a fresh seed.
 
 ## How it showed
 
-At `689c486`, seed 140004116 fails `CatchingUp`: "it trusts … on the word of that branch alone". A later change to the sources can change that seed's story.
+At `689c486`, seed 140004116 failed `CatchingUp`: "it trusts … on the word of that branch alone". An admin that had lost facts had met only one other root's branch. It got a second enrollment there, its own root was revoked, and it said yes for the other root.
+That yes was true, but would be wrong if that root were stolen and the device had forgotten it. The library was wrong, and needed less than the seed had: any revocation on the device's first chain did it, and one meeting.
 
 ## Cause
 
-An admin has to catch up after damage. All its witnesses lie under a root that is not its own, so it doubts that root. It ends up with a second enrollment in that branch, and its own root is revoked. It then says yes for the other root, though it has met nobody outside that branch.
-By the code, `Device::own_chain` falls back on the best live enrollment once the first is cut off, and `catch_up` exempts that chain's root from doubt. The simulator goes by the chain that the device had when it met its first witness.
-
-In this seed the other root is not revoked, so the yes is true. It would be wrong if that root were stolen, and the device had forgotten its revocation.
+A device does not doubt its own root. It took that from its best live chain once the first was cut off, and the thief of a former sponsor can make such a chain from an old consent.
 
 ## Fix
 
-None was tried. Either a key that is doubted must stay so when the device's own chain changes, or this belongs with [the limits of bug 17](bug-17-coming-back.md#what-is-left), since a device that really was handed over to that root must come to answer.
+Its own root is that of the chain with which it was opened, live or not (`Device::own_root`).
+The daemon keeps those credentials up to date, so a restart would have undone that. `Device::credentials` therefore gives a device that has lost its past no chain under another root until it is confirmed.
 
 ## Test
 
-None yet.
+`thieves/comeback/other_root.rs`. Its first three tests failed without the fix, and the other two show the cures. The seed's story has changed with the meetings' salts, so it shows nothing any more.
+
+## Tests that were replaced
+
+| test | why | now |
+| --- | --- | --- |
+| the simulator's `must_be_confirmed_by` and `may_be_cleared` | They took the root of the live chains for the device's own | The root of the chain that it is opened with. A new root need no longer confirm, and the first must although the device has other chains |
 
 ## What it cost
 
-Nothing yet.
+A device that is wiped while it is handed over to another root, and has no whole second copy, refuses about that root's branch until it meets a witness outside it, or takes a snapshot. So does one whose app never saves its new credentials.
+
+## What is left
+
+A device that is opened with no chain of its own key takes the first that it holds, which a thief may have brought. After a boot or a snapshot, the best live chain is still exempt from the wait for a second word: those are [limits of bug 17](bug-17-coming-back.md#what-is-left).

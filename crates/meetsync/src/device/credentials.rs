@@ -39,10 +39,25 @@ pub enum CredentialsError {
 impl Device {
     /// What a device with `key` needs to start. They hold the members' secret if the key is due it, so hand
     /// them over in private, or as a [`Welcome`](crate::ticket::Welcome).
+    ///
+    /// A device that has lost its past keeps its own chain under the root that it was opened with, until it is confirmed.
     pub fn credentials(&self, key: &Key) -> Result<Credentials, Error> {
         let is_due = *key == self.key() || self.is_due_secret(key)?;
         let members_secret = self.members_secret().filter(|_| is_due).cloned();
-        Ok(Credentials { charter: self.charter().clone(), chain: self.chain(key)?, members_secret })
+        let (mut chain, given) = (self.chain(key)?, self.given_chain());
+        let root = |chain: &[Fact]| chain.first().map(Fact::author);
+        // The next start takes these for the device's own, and would then no longer doubt their root.
+        let may_be_thiefs = !self.store().is_confirmed() && !self.store().is_made_with(key);
+        if *key == self.key() && may_be_thiefs && !given.is_empty() && root(given) != root(&chain) {
+            chain = given.to_vec();
+        }
+        Ok(Credentials { charter: self.charter().clone(), chain, members_secret })
+    }
+
+    /// The chain that it was opened with, unless that is an earlier key's, as it is after a rescue.
+    pub(super) fn given_chain(&self) -> &[Fact] {
+        let chain = &self.0.identity.chain;
+        if chain.last().and_then(Fact::subject) == Some(self.key()) { chain } else { &[] }
     }
 
     /// Takes the chain and the members' secret of credentials that have come since the device was opened.

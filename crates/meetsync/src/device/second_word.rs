@@ -61,9 +61,10 @@ impl Device {
             skipped.chain(repeated).chain(agreement.witness.iter()).copied().unique().collect();
         let remembers = self.0.ledger.remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
+        let own_root = self.own_root(trust)?;
         // A second copy that failed to take a revocation may not show it, so it clears no other keys.
         let is_exempt = |key: &Key| {
-            is_new || *key == self.key() || Some(key) == own.first() || (remembers && own.contains(key))
+            is_new || *key == self.key() || Some(*key) == own_root || (remembers && own.contains(key))
         };
         let still_common = shared_part(before.as_ref().unwrap_or(&witness), &witness);
         let doubted: Subtree = still_common.iter().copied().filter(|key| !is_exempt(key)).collect();
@@ -151,6 +152,15 @@ impl Device {
             keys.extend(record?.fact.as_enrollment().map(|enrollment| enrollment.key));
         }
         Ok(keys.into_iter().filter(|key| *key != own).all_equal_value().ok())
+    }
+
+    /// The root of the chain that it was opened with, even if that is cut off by now. Otherwise the thief of another
+    /// root could make that root its own, by enrolling this key under an old consent.
+    fn own_root(&self, trust: &Trust) -> Result<Option<Key>, Error> {
+        Ok(match self.given_chain().first() {
+            Some(top) => Some(top.author()),
+            None => trust.view().first_subtree(&self.key())?.and_then(|first| first.first().copied()),
+        })
     }
 
     /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling

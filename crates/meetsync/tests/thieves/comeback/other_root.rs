@@ -1,0 +1,93 @@
+//! A wiped device hears that its chain is cut off, and that another root has enrolled it.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::MemoryDisk;
+use meetsync::{Device, Identity, Provenance, provision};
+use meetsync_testkit::network::{give, open_caught_up, settings};
+use meetsync_testkit::{Member, Network, roots};
+
+use super::support::{assert_no_yes, meet};
+
+struct Story {
+    net: Network,
+    tablet: Member,
+    other_root: Member,
+    /// The tablet's enrollment by the other root, and the end of its first chain.
+    news: Vec<Fact>,
+}
+
+impl Story {
+    fn new(is_root_revoked: bool) -> Self {
+        let [first, other_root, third] = roots();
+        let admin = first.enroll("admin", Role::Admin, "north");
+        let fall =
+            if is_root_revoked { third.revoke_with(&first, &[&other_root]) } else { first.revoke(&admin) };
+        let news =
+            [admin.chain.clone(), other_root.enroll("tablet", Role::Device, "north").chain, vec![fall]];
+        let tablet = admin.enroll("tablet", Role::Device, "north");
+        Self { net: Network::new(), tablet, other_root, news: news.concat() }
+    }
+
+    fn witness(&self, member: &Member, news: &[Fact]) -> Device {
+        let device = open_caught_up(self.net.platform(), &roots()[0], member.identity(), settings());
+        give(&device, news);
+        device
+    }
+
+    fn wiped_after_meeting_the_other_root(&self) -> Device {
+        let wiped = self.net.new_device(&self.tablet);
+        meet(&self.net, &wiped, &self.witness(&self.other_root, &self.news));
+        wiped
+    }
+}
+
+#[test]
+fn a_root_that_is_doubted_stays_so_when_the_devices_own_root_is_revoked() {
+    let story = Story::new(true);
+    let (wiped, thief) = (story.net.new_device(&story.tablet), story.witness(&story.other_root, &[]));
+    meet(&story.net, &wiped, &thief);
+    give(&thief, &story.news);
+    meet(&story.net, &wiped, &thief);
+    assert_no_yes(&wiped, &story.other_root);
+}
+
+#[test]
+fn nor_does_a_root_become_its_own_in_the_first_meeting() {
+    for story in [true, false].map(Story::new) {
+        assert_no_yes(&story.wiped_after_meeting_the_other_root(), &story.other_root);
+    }
+}
+
+/// A daemon keeps its credentials up to date, and starts with those.
+#[test]
+fn nor_by_way_of_its_credentials() {
+    let story = Story::new(false);
+    let chain = story.wiped_after_meeting_the_other_root().credentials(&story.tablet.key()).unwrap().chain;
+    let identity = Identity { chain, ..story.tablet.identity() };
+    let again = Device::open(story.net.platform(), identity, settings()).unwrap();
+    meet(&story.net, &again, &story.witness(&story.other_root, &story.news));
+    assert_no_yes(&again, &story.other_root);
+}
+
+#[test]
+fn after_a_true_handover_a_witness_under_a_third_root_ends_the_doubt() {
+    let story = Story::new(true);
+    let wiped = story.wiped_after_meeting_the_other_root();
+    meet(&story.net, &wiped, &story.witness(&roots()[2], &story.news));
+    assert!(wiped.is_trusted(&story.other_root.key()).unwrap());
+    assert_eq!(wiped.credentials(&story.tablet.key()).unwrap().chain[0].author(), story.other_root.key());
+}
+
+#[test]
+fn and_so_does_a_snapshot_by_the_new_root() {
+    let story = Story::new(true);
+    let (root, platform) = (story.witness(&story.other_root, &story.news), story.net.platform());
+    let snapshot = Arc::new(MemoryDisk::default());
+    root.snapshot(&*snapshot).unwrap();
+    provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+    let device = Device::open(platform, story.tablet.identity(), settings()).unwrap();
+    meet(&story.net, &device, &root);
+    assert!(device.is_trusted(&story.other_root.key()).unwrap());
+}
