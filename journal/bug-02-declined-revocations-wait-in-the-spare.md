@@ -55,7 +55,7 @@ A dropped revocation used to leave a mark, which a start turned into a catching 
 
 - **It now leaves its key** (`spare/bare_keys.rs`), in one of 4,096 small slots of the same file, or 128 with no second disk. That is written and synced before its slot is reused. The key gets no yes, no witnessing and no meeting, and no other key is touched. It goes when the store and the copy have a revocation of it.
 - Those places are shared as the reserve is: a key fits while more are left than the keys above it have taken. One device's subkeys get a quarter, and one team a third.
-- **Beyond that, its subtree is marked** (`spare/mark.rs`). There is no yes and no witnessing there, nor for those keys under other sponsors, until the operator declares the device current.
+- **Beyond that, its subtree is marked** (`spare/mark.rs`). There is no yes and no witnessing there, nor for those keys under other sponsors, until the operator [declares that they were handed in again](bug-111-one-word-for-two-things.md).
   Ending it by a meeting was rejected: the device may have been the only one to hear of a revocation, so no witness can be relied on to hold it.
 - The mark goes by a key's first enrollment, which a compaction, a repair or a wipe can take away. It then covers the whole network.
 
@@ -74,10 +74,10 @@ One of the tests found a fault in the first draft, which knew a compaction by a 
 ### What a crowd costs
 
 197 KB more of disk, which a start reads only if it is in use. While there are bare keys, maintenance looks each up after a commit.
-A thief on a tight disk can leave bare keys and a mark in its own subtree. Until it is revoked, the device is then no witness there, so no peer can catch up from it. If the device is compacted with a mark, it answers nothing until it is declared current. An honest backlog of over a thousand revoked keys on a full disk can leave a mark too.
+A thief on a tight disk can leave bare keys and a mark in its own subtree. Until it is revoked, the device is then no witness there, so no peer can catch up from it. If the device is compacted with a mark, it answers nothing until that is declared. An honest backlog of over a thousand revoked keys on a full disk can leave a mark too.
 
 Room that is fixed cannot tell any number of revoked keys from the others. So a key under a mark may still get a meeting: refusing the whole subtree would shut out its honest carriers, and with them the cure.
-A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. A damaged slot, bare key or mark still leads only to a catching up. Neither has a test.
+A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. Both are expected failures in `thieves/spare_overflow.rs` (`under_the_mark`). Damage to the spare is [bug 110](bug-110-one-fault-of-the-spare.md).
 
 ### The seals' last mends
 
@@ -85,3 +85,13 @@ A key that was passed over under a mark, and is first enrolled here under anothe
 A power loss before the spoilt seal reaches the disk was not tried, and that write is not synced. `4db54c6` and `62da296` do not touch the spare or the second copy.
 
 `the_largest_mark_fits_a_slot` failed from the start, by one byte. It added the longest encoding of each lineage to a mark that already had the shortest. It now adds the difference: the largest mark has 1,268 bytes, and the limit is still 1,271.
+An independent check agrees: a lineage is two numbers of at most ten bytes each, and the mark has two lineages.
+
+## The check of the bare keys and the mark
+
+An independent check broke three things: [damage to the spare](bug-110-one-fault-of-the-spare.md), [the cure of a mark](bug-111-one-word-for-two-things.md), and [catching up beside bare keys](bug-113-no-catching-up-beside-bare-keys.md), which is open.
+A key under a mark is no witness, and a bare key that was passed over gets no yes under another sponsor. Those have tests now.
+
+- That a key which was passed over under a mark gets a yes elsewhere is forced. Fixed room cannot tell it from other new keys, and to refuse all of those would let one thief stop answers outside its subtree.
+- That it gets a meeting is forced only for a mark on the whole network. For a narrower one it is a choice, between a thief's meeting and those of the honest devices beside it.
+- The replaced test in `thieves/spare.rs` is stricter. So are the simulator and the judges about a yes. About refusals they are wider than the rule: with over 256 revocations in a history, `revocation_declined` passes in every run after a tight disk, however few that declined.

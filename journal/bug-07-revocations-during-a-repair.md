@@ -60,3 +60,9 @@ Seed 95002920 then failed: the key of a stranger's revocation stayed in memory a
 A feature bit. Each call on a damaged store costs up to 224 revocations on the link, and their signature checks.
 What is left: a carrier of an earlier release still brings five, and so does a call in which the store first fails. Of subkeys' revocations a carrier hands over only eight of its own. The rest are never sent, as in a meeting that is cut.
 What a caller brings beyond its share, or strangers beyond theirs, is lost, and the device has to catch up again. So it has after more than about 220 different announcements.
+
+### The check of that
+
+An independent check broke the sharing in two ways ([bug 112](bug-112-charged-to-the-thief.md)), and lost what a carrier had handed over to one fault of the spare ([bug 110](bug-110-one-fault-of-the-spare.md)).
+With real daemons, a stolen admin that called 96 times with about 3,000 junk revocations crowded out none of a carrier's nine.
+The changes to the simulator follow the new rule. Those to the judges are a little wider than it: they ask for damage in that run or the one before, and not for a call during it.

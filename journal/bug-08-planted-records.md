@@ -22,7 +22,7 @@ The cases that hide revocations now also wipe the second copy, which would bring
 
 Four bytes a record, and the conversion from format 13 writes the whole log again.
 
-**Left:** a store that has no room for that keeps its old records until a start finds the room. In those, a flip of the very bit that a thief has planned for need not show, and is mended only by a repair. To see it at once, every read would have to verify signatures.
+**Left:** a store that has no room for that keeps its old records until a start finds the room. For a flip of the very bit that a thief has planned for there, see [below](#the-planned-flip-in-an-old-record).
 
 ## The independent check
 
@@ -41,3 +41,15 @@ near damage, and in every record of an earlier format, a repair also searches *i
 Preferring the inner one would have let a thief destroy an honest fact that quotes its bytes. Of hidden records that overlap in turn only the last is copied, so nesting cannot fill the disk. A segment with records of an earlier format is now always verified in a repair.
 
 It costs a repair one more pass over the log, and in a store that is not converted a search at every byte (not measured at full size). A device that has copied any such record has to catch up again.
+
+## The planned flip in an old record
+
+An independent check read the search for hidden records and found no fault. The two former expected failures assert what they did.
+It then staged what had no test, on the library. In a store of format 13, the planned bit put a forged admin in force at the next start, and a rewrite of the log made that permanent.
+
+Verifying every read is not needed: a record has no effect until it is indexed. Records of an earlier format are now verified where the conversion or a start indexes them (`Records::verified`), and where a compaction copies one that the index does not know. A bad one is damage.
+The tests are in `frozen/planned_flip.rs`. Three were seen to fail without the fix, and the fourth is a control. Nobody else has attacked it.
+
+A conversion now verifies every fact once, which costs about as much as an audit. That was not measured at full size.
+
+**Left, with no test:** if a thief can sign every record that it plants, the flip hides the records that those cover, until a repair. A rewrite of the log would drop them. We did not find out whether such facts can be made.

@@ -31,3 +31,5 @@ A start, a repair and a compaction now fill the copy before they return. If its 
 
 Tests: `and_one_that_a_start_has_shown_…` in the simulator's `found/forgetting.rs`, which was an expected failure, and `a_start_that_cannot_copy_a_revocation_keeps_it_in_the_spare`.
 A start after a wipe, a repair or a compaction takes as much longer as the copy takes to write. That was 11 s for 300,000 revocations in [bug 1](bug-01-every-revocation-is-kept-twice.md#what-it-cost), and was not measured again.
+
+An independent check read `fill_second_copy` and found no fault. On real daemons, the loss of the second copy together with each of nine faults of the store brought no key back. It did not stage a call that dies.

@@ -30,3 +30,9 @@ One write of 24 bytes a commit, and no sync.
 
 **Left, and forced:** if the third copy is old too, and the log is cut within the first commit behind it, the files are byte for byte those that a power loss in that commit leaves. That is an expected failure, `a_loss_is_noticed_though_every_copy_of_the_head_is_old`.
 A power loss before the system has written the third copy back makes it old. A third sync in each commit would prevent that, and we did not pay it for a case of three faults. So the simulator, which cuts the power before it puts a file back, keeps its excuse.
+
+## The independent check
+
+On real daemons it tried all 45 pairs of ten faults: an old head, an old or missing third copy, an old manifest, a flipped bit, a spoilt byte, a cut log, and a lost index, card files or second copy. An audit and a kill followed each.
+No device that had lost a fact counted as caught up, and no revoked key came back. The argument for what is forced holds for a log that is cut. A spoilt byte in the first commit behind three old copies is no different, but later whole commits behind it would show that it was no torn write, and are not looked for.
+The changed tests reach the same code as before, and assert the same.

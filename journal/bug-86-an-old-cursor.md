@@ -23,6 +23,8 @@ The store's id would not have done, since a restored copy has the same. Arrivals
 
 ## What it cost
 
-A read of four bytes for each cursor. Every repair now voids cursors, as the documents always said. Beyond 512 MB of log a cursor is above 2^53, so a client that rounds it gets `unknown_cursor`.
+A read of four bytes for each cursor. Every repair now voids cursors, as the documents always said. Beyond 512 MB of log, or after two compactions of any store, a cursor is above 2^53, so a client that rounds it gets `unknown_cursor`.
 
 **Left:** one wrong cursor in 16 million passes. Records of an earlier format have no nonce, so there two histories with the same last record can pass for each other, unless that record ends a commit.
+
+An independent check kept a cursor across [45 pairs of faults](bug-85-an-old-head-hid-a-loss.md#the-independent-check). It was refused or skipped nothing. The replaced tests are as strict.

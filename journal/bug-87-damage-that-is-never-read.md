@@ -21,3 +21,5 @@ Maintenance reads a 24th of the log each hour, and at least 4,096 records, and t
 A device that stays up reads its whole store once a day, and a small store every hour. That was not measured.
 
 **Left:** a device that never stays up for ten minutes reads nothing. The system may answer from its cache, and so hide damage until it drops those pages. A pass gets no further than [a bad sector of the log](bug-90-a-bad-sector.md).
+
+An independent check broke that on real daemons, which slept through the first part: [bug 114](bug-114-an-idle-daemon-scrubs-late.md).

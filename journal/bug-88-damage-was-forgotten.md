@@ -21,3 +21,5 @@ Whoever finds damage writes a note at once (`store/damage_note.rs`), and a start
 The call that finds damage waits for three syncs.
 
 **Left:** a disk that takes no write still forgets, until the damage is read again.
+
+An independent check read it, and killed real daemons after an audit in [45 pairs of faults](bug-85-an-old-head-hid-a-loss.md#the-independent-check). It found no fault, but did not time a kill to fall before the repair.

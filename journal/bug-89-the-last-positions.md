@@ -19,3 +19,5 @@ A compaction is refused unless it leaves 2^36 positions, 64 GB, for commits. A c
 ## What it cost
 
 A store of 1 GB takes about 360 compactions before it needs that cure. The error is one of the disk, so its text begins with "the disk failed". We did not number the log anew: recovery from a crash rests on positions that only rise.
+
+An independent check read it and ran its tests, and found no fault. It made no attack of its own.

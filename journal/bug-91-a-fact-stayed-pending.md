@@ -19,3 +19,5 @@ The device asks for maintenance after such a failure, and no other job that fail
 ## What it cost
 
 The start of such a store reads its pending facts.
+
+An independent check read it and ran its tests, and found no fault. It made no attack of its own.

@@ -20,3 +20,5 @@ Ending the refusal once a meeting has agreed on the subtree was rejected, since 
 ## What it cost
 
 See [what a crowd costs](bug-02-declined-revocations-wait-in-the-spare.md#what-a-crowd-costs). A device is still no witness for anything while the keys in the spare's slots have over 512 enrollments. That is a refusal, and ends when there is room.
+
+An independent check found no fault in that. The cure of a mark was unsafe: [bug 111](bug-111-one-word-for-two-things.md).

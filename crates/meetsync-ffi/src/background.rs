@@ -1,4 +1,4 @@
-//! The threads of one device. They sleep on a bell that the store rings, so an idle device wakes only hourly.
+//! The threads of one device. They sleep on a bell that the store rings, so an idle device wakes only twice an hour.
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -13,8 +13,6 @@ use crate::error::{MeetsyncError, Result};
 const MAINTAINERS: usize = 2;
 /// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// Nor does anything announce that the second copy of the revocations is due to be checked.
-const LOOK_EVERY: Duration = Duration::from_secs(60 * 60);
 /// So that following handovers takes a twentieth of one core at most.
 const REST_PER_WORK: u32 = 20;
 
@@ -144,7 +142,7 @@ fn maintain(device: &meetsync::Device, bell: &Bell, mut follower: Option<Followe
         if !is_retry && !device.needs_maintenance() {
             let follow_at = follower.as_mut().and_then(|follower| follower.follow(device, rings));
             let wake_at = retry_at.into_iter().chain(follow_at).min();
-            let look_in = if device.is_waiting_for_disk() { RETRY_AFTER } else { LOOK_EVERY };
+            let look_in = if device.is_waiting_for_disk() { RETRY_AFTER } else { device.next_check_in() };
             let limit = wake_at.map_or(look_in, |at| at.saturating_duration_since(Instant::now()));
             bell.wait(rings, Some(limit));
         } else if let Err(error) = device.maintain() {

@@ -76,6 +76,11 @@ impl Client {
         self.post::<serde::de::IgnoredAny>("/v1/declare-current", ()).map(drop)
     }
 
+    /// Gives the operator's word that the device has again been given the revocations that it dropped.
+    pub fn declare_handed_in_again(&mut self) -> Result<()> {
+        self.post::<serde::de::IgnoredAny>("/v1/declare-handed-in-again", ()).map(drop)
+    }
+
     pub fn export_urgent(&mut self, choice: &UrgentChoice) -> Result<UrgentExport> {
         self.post("/v1/urgent-export", choice)
     }

@@ -66,6 +66,12 @@ impl Device {
         Ok(self.inner()?.declare_current()?)
     }
 
+    /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
+    /// dropped. **If that word is false**, it trusts the keys whose revocations it still lacks.
+    pub fn declare_handed_in_again(&self) -> Result<()> {
+        Ok(self.inner()?.declare_handed_in_again()?)
+    }
+
     /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key. A device that has
     /// caught up signs it, so the `KeyStore` is called.
     pub fn snapshot(&self, folder: String) -> Result<()> {

@@ -33,6 +33,20 @@ impl Scrubbing {
 }
 
 impl Device {
+    /// Nothing announces that a check of the store or of the second copy has come due. So ask
+    /// [`Device::needs_maintenance`] again after this long, even if nothing changes. It is an hour at most.
+    pub fn next_check_in(&self) -> Duration {
+        /// One that is due already may have to wait for a repair, and the caller must not spin meanwhile.
+        const SOONEST: Duration = Duration::from_secs(10);
+        if self.check_process().is_err() {
+            return EVERY;
+        }
+        let (now, scrub_at) = (self.clock().uptime(), self.0.scrubbing.0.lock().due_at);
+        // A copy that is overdue has failed, and is tried again on another timer.
+        let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
+        copy_at.map_or(scrub_at, |at| at.min(scrub_at)).saturating_sub(now).clamp(SOONEST, EVERY)
+    }
+
     pub(super) fn is_scrub_due(&self) -> bool {
         self.clock().uptime() >= self.0.scrubbing.0.lock().due_at && self.store().view().is_ok()
     }

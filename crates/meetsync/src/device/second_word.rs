@@ -21,8 +21,6 @@ impl Device {
     /// device was copied at once, or two devices are alone. **After a wipe or a restore that word may be false**, and
     /// the device and its peers then trust the keys that it has forgotten to be revoked.
     ///
-    /// It also ends the refusals in a subtree of which a full disk has dropped more revocations than it could name.
-    ///
     /// It lasts until the next boot, or the next start if the disk cannot name its mount. A store that has not caught
     /// up, and is new or holds only its own chain, gives [`Staleness::NotCaughtUp`]: it would vouch for knowing nothing.
     pub fn declare_current(&self) -> Result<(), Error> {
@@ -33,9 +31,19 @@ impl Device {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
-        self.0.ledger.clear_marked_subtrees()?;
         self.store().mark_caught_up(trust.view())?;
         self.0.ledger.mark_vouched_for();
+        self.store().notify();
+        Ok(())
+    }
+
+    /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
+    /// dropped. That ends the refusals where it dropped more than it could name, and no others.
+    ///
+    /// **If that word is false**, the device and its peers trust the keys whose revocations it still lacks.
+    pub fn declare_handed_in_again(&self) -> Result<(), Error> {
+        self.check_process()?;
+        self.0.ledger.clear_marked_subtrees()?;
         self.store().notify();
         Ok(())
     }

@@ -71,7 +71,8 @@ impl Store {
                 Progress::of(Stage::Converting, at, view).write(disk, progress::owner(manifest))
             })
         };
-        for (count, record) in view.log.records(view.end, manifest.indexed).enumerate() {
+        let records = view.log.records(view.end, manifest.indexed).verified(self.options.verify_threads);
+        for (count, record) in records.enumerate() {
             let record = record?;
             if count % RECORDS_PER_REPORT == 0 {
                 progress(view.log.bytes_before(record.at), 2 * all);

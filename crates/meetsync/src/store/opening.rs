@@ -129,7 +129,7 @@ pub(super) fn load(
         // They may be only in the page cache, which a failed sync can even mark clean, so write them again.
         appender.overwrite_tail(&unacknowledged)?;
     }
-    for record in view.log.records(manifest.indexed, appender.end()) {
+    for record in view.log.records(manifest.indexed, appender.end()).verified(options.verify_threads) {
         view.index_record(&record?)?;
     }
     appender.discard_tail()?;

@@ -3,11 +3,15 @@
 //!
 //! The file has a table that says which slots are in use, and then the slots. Each holds a length, some bytes
 //! and a checksum. After them come many small slots, each behind its own flag and with room for a key. It is written in place, so a full disk does not stop it.
+//!
+//! What waits here may be nowhere else, so on a second disk the file has a **twin** with the same bytes.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
@@ -32,22 +36,28 @@ const SLOT_BYTES: usize = 1280;
 const FLAG_BYTES: usize = size_of::<u64>();
 const TABLE_BYTES: usize = SPARE_SLOTS * FLAG_BYTES;
 
+type Slots = Vec<(usize, Option<Vec<u8>>)>;
+
 pub struct SpareFile {
     disk: Arc<dyn Disk>,
     name: String,
+    /// Its failures are none of the spare's, or a disk with room for only one file would keep nothing.
+    twin: Option<String>,
     allocated_slots: usize,
     small_slots: usize,
     /// Held for when the process has no descriptor left, which keeps the second copy from taking a revocation too.
-    last_opened: Mutex<Option<Arc<dyn File>>>,
+    last_opened: Mutex<BTreeMap<String, Arc<dyn File>>>,
 }
 
 impl Store {
     pub fn spare_file(&self, second_disk: Option<Arc<dyn Disk>>, network: NetworkId) -> SpareFile {
+        let name = format!("spare-{:016x}", network.short());
         SpareFile {
+            twin: second_disk.is_some().then(|| format!("{name}-twin")),
             allocated_slots: if second_disk.is_some() { SPARE_SLOTS } else { SLOTS_IN_STORE },
             small_slots: if second_disk.is_some() { SMALL_SLOTS } else { SMALL_SLOTS_IN_STORE },
             disk: second_disk.unwrap_or_else(|| self.disk.clone()),
-            name: format!("spare-{:016x}", network.short()),
+            name,
             last_opened: Mutex::default(),
         }
     }
@@ -72,10 +82,23 @@ impl SpareFile {
         (flag, flag + FLAG_BYTES as u64)
     }
 
-    /// The slots that are in use, each with its bytes unless those are damaged.
-    pub fn read(&self) -> Result<Vec<(usize, Option<Vec<u8>>)>> {
-        let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(Vec::new()) };
-        *self.last_opened.lock() = Some(file.clone());
+    /// The slots that are in use in either file, each with its bytes unless neither has those intact. A slot comes
+    /// twice if the two differ, since either may be the old one, or if it is damaged in both.
+    pub fn read(&self) -> Result<Slots> {
+        let mut slots = self.read_file(&self.name)?;
+        if let Some(twin) = &self.twin {
+            slots.extend(self.read_file(twin)?);
+        }
+        let intact: BTreeSet<usize> =
+            slots.iter().filter(|(_, bytes)| bytes.is_some()).map(|(slot, _)| *slot).collect();
+        let (whole, mut damaged): (Slots, Slots) = slots.into_iter().partition(|(_, bytes)| bytes.is_some());
+        damaged.retain(|(slot, _)| !intact.contains(slot));
+        Ok(whole.into_iter().unique().chain(damaged).collect())
+    }
+
+    fn read_file(&self, name: &str) -> Result<Slots> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, name))? else { return Ok(Vec::new()) };
+        self.last_opened.lock().insert(name.into(), file.clone());
         let mut slots = Vec::new();
         for (slot, flag) in files::read(&*file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
             if is_set(flag) {
@@ -100,9 +123,13 @@ impl SpareFile {
         Ok(slots)
     }
 
-    /// Takes the room that the file does not have yet, or as much of it as there is.
+    /// Takes the room that the files do not have yet, or as much of it as there is.
     pub fn allocate(&self) -> Result<()> {
-        let file = self.open()?;
+        [&self.name].into_iter().chain(&self.twin).try_for_each(|name| self.allocate_file(name))
+    }
+
+    fn allocate_file(&self, name: &str) -> Result<()> {
+        let file = self.open(name)?;
         let (size, whole) = (file.size()?, self.offsets_of(self.small_slots().end).0);
         if size < whole {
             file.write_at(&vec![0; (whole - size) as usize], size)?;
@@ -114,7 +141,16 @@ impl SpareFile {
 
     /// Fills each slot, or frees it. That is durable when it returns.
     pub fn write(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
-        let file = self.open()?;
+        // One after the other, so that a power loss tears only one.
+        self.write_file(&self.name, slots)?;
+        if let Some(Err(error)) = self.twin.as_ref().map(|twin| self.write_file(twin, slots)) {
+            tracing::warn!(%error, "could not write the twin of the spare room for revocations");
+        }
+        Ok(())
+    }
+
+    fn write_file(&self, name: &str, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
+        let file = self.open(name)?;
         for (slot, bytes) in slots {
             let (flag_at, bytes_at) = self.offsets_of(*slot);
             if let Some(bytes) = bytes {
@@ -130,16 +166,17 @@ impl SpareFile {
         Ok(self.disk.sync_names()?)
     }
 
-    fn open(&self) -> Result<Arc<dyn File>> {
+    fn open(&self, name: &str) -> Result<Arc<dyn File>> {
         let mut last = self.last_opened.lock();
-        let file = match self.disk.open(&self.name) {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(&self.name),
+        let file = match self.disk.open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(name),
             Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) => {
-                last.clone().ok_or(error)
+                last.get(name).cloned().ok_or(error)
             }
             file => file,
         }?;
-        Ok(last.insert(file).clone())
+        last.insert(name.into(), file.clone());
+        Ok(file)
     }
 }
 

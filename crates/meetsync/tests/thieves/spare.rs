@@ -251,11 +251,22 @@ fn a_damaged_slot_counts_as_a_loss() {
     let (tablet, revocation) = (scene.set_up(&[]), scene.revocation());
     scene.store.fill_up();
     assert_eq!(tablet.add_facts(&revocation).unwrap(), [Intake::Refused(Refusal::DiskFull)]);
-    let (name, bytes) = scene.copy.image().pop_last().unwrap();
-    let at = bytes.windows(64).position(|window| window == revocation[0].signature().0).unwrap();
-    scene.copy.corrupt(&name, |bytes| bytes[at] ^= 1);
+    for (name, bytes) in scene.copy.image().into_iter().filter(|(name, _)| name.starts_with("spare-")) {
+        let at = bytes.windows(64).position(|window| window == revocation[0].signature().0).unwrap();
+        scene.copy.corrupt(&name, |bytes| bytes[at] ^= 1);
+    }
     scene.store.make_room();
     assert!(!scene.start().status().unwrap().caught_up);
+
+    // Witnesses that have not heard cannot make up for it.
+    let (net, tablet) = (&scene.net, scene.start());
+    for witness in [&net.teams[22][4], &net.teams[8][4]] {
+        dock(&device(net, witness, &[]), &tablet);
+    }
+    assert!(!says_yes(&tablet, scene.stolen()));
+    give(&tablet, &revocation);
+    tablet.declare_handed_in_again().unwrap();
+    scene.assert_thief_stays_out(&tablet);
 }
 
 /// The copy is read and written a megabyte at a time.

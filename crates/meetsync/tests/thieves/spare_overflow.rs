@@ -5,22 +5,23 @@ use std::sync::Arc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
-use meetsync::{Caps, Device, Error, Intake, Outcome, Settings, Staleness};
+use meetsync::{Caps, Device, Error, Intake, Outcome, Settings, Side, Staleness};
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{give, is_revoked, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member};
 
 use crate::bulk::{device, dock, says_yes};
+use crate::by_hand::{Call, last_words};
 use crate::spare::Tablet;
 
 /// Its spare has four slots, and places for 64 keys.
-fn start_small(scene: &Tablet) -> Device {
+pub fn start_small(scene: &Tablet) -> Device {
     let platform = scene.platform(Arc::new(scene.store.clone()), Arc::new(scene.copy.clone()));
     let settings = Settings { caps: Caps { declined_revocations: 4, ..Caps::default() }, ..settings() };
     Device::open(platform, scene.net.teams[21][4].identity(), settings).unwrap()
 }
 
-fn meet_witnesses(scene: &Tablet, tablet: &Device, history: &[Fact]) {
+pub fn meet_witnesses(scene: &Tablet, tablet: &Device, history: &[Fact]) {
     for witness in [&scene.net.teams[22][4], &scene.net.teams[8][4]] {
         dock(&device(&scene.net, witness, history), tablet);
     }
@@ -92,7 +93,7 @@ fn beyond_its_share_of_keys_a_thief_silences_its_own_subtree_until_the_operator_
     assert!(says_yes(&tablet, &net.teams[0][2]) && is_refused(&tablet, &net.teams[0][4]));
 
     give(&tablet, &junk);
-    tablet.declare_current().unwrap();
+    tablet.declare_handed_in_again().unwrap();
     assert!(says_yes(&tablet, &net.teams[0][4]));
     drop(tablet);
     let tablet = start_small(&scene);
@@ -221,4 +222,112 @@ fn a_strangers_revocation_that_came_during_a_repair_leaves_no_doubt_behind() {
     maintain(&tablet);
     give(&tablet, &news[..1]);
     assert!(tablet.ledger().unvouched_subtrees(tablet.trust().unwrap().view()).unwrap().is_empty());
+}
+
+/// That word is asked for after a move or a boot, when the operator knows nothing of what a full disk has dropped.
+#[test]
+fn declaring_it_current_does_not_end_the_mark() {
+    let scene = Tablet::new();
+    let (keys, enrollments, junk) = scene.junk();
+    let tablet = decline_and_restart(&scene, &enrollments, &junk);
+    tablet.declare_current().unwrap();
+    assert!(keys.iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
+}
+
+/// A team's revocations have left a mark. Returns the last of the revoked tablets, and what the team has enrolled.
+fn with_a_marked_team(scene: &Tablet) -> (Device, Member, Vec<Fact>) {
+    let (net, admin) = (&scene.net, &scene.net.teams[1][0]);
+    let mut crowd = (0..100).map(|_| net.enroll(admin, Role::Device)).collect_vec();
+    let (history, revocations): (Vec<_>, Vec<_>) =
+        crowd.iter().map(|key| (key.enrollment(), net.revoke(admin, key))).unzip();
+    drop(decline_and_restart(scene, &history, &revocations));
+    (start_small(scene), crowd.pop().unwrap(), history)
+}
+
+#[test]
+fn a_key_under_the_mark_is_no_witness() {
+    let scene = Tablet::new();
+    let (tablet, thief, history) = with_a_marked_team(&scene);
+    dock(&device(&scene.net, &thief, &history), &tablet);
+    assert!(!says_yes(&tablet, &scene.net.teams[5][3]) && !says_yes(&tablet, &thief));
+}
+
+#[test]
+#[should_panic(expected = "a thief got a meeting")] // Known issue: bug 2.
+fn a_key_under_the_mark_gets_no_meeting() {
+    let scene = Tablet::new();
+    let (tablet, thief, history) = with_a_marked_team(&scene);
+    let reports = meet(&device(&scene.net, &thief, &history), &tablet);
+    assert!(reports[1].outcome == Outcome::Refused, "a thief got a meeting");
+}
+
+/// A tight disk passes over so many keys with their revocations. Another sponsor then enrolls them all.
+fn assert_no_yes_under_another_sponsor_for(count: usize) {
+    let scene = Tablet::new();
+    let (net, (keys, enrollments, revocations)) = (&scene.net, scene.junk());
+    drop(scene.set_up(&[]));
+    let tablet = start_small(&scene);
+    scene.store.fill_up();
+    let news = [&enrollments[..count], &revocations[..count]].concat();
+    meet(&device(net, &net.teams[20][4], &news), &tablet);
+    scene.store.make_room();
+    let moved = keys[..count].iter().map(|key| net.enroll_again(&net.teams[1][4], key, Role::Subkey));
+    meet_witnesses(&scene, &tablet, &moved.map(|key| key.enrollment()).collect_vec());
+    assert!(says_yes(&tablet, &net.teams[1][4]));
+    assert!(keys[..count].iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
+}
+
+#[test]
+fn control_a_bare_key_that_was_passed_over_gets_no_yes_under_another_sponsor() {
+    assert_no_yes_under_another_sponsor_for(12);
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 3.
+fn nor_does_one_that_was_passed_over_under_the_mark() {
+    assert_no_yes_under_another_sponsor_for(100);
+}
+
+/// A thief hands a damaged store so many revocations of its own subkeys, and never again.
+fn after_a_thiefs_call_with(scene: &Tablet, count: usize) -> Device {
+    let (net, (_, enrollments, junk)) = (&scene.net, scene.junk());
+    let history = [&enrollments[..count], &net.filler(300)].concat();
+    drop(scene.set_up(&history));
+    let indexes = scene.store.list().unwrap().into_iter().filter(|name| name.starts_with("index-"));
+    indexes.for_each(|name| scene.store.remove(&name).unwrap());
+    let tablet = start_small(scene);
+    assert!(tablet.status().is_err());
+    Call::new(&net.teams[0][4], Side::Listener, &tablet).say(junk[..count].iter().map(last_words));
+    maintain(&tablet);
+    meet_witnesses(scene, &tablet, &enrollments[..count]);
+    tablet
+}
+
+fn lets_a_newcomer_catch_up(scene: &Tablet, tablet: &Device) -> bool {
+    let newcomer = scene.net.new_device(&scene.net.teams[21][3]);
+    dock(&newcomer, tablet);
+    newcomer.status().unwrap().caught_up
+}
+
+#[test]
+fn control_a_thiefs_call_during_a_repair_keeps_nobody_from_catching_up() {
+    let scene = Tablet::new();
+    assert!(lets_a_newcomer_catch_up(&scene, &after_a_thiefs_call_with(&scene, 3)));
+}
+
+#[test]
+#[should_panic(expected = "nobody can catch up from it")] // Known issue: bug 113.
+fn nor_does_one_that_leaves_bare_keys() {
+    let scene = Tablet::new();
+    let tablet = after_a_thiefs_call_with(&scene, 10);
+    assert!(lets_a_newcomer_catch_up(&scene, &tablet), "nobody can catch up from it");
+}
+
+#[test]
+fn revoking_that_thief_is_a_cure() {
+    let scene = Tablet::new();
+    let (tablet, team) = (after_a_thiefs_call_with(&scene, 10), &scene.net.teams[0]);
+    give(&tablet, &[scene.net.revoke(&team[0], &team[4])]);
+    maintain(&tablet);
+    assert!(lets_a_newcomer_catch_up(&scene, &tablet));
 }

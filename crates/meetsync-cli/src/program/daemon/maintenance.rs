@@ -16,8 +16,6 @@ use super::{Node, threads};
 const MAX_THREADS: usize = 3;
 /// Nothing announces that a full disk has room again, so failed work is tried again on a timer.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
-/// Nor does anything announce that the second copy of the revocations is due to be checked.
-const LOOK_EVERY: Duration = Duration::from_secs(60 * 60);
 
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
@@ -32,7 +30,7 @@ pub async fn run(node: Arc<Node>) {
         }
         tokio::select! {
             _ = changes.changed() => {}
-            () = sleep(if node.device.is_waiting_for_disk() { RETRY_AFTER } else { LOOK_EVERY }) => {}
+            () = sleep(if node.device.is_waiting_for_disk() { RETRY_AFTER } else { node.device.next_check_in() }) => {}
             () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {}
             Some(ended) = workers.join_next() => {
                 node.maintainers.fetch_sub(1, SeqCst);

@@ -49,9 +49,9 @@ impl BareKey {
 }
 
 impl BareKeys {
-    pub fn load(&mut self, key: BareKey, slot: usize) {
+    pub fn load(&mut self, key: BareKey, slot: Option<usize>) {
         let place = self.places.entry(key).or_default();
-        (place.slot, place.is_durable, place.is_new) = (Some(slot), true, false);
+        (place.slot, place.is_durable, place.is_new) = (slot.or(place.slot), true, false);
     }
 
     pub fn place_of(&self, key: BareKey) -> Option<&Place> {

@@ -183,7 +183,8 @@ impl Entries {
 
     pub fn load(&mut self, is_sound: impl Fn(&Fact) -> bool) -> Result<()> {
         for (slot, bytes) in self.file.read()? {
-            self.occupied.insert(slot);
+            // If the twin has something else there, that needs another slot.
+            let place = self.occupied.insert(slot).then_some(slot);
             let loaded = bytes.and_then(|bytes| match slot {
                 MARK_SLOT => postcard::from_bytes::<Mark>(&bytes).ok().map(|mark| {
                     self.may_have_lost_uncopied = mark.uncopied.is_some();
@@ -191,13 +192,20 @@ impl Entries {
                 }),
                 SMALL_SLOTS_HEAD => Some(()),
                 _ if slot > SMALL_SLOTS_HEAD => {
-                    BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, slot))
+                    BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, place))
                 }
-                _ => Content::decode(&bytes, &is_sound)
-                    .map(|content| self.list.push(Entry { slot: Some(slot), ..Entry::new(content, None) })),
+                _ => Content::decode(&bytes, &is_sound).map(|content| {
+                    // Its carrier is forgotten, and a thief can use up the strangers' share. So nobody pays for it.
+                    let carrier = Some(Subtree::default());
+                    self.list.push(Entry { slot: place, carrier, ..Entry::new(content, None) })
+                }),
             });
             // A damaged slot may have held any key's revocation.
             self.mark.has_lost |= loaded.is_none();
+            // In one file that may be a write that was torn. In both it was kept, and no witness need have it.
+            if loaded.is_none() && place.is_none() {
+                self.mark.add(&Subtree::default(), self.lineage);
+            }
         }
         self.is_loaded = true;
         self.renew();
@@ -217,7 +225,11 @@ impl Entries {
 
     /// Returns the entry that made way, if there were too many. That may be the new one.
     pub fn insert(&mut self, mut entry: Entry) -> Option<Entry> {
-        if self.list.iter().any(|held| held.covers(&entry.content)) {
+        if let Some(held) = self.list.iter().find(|held| held.covers(&entry.content)) {
+            // The first to bring it may be a thief, whose share will have no place for its key.
+            if held.content.why() == Why::Unsorted && held.carrier != entry.carrier {
+                entry.leave_key_in(&mut self.bare_keys, self.cap);
+            }
             return None;
         }
         let is_superseded =

@@ -221,6 +221,12 @@ impl Log {
         verify(self.network, std::slice::from_ref(&record.fact)).iter().all(|checked| checked.is_ok())
     }
 
+    /// The same as [`Records::verified`], for one record that the index does not vouch for.
+    pub(super) fn check_unindexed(&self, record: &Record) -> Result<()> {
+        let is_forged = record.is_of_earlier_format && !self.is_well_signed(record);
+        self.health.watch(if is_forged { Err(lost(record.at)) } else { Ok(()) })
+    }
+
     /// The positions of the cards that an intact record refers to.
     pub fn cards_under(&self, record: &Record) -> Result<Vec<Position>> {
         if record.form != Form::Other {

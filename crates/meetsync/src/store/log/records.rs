@@ -1,9 +1,11 @@
 //! Reads the log in order.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::record::{MAX_RECORD_BYTES, Record};
 use super::{Log, Position, lost};
+use crate::fact::{Fact, verify_on};
 use crate::store::error::Result;
 use crate::store::files;
 
@@ -116,6 +118,30 @@ impl Records {
             }
         }
         Ok(false)
+    }
+
+    /// The records to index. Those of an earlier format are verified: a thief can predict their checksums, and so can
+    /// plan a flipped bit after which its own facts read as forged records, with no damage to be seen.
+    pub(in crate::store) fn verified(mut self, threads: usize) -> impl Iterator<Item = Result<Record>> {
+        const BATCH_BYTES: usize = 1 << 20;
+        let next_batch = move || {
+            let (mut batch, mut doubted, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < BATCH_BYTES
+                && let Some(record) = self.next().transpose()?
+            {
+                bytes += record.fact.bytes().len();
+                doubted.extend(record.is_of_earlier_format.then(|| (record.at, record.fact.clone())));
+                batch.push(record);
+            }
+            let (places, facts): (Vec<Position>, Vec<Fact>) = doubted.into_iter().unzip();
+            match verify_on(threads, self.log.network, &facts).iter().position(|fact| fact.is_err()) {
+                Some(forged) => self.log.health.watch(Err(lost(places[forged]))),
+                None => Ok(batch),
+            }
+        };
+        std::iter::repeat_with(next_batch)
+            .take_while(|batch| !batch.as_ref().is_ok_and(Vec::is_empty))
+            .flatten_ok()
     }
 
     /// Where the bytes first fail to be a record, if anywhere. It reports no damage.

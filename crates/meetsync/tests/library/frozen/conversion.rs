@@ -16,7 +16,7 @@ use crate::support::Phone;
 use crate::support::tamper::{self, Image};
 
 const LAST_SEGMENT: u64 = 0x1000_133f;
-const LAST_SEGMENT_OF_13: u64 = 0x1000_15bc;
+pub const LAST_SEGMENT_OF_13: u64 = 0x1000_15bc;
 
 /// Even the story's few facts then take several runs, and a merge.
 fn settings() -> Settings {
@@ -240,7 +240,7 @@ fn an_old_snapshot_of_either_provenance_catches_a_device_up() {
 }
 
 /// None of its files of facts is left.
-fn is_rewritten(disk: &dyn Disk, format: u32) -> bool {
+pub fn is_rewritten(disk: &dyn Disk, format: u32) -> bool {
     let old = frozen(format);
     !disk.list().unwrap().iter().any(|name| name.starts_with("facts-") && old.contains_key(name))
 }
@@ -343,7 +343,7 @@ fn unconverted_and_unrepaired(image: Image, part: &[u8]) -> Phone {
 }
 
 /// Appends a record of format 13 that ends a commit, and returns the log's last file.
-fn append_in_format_13<'a>(image: &'a mut Image, packed: &[u8], fact: &Fact) -> &'a [u8] {
+pub fn append_in_format_13<'a>(image: &'a mut Image, packed: &[u8], fact: &Fact) -> &'a [u8] {
     let log = image.get_mut(&format!("facts-{LAST_SEGMENT_OF_13:012x}")).unwrap();
     let record = [&[0xa2][..], packed, &log[log.len() - 4..]].concat();
     let at = LAST_SEGMENT_OF_13 + log.len() as u64;
@@ -352,7 +352,7 @@ fn append_in_format_13<'a>(image: &'a mut Image, packed: &[u8], fact: &Fact) -> 
     log
 }
 
-fn whole_in_format_13(fact: &Fact) -> Vec<u8> {
+pub fn whole_in_format_13(fact: &Fact) -> Vec<u8> {
     [vec![0], postcard::to_stdvec(fact.bytes()).unwrap()].concat()
 }
 

@@ -6,6 +6,7 @@
 
 mod conversion;
 mod obsolete;
+mod planned_flip;
 mod stores;
 mod wire;
 

@@ -3,7 +3,7 @@ mod compaction;
 mod damage;
 mod excess;
 mod failed_reads;
-mod faults;
+pub mod faults;
 mod keeping;
 mod live;
 mod notices;

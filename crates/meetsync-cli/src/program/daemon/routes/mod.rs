@@ -91,6 +91,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(compact))
         .routes(routes!(snapshot))
         .routes(routes!(declare_current))
+        .routes(routes!(declare_handed_in_again))
         .routes(routes!(watching::events))
         .routes(routes!(watching::peers))
         .routes(routes!(watching::metrics))
@@ -175,6 +176,12 @@ async fn declare_current(State(node): Shared) -> Reply {
         declared => Ok(declared.map(|()| serde_json::Map::new())?),
     })
     .await
+}
+
+/// Takes the operator's word that this device has again been given the revocations that it dropped.
+#[utoipa::path(post, path = "/v1/declare-handed-in-again", responses((status = OK, body = Object)))]
+async fn declare_handed_in_again(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(node.device.declare_handed_in_again().map(|()| serde_json::Map::new())?)).await
 }
 
 async fn no_such_endpoint() -> Reply {

@@ -131,14 +131,22 @@ fn root_of(affine: impl Fn(u64) -> u32) -> u64 {
 ///
 /// The last planted record must end where a true one does, in a checksum that covers the thief's signature. It is a
 /// packed revocation, which unpacks to 206 bytes. In a fact of that length the signature adds the same to both checksums.
-fn facts_that_forge(net: &Network, thief: &Member, forged: &Fact) -> (Vec<Fact>, usize) {
+///
+/// `log_with` gives the segment that begins at `base`, once it has taken some facts in one commit.
+pub fn facts_that_forge(
+    thief: &Member,
+    forged: &Fact,
+    base: usize,
+    log_with: impl Fn(&[Fact]) -> Vec<u8>,
+) -> (Vec<Fact>, usize) {
+    let checksum = |at: usize, packed: &[u8], fact: &[u8]| checksum(base + at, packed, fact);
     const BODY_BYTES: usize = 1000;
     const LAST_BODY_BYTES: usize = 206 - HEADER_BYTES - SIGNATURE_BYTES;
     let facts = |second: &[u8], third: &[u8]| {
         [&[0; 2 * BODY_BYTES], second, third, &[]].map(|body| wrapper(thief, body.to_vec())).to_vec()
     };
     let draft_facts = facts(&[1; BODY_BYTES], &[2; LAST_BODY_BYTES]);
-    let draft = log_of_twin(net, &[], &draft_facts);
+    let draft = log_with(&draft_facts);
     let [at, third_at] = [1, 2].map(|n| find(&draft, draft_facts[n].bytes()) - RECORD_HEADER_BYTES);
     let body_at = |record: usize| record + RECORD_HEADER_BYTES + HEADER_BYTES;
     let last_at = body_at(third_at) + LAST_BODY_BYTES - 8;
@@ -158,7 +166,7 @@ fn facts_that_forge(net: &Network, thief: &Member, forged: &Fact) -> (Vec<Fact>,
     bytes.resize(body_at(0) + BODY_BYTES, 0);
     let second = bytes.split_off(body_at(0));
 
-    let log = log_of_twin(net, &[], &facts(&second, &[2; LAST_BODY_BYTES]));
+    let log = log_with(&facts(&second, &[2; LAST_BODY_BYTES]));
     let last = [&[0xa0, 4][..], &postcard::to_stdvec(&(last_at - at)).unwrap(), &[0; 4]].concat();
     let third = |free: u64| {
         let start = [&free.to_le_bytes()[..], &[0; LAST_BODY_BYTES - 8 - 4 - 8]].concat();
@@ -181,7 +189,8 @@ fn trusts_a_forged_admin(bit: u8) -> bool {
     let (thief, puppet) = (&net.teams[0][4], net.enroll(&net.root, Role::Admin));
     let mut forged = puppet.enrollment().bytes().to_vec();
     *forged.iter_mut().nth_back(40).unwrap() ^= 1;
-    let (facts, at) = facts_that_forge(&net, thief, &Fact::decode(&forged).unwrap());
+    let (facts, at) =
+        facts_that_forge(thief, &Fact::decode(&forged).unwrap(), 0, |facts| log_of_twin(&net, &[], facts));
 
     // The second stands in for the thief, which claims to hold the same.
     let [victim, liar] = [(); 2].map(|()| {

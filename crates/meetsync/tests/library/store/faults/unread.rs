@@ -44,6 +44,23 @@ fn maintenance_finds_damage_that_no_question_meets() {
     }
 }
 
+/// It sleeps as the daemon and the bindings do.
+#[test]
+fn an_idle_device_that_is_up_for_a_quarter_of_an_hour_finds_it() {
+    let net = Network::new();
+    let facts = net.filler(200);
+    let tablet = depot(&net, &facts);
+    tablet.flip(find(&tablet.log(), &facts[100].signature().0), 1);
+    let tablet = tablet.restart();
+    maintain_if_asked(&tablet);
+    let sleep = tablet.device.next_check_in();
+    assert!(sleep <= HOUR / 4);
+    net.clock.advance(sleep);
+    maintain_if_asked(&tablet);
+    assert!(tablet.device.status().unwrap().mended.is_some());
+    assert!(tablet.device.next_check_in() > HOUR / 2, "it wakes for nothing");
+}
+
 #[test]
 fn it_reads_a_long_log_in_parts_and_goes_on_after_a_restart() {
     let net = Network::new();

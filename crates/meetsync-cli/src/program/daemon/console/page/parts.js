@@ -75,7 +75,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       return [
         "Its disk was too full to store a revocation, which may be that of ",
         keyLink(key),
-        ". Free some space, and bring it near a device that has the revocation. If this stays, too many came at once: run meetsync declare-current once it has them.",
+        ". Free some space, and bring it near a device that has the revocation. If this stays, too many came at once: run meetsync declare-current --handed-in-again once it has them.",
       ];
     case "no_room":
       if (!subtree) return "Its disk is too full to take a fact that could change this answer. Free some space.";
