@@ -18,7 +18,7 @@ The reading came due, but the daemon and the bindings sleep for an hour unless s
 ## Test
 
 `library/store/faults/unread.rs::an_idle_device_that_is_up_…`, on a virtual clock. It needs the new call, so it could not be run without the fix, and it does not cover the line in each loop that uses it.
-The case with three real daemons was run again. It takes twelve minutes, and is not in the suite.
+The case with three real daemons was run again, and each mended its damage. It takes twelve minutes, and is not in the suite.
 
 ## What it cost
 
