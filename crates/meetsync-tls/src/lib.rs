@@ -42,7 +42,11 @@ pub type Refusal = Box<dyn std::error::Error + Send + Sync>;
 /// In a configuration of your own, turn session resumption off: a resumed session is not verified again. There the
 /// last question comes at the peer's signature, since the later ones need the ciphers that these configurations have.
 #[derive(Clone)]
-pub struct Verifier(Arc<dyn Fn(Key) -> Result<(), Refusal> + Send + Sync>);
+pub struct Verifier {
+    admit: Arc<dyn Fn(Key) -> Result<(), Refusal> + Send + Sync>,
+    /// Otherwise the last record that such a cipher decrypted on this thread was another connection's.
+    has_asking_ciphers: bool,
+}
 
 impl Verifier {
     /// Lets in the keys that may act for `team`, and none while the device is stale. A refusal is an
@@ -53,7 +57,7 @@ impl Verifier {
 
     /// Lets in the keys for which `admit` returns `Ok`: for asking a daemon, or for expecting one key.
     pub fn new(admit: impl Fn(Key) -> Result<(), Refusal> + Send + Sync + 'static) -> Self {
-        Self(Arc::new(admit))
+        Self { admit: Arc::new(admit), has_asking_ciphers: false }
     }
 
     /// A server that proves the key of `signer`, demands the client's, and resumes no session.
@@ -64,7 +68,7 @@ impl Verifier {
     ) -> Result<ServerConfig, rustls::Error> {
         let mut config = ServerConfig::builder_with_provider(last_record::asking(&provider))
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(Arc::new(self))
+            .with_client_cert_verifier(Arc::new(Self { has_asking_ciphers: true, ..self }))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own_key::certified(signer))));
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
@@ -80,7 +84,7 @@ impl Verifier {
         let mut config = ClientConfig::builder_with_provider(last_record::asking(&provider))
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(self))
+            .with_custom_certificate_verifier(Arc::new(Self { has_asking_ciphers: true, ..self }))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(own_key::certified(
                 signer,
             ))));

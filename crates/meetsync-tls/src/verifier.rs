@@ -16,7 +16,7 @@ use crate::{Verifier, key_in, last_record};
 impl Verifier {
     fn admit(&self, info: &[u8]) -> Result<(), Error> {
         let key = key_in(info).ok_or(CertificateError::BadEncoding)?;
-        last_record::apart(|| (self.0)(key))
+        last_record::apart(|| (self.admit)(key))
             .map_err(|refusal| CertificateError::Other(OtherError(refusal.into())).into())
     }
 }
@@ -55,6 +55,9 @@ macro_rules! raw_ed25519_keys {
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             let valid = check_signature(message, info, signed)?;
+            if !self.has_asking_ciphers {
+                return self.admit(info).map(|()| valid);
+            }
             let (verifier, info) = (self.clone(), info.to_vec());
             last_record::keep_asking(move || verifier.admit(&info)).map(|()| valid)
         }

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 pub struct EarlierKeys {
     /// This device can end them, and no team is known to hang from them.
     pub to_end: Vec<Key>,
-    /// They are trusted, but an admin's, or this device cannot end them.
+    /// They are not revoked, but an admin's, or this device cannot end them.
     pub left: Vec<Key>,
 }
 

@@ -1,5 +1,6 @@
 //! The folder's key files: its own, and those that it has retired. [`crate::keys`] has their formats.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
@@ -48,6 +49,15 @@ impl DeviceFolder {
         self.key_file(&name)?.map(|file| self.unlock(&name, &file)).transpose()
     }
 
+    /// The keys that were put aside, latest first.
+    pub fn retired_keys(&self) -> Result<Vec<Key>> {
+        let mut keys: Vec<_> = self.file_names()?.iter().filter_map(|name| key_in(name)).collect();
+        let written =
+            |key: &Key| fs::metadata(self.path.join(retired_name(key))).and_then(|file| file.modified());
+        keys.sort_by_cached_key(|key| Reverse(written(key).ok()));
+        Ok(keys)
+    }
+
     /// Gives the device a new key, under the old one's passphrase if it has one. The old one is put aside, since the
     /// new one may never be enrolled. The caller holds a lock, on [the keys](Self::lock_keys) or on a new folder.
     pub fn replace_secret(&self, new: &SecretKey) -> Result<()> {
@@ -72,7 +82,6 @@ impl DeviceFolder {
     /// [Ends](Device::retire) the keys that were put aside, and erases them. Call it once the credentials are those
     /// of the new key. Each step is durable before the next, so after a kill it is enough to call it again.
     pub fn end_retired_keys(&self, device: &Device) -> Result<()> {
-        let key_in = |name: &str| name.strip_prefix(RETIRED)?.strip_suffix(".key")?.parse::<Key>().ok();
         let names = self.file_names()?;
         if !names.iter().any(|name| key_in(name).is_some()) {
             return Ok(());
@@ -88,7 +97,7 @@ impl DeviceFolder {
         for name in &names {
             let is_over = match key_in(name) {
                 Some(key) if self.was_admin(&key) => device.retire(&key, None)?,
-                Some(key) => device.retire(&key, self.signer_without_asking(name).as_deref())?,
+                Some(key) => device.retire(&key, self.retired_signer_without_asking(&key).as_deref())?,
                 // A `join` that was killed may have left a copy of a key.
                 None => name.starts_with(STAGED) && matches!(self.key_file(name), Ok(Some(_))),
             };
@@ -104,8 +113,8 @@ impl DeviceFolder {
     }
 
     /// A daemon has nobody to ask for a passphrase.
-    fn signer_without_asking(&self, name: &str) -> Option<Arc<dyn Signer>> {
-        let file = self.key_file(name).ok()??;
+    pub fn retired_signer_without_asking(&self, key: &Key) -> Option<Arc<dyn Signer>> {
+        let file = self.key_file(&retired_name(key)).ok()??;
         if let Some(signer) = self.unlocked.0.lock().get(&file.key()) {
             return Some(signer.clone());
         }
@@ -180,4 +189,8 @@ impl DeviceFolder {
 
 fn retired_name(key: &Key) -> String {
     format!("{RETIRED}{key}.key")
+}
+
+fn key_in(name: &str) -> Option<Key> {
+    name.strip_prefix(RETIRED)?.strip_suffix(".key")?.parse().ok()
 }

@@ -241,9 +241,7 @@ fn only_a_trusted_admin_is_entrusted_with_the_old_keys_revocation() {
     assert_eq!([&tablet, &root].map(is_entrusted), [false, true]);
 }
 
-// Known issue: bug 28. No fact links a device's keys, so only the sponsor of the new one knows of the old one.
 #[test]
-#[should_panic(expected = "the old key is still trusted")]
 fn revoking_it_elsewhere_than_at_its_sponsor_ends_the_old_key_too() {
     let (root, old, tablet, sol) = moved_unawares("device");
     let hub = root.serve();
@@ -279,4 +277,19 @@ fn a_rescue_by_an_earlier_release_inherits_what_the_admin_names_and_no_more() {
         assert_eq!(root.ok(&["name", "tablet"])["names"]["tablet"], named);
         assert_eq!(enrolled["roster"].is_null(), options.is_empty());
     }
+}
+
+/// A request is no secret. If this worked, the thief's own revocation would end the keys in it.
+#[test]
+fn what_one_request_entrusts_is_of_no_use_in_another() {
+    let root = Device::founder();
+    let (phone, thief, other) = (root.member(), root.member(), root.sponsor(&[], &["--role", "admin"]));
+    let ask = |device: &Device, sponsor| {
+        WholeRequest::read(&text(&device.ok(&["join", &invitation_of(sponsor), "--yes"])["request"])).unwrap()
+    };
+    ask(&phone, &other);
+    let (honest, mut forged, sponsor) =
+        (ask(&phone, &root), ask(&thief, &root), root.folder().secret().unwrap());
+    forged.sealed_others = honest.sealed_others.clone();
+    assert_eq!([honest, forged].map(|request| request.entrusted(&sponsor).len()), [2, 1]);
 }

@@ -210,3 +210,38 @@ fn nor_is_one_that_either_end_holds_at_any_byte() {
         }
     }
 }
+
+/// An app may have a configuration of its own beside the crate's, and serve both on one thread.
+#[test]
+fn a_handshake_of_another_configuration_does_not_take_the_place_of_a_held_one() {
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, which this does not test")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let signer = |seed| Arc::new(SecretKey::from_seed([seed; 32]));
+    let revoked = Arc::new(std::sync::OnceLock::new());
+    let seen = revoked.clone();
+    let verifier =
+        Verifier::new(move |key| if seen.get() == Some(&key) { Err(Denial::Revoked.into()) } else { Ok(()) });
+    let usual = verifier.clone().server_config(signer(1), provider.clone()).unwrap();
+    let own = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .unwrap()
+        .with_client_cert_verifier(Arc::new(verifier.clone()))
+        .with_cert_resolver(usual.cert_resolver.clone());
+    let begin = |server: ServerConfig, peer| {
+        let mut client = verifier.clone().client_config(signer(peer), provider.clone()).unwrap();
+        client.max_fragment_size = Some(32);
+        let mut server = ServerConnection::new(server.into()).unwrap();
+        let mut client = ClientConnection::new(client.into(), "depot".try_into().unwrap()).unwrap();
+        hear(&mut server, &said(&mut client)).unwrap();
+        hear(&mut client, &said(&mut server)).unwrap();
+        (server, said(&mut client))
+    };
+    let ((mut of_thief, thiefs), (mut of_other, others)) = (begin(usual, 2), begin(own, 3));
+    let (first, rest) = thiefs.split_at(64);
+    hear(&mut of_thief, first).unwrap();
+    hear(&mut of_other, &others).unwrap();
+    let (sent, held) = rest.split_at(rest.len() - 1);
+    hear(&mut of_thief, sent).unwrap();
+    revoked.set(signer(2).key()).unwrap();
+    assert!(hear(&mut of_thief, held).is_err(), "the handshake was completed");
+}

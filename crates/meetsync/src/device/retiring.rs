@@ -17,7 +17,7 @@ const FILE: &str = "retiring";
 /// copy, from before the key became an admin's. Nobody can sign them again, so they are kept on both disks.
 pub(super) struct HeldBack(Mutex<Vec<Held>>);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Held {
     key: Key,
     /// The revocation and its notice.
@@ -82,6 +82,27 @@ impl Device {
             self.release_held_back()?;
         }
         Ok(true)
+    }
+
+    /// Puts in force a revocation that another device has [entrusted](crate::ticket::WholeRequest::entrusted) to this
+    /// one. It gets a notice, since it would not travel while its key is cut off or unknown, and either can change.
+    #[doc(hidden)]
+    pub fn release_entrusted(&self, revocation: &Fact) -> Result<(), Error> {
+        let grant = self.trust()?.live_grant(&self.key())?;
+        let body = Body::Notice(Notice { revocation: revocation.clone() });
+        let notice = grant.map(|grant| self.sign(grant.id, body)).transpose()?;
+        self.keep_with(revocation.clone(), notice).map(drop)
+    }
+
+    /// For a store that is to replace that of `old`. The secrets are erased, so nothing could sign these again.
+    #[doc(hidden)]
+    pub fn carry_over_held_back(&self, old: &Device) -> Result<(), Error> {
+        let theirs = old.0.held_back.0.lock().clone();
+        if !theirs.is_empty() {
+            self.store().write_note(FILE, &theirs)?;
+            *self.0.held_back.0.lock() = theirs;
+        }
+        Ok(())
     }
 
     /// Call it when a peer has vouched for the whole store. One peer is not enough, since the first is most often the

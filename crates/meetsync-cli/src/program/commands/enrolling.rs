@@ -5,10 +5,10 @@ use std::io::{self, IsTerminal};
 use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::{Basis, Body, Key, Role, Scope};
-use meetsync::ticket::{Nickname, Request, WholeRequest};
+use meetsync::ticket::{Nickname, Request};
 use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
-use meetsync_cli::folder::{EarlierKey, Names};
+use meetsync_cli::folder::Names;
 use serde_json::json;
 
 use super::settling::Dispute;
@@ -20,6 +20,8 @@ use crate::input;
 /// What is known here of the key that a device had before it asked to be rescued.
 struct OldKey {
     key: Key,
+    /// The key that has its device's nickname.
+    named: Key,
     standing: Standing,
     enrolled: Option<ChainLink>,
     /// Those of all its enrollments. A thief above it can have added wider ones.
@@ -37,10 +39,9 @@ impl OldKey {
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let whole = input::request(&args.request)?;
-    let succession = whole.succession().cloned();
-    let WholeRequest { request, label, .. } = whole;
-    let old = check(context, &request, args)?;
-    check_team(context, args, &request, old.as_ref())?;
+    let (request, succession) = (&whole.request, whole.succession());
+    let old = check(context, request, args)?;
+    check_team(context, args, request, old.as_ref())?;
     let (key, names) = (request.consent.key, context.folder.names()?);
     // A thief can call any key its successor. So a nickname, or a place in a team, goes only to a key that has signed
     // for that too, and is new: an old request may be shown again.
@@ -49,8 +50,8 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let inherits = is_new && succession.is_some();
     // The admin can say what the new key has not.
     let giver =
-        earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.key)));
-    let name = choose_name(context, &names, args, &request, giver)?;
+        earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.named)));
+    let name = choose_name(context, &names, args, request, giver)?;
 
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
     let was = old.as_ref().and_then(|old| old.enrolled.as_ref());
@@ -72,12 +73,12 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         }
     }
     let joins = team_to_join(context, args, key, old.as_ref())?;
-    let label = args.label.clone().or(label).or_else(|| succession.as_ref().and(was)?.label.clone());
+    let label = args.label.clone().or(whole.label.clone()).or_else(|| succession.and(was)?.label.clone());
     let even_if_stale = args.even_if_stale;
     // A revocation or a removal may come while the admin compares the keys.
     let confirm = |terms: &EnrollRequest| {
         context.output.confirm(&question(&context.names(), terms, name.as_ref(), joins.as_deref()))?;
-        check(context, &request, args)?;
+        check(context, request, args)?;
         match team_to_join(context, args, key, old.as_ref())? {
             Some(now) if joins.as_ref() != Some(&now) => Err(Failure::usage(
                 "the team's roster has left this device out meanwhile, so nothing was signed; run this again",
@@ -104,10 +105,8 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         if !args.yes {
             confirm(&request)?;
         }
-        if let Some(old) = earlier {
-            let sealed_revocation =
-                succession.and_then(|signed| signed.sealed_revocation).unwrap_or_default();
-            context.folder.write_earlier_key(&key, &EarlierKey { key: old.key, sealed_revocation })?;
+        if is_new && (old.is_some() || whole.sealed_others.is_some()) {
+            context.folder.keep_request(&whole)?;
         }
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
@@ -195,7 +194,8 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     }
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
     let scopes = explanation.chains.iter().filter_map(|chain| Some(chain.links.last()?.scope.clone()));
-    Ok(Some(OldKey { key: old, standing: explanation.standing, enrolled, scopes: scopes.collect() }))
+    let named = context.folder.holder_of_nickname(old)?;
+    Ok(Some(OldKey { key: old, named, standing: explanation.standing, enrolled, scopes: scopes.collect() }))
 }
 
 /// An admin's default scope, `inherited` or else the sponsor's `own`, must lie within every one that the old key had.
@@ -334,7 +334,7 @@ fn choose_name(
     request: &Request,
     old: Option<&OldKey>,
 ) -> Result<Option<Nickname>> {
-    let (key, inherited) = (request.consent.key, old.and_then(|old| names.of(&old.key)));
+    let (key, inherited) = (request.consent.key, old.and_then(|old| names.of(&old.named)));
     if let Some(name) = args.name.as_ref().filter(|name| Some(*name) != inherited) {
         return naming::refuse_if_taken(names, name, key).map(|()| Some(name.clone()));
     }

@@ -20,6 +20,9 @@ use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
+/// Of the keys of earlier requests. The request must still fit a QR code.
+const MAX_OTHERS_ENTRUSTED: usize = 4;
+
 pub fn join(context: &Context, args: &Join) -> Result<Exit> {
     let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
     let charter = invitation.charter()?;
@@ -92,9 +95,18 @@ fn first_request(
     // `meetsync key` may have made it, so that others could name it as a guardian.
     let is_unused = folder.is_fresh() && folder.credentials()?.is_none();
     let mut made = request(&*current)?;
-    if !is_unused && !is_repeated(context, &made)? {
+    let last = folder.last_request()?.filter(|last| last.request.consent.key == current.key());
+    if let Some(last) = last.as_ref().filter(|last| last.request.consent == made.request.consent) {
+        // A request that was lost can be shown again.
+        made.sealed_others = last.sealed_others.clone();
+    } else if !is_unused {
         let new = own_key::new_secret()?;
         made = request(&new)?;
+        // Nothing shows here whether the sponsor is trusted. But a key that has never had a store has done nothing.
+        let is_root = charter.as_charter().is_some_and(|charter| charter.roots.contains(&current.key()));
+        if last.is_some() && folder.is_fresh() && !is_root {
+            made.entrust_others(&[&*current], SystemClock.date())?;
+        }
         folder.replace_secret(&new)?;
         folder.mark_fresh()?;
         tell_of_new_key(context, current.key());
@@ -166,9 +178,12 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         }
         (None, Some(old)) => {
             made.sign_rescue(&*old, &*signer)?;
-            if may_entrust(context, old.key(), invitation.sponsor)? {
+            if was_admin(context, old.key())? {
+                made.mark_as_admins();
+            } else if may_entrust(context, old.key(), invitation.sponsor)? {
                 made.entrust_revocation(&*old, SystemClock.date())?;
             }
+            entrust_others(context, &mut made, old.key())?;
         }
         (None, None) => {}
     }
@@ -177,6 +192,19 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         restart_daemon(context, key)?;
     }
     Ok(made)
+}
+
+/// The device may have made other requests since it had `old`, and not have heard that they were granted.
+fn entrust_others(context: &Context, made: &mut WholeRequest, old: Key) -> Result<()> {
+    let mut others = Vec::new();
+    for key in context.folder.retired_keys()? {
+        if ![old, made.request.consent.key].contains(&key) && may_entrust(context, key, made.request.sponsor)?
+        {
+            others.extend(context.folder.retired_signer_without_asking(&key));
+        }
+    }
+    let others: Vec<_> = others.iter().take(MAX_OTHERS_ENTRUSTED).map(|signer| &**signer).collect();
+    Ok(made.entrust_others(&others, SystemClock.date())?)
 }
 
 /// Whether the `sponsor` is to get the revocation of `old`. Anyone can make an invitation.
@@ -205,11 +233,6 @@ fn what_becomes_of(context: &Context, old: Key) -> Result<&'static str> {
 
 fn is_root(credentials: &Credentials, key: &Key) -> bool {
     credentials.charter.as_charter().is_some_and(|charter| charter.roots.contains(key))
-}
-
-/// Whether the key has given this very consent before. A request that was lost can then be shown again.
-fn is_repeated(context: &Context, made: &WholeRequest) -> Result<bool> {
-    Ok(context.folder.last_request()?.is_some_and(|last| last.request.consent == made.request.consent))
 }
 
 fn tell_of_new_key(context: &Context, old: Key) {

@@ -8,6 +8,7 @@
 mod console;
 mod descriptors;
 mod directory;
+mod earlier_keys;
 mod embedded;
 mod following;
 mod kiss;

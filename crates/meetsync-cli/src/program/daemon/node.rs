@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::console::Console;
+use super::earlier_keys::{self, Ending};
 use super::meetings::Meetings;
 use super::metrics::Metrics;
 use super::peers::PeerFinder;
@@ -41,6 +42,7 @@ pub struct Node {
     pub folder: DeviceFolder,
     /// What the credentials file holds.
     credentials: Mutex<Credentials>,
+    ending: Mutex<Ending>,
     changes: watch::Sender<()>,
     stopping: watch::Sender<bool>,
 }
@@ -76,6 +78,7 @@ impl Node {
             restarts: AtomicBool::new(false),
             folder: folder.clone(),
             credentials: Mutex::new(credentials),
+            ending: Mutex::default(),
             changes,
             stopping: watch::Sender::new(false),
         };
@@ -109,6 +112,18 @@ impl Node {
         if let Err(error) = self.try_keep_credentials() {
             tracing::warn!(%error, "could not bring the credentials up to date");
         }
+        self.end_earlier_keys();
+    }
+
+    /// Those of other devices, which this one has enrolled.
+    pub fn end_earlier_keys(&self) {
+        if let Err(error) = earlier_keys::end_those_of_revoked_keys(self, &mut self.ending.lock()) {
+            tracing::warn!(%error, "could not end the earlier keys of a revoked device, and will try again");
+        }
+    }
+
+    pub fn has_earlier_keys_to_end(&self) -> bool {
+        self.ending.lock().is_put_off
     }
 
     pub fn has_unkept_secret(&self) -> bool {

@@ -164,11 +164,40 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<Vec<(Roster, Date)
             while let Some(listing) = next.filter(|listing| listing.version >= lowest) {
                 if seen.insert((listing.version, listing.members)) {
                     let fact = trust.view().read(listing.at)?.fact;
-                    rosters.extend(fact.as_roster().map(|roster| (roster.clone(), fact.date())));
+                    if let Some(roster) = fact.as_roster()
+                        && !would_undo_a_removal(trust, chain, roster)?
+                    {
+                        rosters.push((roster.clone(), fact.date()));
+                    }
                 }
                 next = scan.next_listing()?;
             }
         }
     }
     Ok(rosters)
+}
+
+/// Whether a roster under a cut-off `chain` lists a key that a later one, which fell with it, had dropped. Whoever
+/// revoked the leaver was not shown that the key would come back. It is copied all the same if it drops a member of
+/// the roster in force, or the leaver's thief could undo that removal by signing anything.
+fn would_undo_a_removal(trust: &Trust, chain: &Subtree, roster: &Roster) -> Result<bool, Error> {
+    let Some(leaver) = trust.first_revoked(chain)?.map(|at| chain[at]) else { return Ok(false) };
+    let in_force = trust.apparent_roster(&roster.team)?.map(|one| one.members).unwrap_or_default();
+    if in_force.iter().any(|key| !roster.lists(key)) {
+        return Ok(false);
+    }
+    let mut scan = trust.view().rosters(&roster.team)?;
+    while let Some(signer) = scan.next_chain()? {
+        // Any other key that is revoked was a thief's.
+        if signer.contains(&leaver)
+            && trust.is_live(&signer.iter().copied().filter(|key| *key != leaver).collect::<Subtree>())?
+            && let Some(last) = scan.next_listing()?.filter(|last| last.version > roster.version)
+        {
+            let (last, _) = trust.view().roster_at(last.at)?;
+            if roster.members.iter().any(|key| !last.lists(key) && !in_force.contains(key)) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }

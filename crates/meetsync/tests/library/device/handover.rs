@@ -665,6 +665,32 @@ fn what_a_device_signed_before_it_heard_of_its_new_chain_outlasts_the_leaver() {
 }
 
 #[test]
+fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
+    let (region, team) = (Region::new(), scope(TEAM));
+    let removal = [region.leaver.roster(TEAM, 3, &[&region.admin, &region.tablet])];
+    let (successor, admin) = hears_of_the_revocation_first(&region, |admin| drop(admin.add(&removal)));
+    for phone in [&admin, &successor] {
+        assert!(phone.is_trusted(&key("tablet")).unwrap());
+        assert!(!phone.is_allowed(&key("stolen"), &team).unwrap(), "the removal is undone");
+    }
+}
+
+#[test]
+fn a_later_roster_holds_back_no_late_copy_if_it_drops_nobody_or_the_copy_itself_drops_a_member() {
+    for is_a_removal in [false, true] {
+        let (mut region, team) = (Region::new(), scope(TEAM));
+        let dropped = region.root.enroll("dropped", Role::Device, TEAM);
+        let all = [&region.admin, &region.tablet, &region.stolen, &dropped];
+        let later = [region.leaver.roster(TEAM, 9, if is_a_removal { &[] } else { &all })];
+        let first = is_a_removal.then(|| region.root.roster(TEAM, 0, &[&dropped]));
+        region.facts.extend(first.into_iter().chain([dropped.enrollment()]));
+        let (successor, _) = hears_of_the_revocation_first(&region, |admin| drop(admin.add(&later)));
+        let allowed = ["tablet", "dropped"].map(|name| successor.is_allowed(&key(name), &team).unwrap());
+        assert_eq!(allowed, [true, false], "{is_a_removal}");
+    }
+}
+
+#[test]
 fn a_late_copy_brings_back_no_key_whose_revocation_was_cut_off_with_it() {
     let mut region = Region::new();
     // Only her notice would have carried this one.

@@ -39,7 +39,8 @@ pub async fn scan(State(node): State<Arc<Node>>, LimitedBody(bytes): LimitedBody
             && contents["inherits"] == true
         {
             // `enroll` moves this nickname to the new key, so the page must say so.
-            contents["old_name"] = json!(node.folder.names().unwrap_or_default().of(&old));
+            let named = node.folder.holder_of_nickname(old).unwrap_or(old);
+            contents["old_name"] = json!(node.folder.names().unwrap_or_default().of(&named));
         }
         (contents["kind"], contents["ticket"]) = (ticket::kind(&text).into(), text.as_str().into());
         Ok(contents)

@@ -1,15 +1,14 @@
 //! A device that is stolen before it hears of its new key still holds the old one, so its sponsor ends that too.
 
 use axum::extract::State;
-use meetsync::fact::{Fact, Key, Role};
-use meetsync::ticket::Succession;
+use meetsync::fact::{Fact, Key};
 use meetsync::{RevocationPlan, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, KeyQuery};
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer};
-use crate::daemon::Node;
+use crate::daemon::{self, Node};
 
 enum Means {
     Right(RevocationPlan),
@@ -38,7 +37,7 @@ pub async fn end_earlier_keys(
         for (_, means) in find(node, key)?.into_iter().filter(|(old, _)| keys.contains(old)) {
             match means {
                 Some(Means::Right(plan)) => drop(node.device.revoke(&plan, Vec::new())?),
-                Some(Means::Entrusted(revocation)) => drop(node.device.add_facts(&[revocation])?),
+                Some(Means::Entrusted(revocation)) => node.device.release_entrusted(&revocation)?,
                 None => {}
             }
         }
@@ -57,22 +56,10 @@ fn list(node: &Node, key: Key) -> Result<EarlierKeys, ApiError> {
 
 fn find(node: &Node, key: Key) -> Result<Vec<(Key, Option<Means>)>, ApiError> {
     let mut found = Vec::new();
-    for old in node.folder.earlier_keys(key).map_err(|error| ErrorCode::Failed.because(error))? {
-        let known = node.device.explain(&old.key, None)?;
-        // A handover may yet bring a cut-off key back.
-        if !matches!(known.standing, Standing::Trusted | Standing::CutOff) {
-            continue;
-        }
-        // Its device may have erased it long ago, and its team would fall. So a person must name it.
-        let is_admin =
-            known.chains.iter().filter_map(|chain| chain.links.last()).any(|own| own.role == Role::Admin);
+    for old in daemon::earlier_keys::of(node, key).map_err(|error| ErrorCode::Failed.because(error))? {
         let right = node.device.plan_revocation(old.key).ok().filter(|plan| plan.cosignatures_needed == 0);
-        let entrusted =
-            || Succession::open(&old.sealed_revocation, &*node.signer, &old.key).map(Means::Entrusted);
-        let means = right.map(Means::Right).or_else(entrusted).filter(|_| !is_admin);
-        if means.is_some() || known.standing == Standing::Trusted {
-            found.push((old.key, means));
-        }
+        let means = right.map(Means::Right).or(old.entrusted.map(Means::Entrusted));
+        found.push((old.key, means.filter(|_| !old.is_admin)));
     }
     Ok(found)
 }

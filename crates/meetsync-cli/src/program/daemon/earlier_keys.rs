@@ -1,0 +1,76 @@
+//! A device that is stolen before it hears of its new key still holds its earlier ones. Only the sponsor of the new key
+//! knows those, so it ends them once that key is revoked, wherever that was done.
+
+use std::collections::HashSet;
+
+use meetsync::Standing;
+use meetsync::fact::{Fact, Key, Role};
+use meetsync_admin::DeviceExt;
+use meetsync_cli::FolderError;
+
+use super::Node;
+
+/// One that is not revoked.
+pub struct EarlierKey {
+    pub key: Key,
+    /// Its device may have erased it long ago, and its team would fall. So a person must name it.
+    pub is_admin: bool,
+    /// Its revocation of itself.
+    pub entrusted: Option<Fact>,
+}
+
+#[derive(Default)]
+pub struct Ending {
+    /// The revoked keys whose earlier ones have been dealt with.
+    done: HashSet<Key>,
+    pub is_put_off: bool,
+}
+
+pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
+    let (mut found, mut seen, mut to_read) = (Vec::new(), HashSet::from([key, node.device.key()]), vec![key]);
+    while let Some(later) = to_read.pop() {
+        let Some(whole) = node.folder.kept_request(later)? else { continue };
+        let (entrusted, old) =
+            (whole.entrusted(&*node.signer), whole.request.rescue.as_ref().map(|one| one.old));
+        for key in old.into_iter().chain(entrusted.iter().map(Fact::author)).filter(|key| seen.insert(*key)) {
+            to_read.push(key);
+            let known = node.device.explain(&key, None)?;
+            // One that is unknown may be enrolled elsewhere, and a handover may bring back one that is cut off.
+            if known.standing == Standing::Revoked {
+                continue;
+            }
+            let is_admin = (Some(key) == old && whole.succession().is_some_and(|said| said.was_admin))
+                || known
+                    .chains
+                    .iter()
+                    .filter_map(|chain| chain.links.last())
+                    .any(|own| own.role == Role::Admin);
+            let entrusted = entrusted.iter().find(|fact| fact.author() == key).cloned();
+            found.push(EarlierKey { key, is_admin, entrusted });
+        }
+    }
+    Ok(found)
+}
+
+/// Nobody is asked, so it uses only what the device itself has entrusted. It waits while this device is stale, since
+/// a meeting may show that a key was made an admin's.
+pub fn end_those_of_revoked_keys(node: &Node, ending: &mut Ending) -> Result<(), FolderError> {
+    ending.is_put_off = true;
+    for key in node.folder.keys_with_kept_requests()? {
+        if ending.done.contains(&key) || node.device.inspect()?.standing(&key)? != Standing::Revoked {
+            continue;
+        }
+        for revocation in
+            of(node, key)?.into_iter().filter(|old| !old.is_admin).filter_map(|old| old.entrusted)
+        {
+            if node.device.status()?.stale.is_some() {
+                return Ok(());
+            }
+            node.device.release_entrusted(&revocation)?;
+            tracing::info!("revoked {:.8}, an earlier key of the revoked {key:.8}", revocation.author());
+        }
+        ending.done.insert(key);
+    }
+    ending.is_put_off = false;
+    Ok(())
+}

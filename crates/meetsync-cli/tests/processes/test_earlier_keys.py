@@ -1,0 +1,127 @@
+"""A tablet asks for a new key, and is stolen before it hears of it. It still holds every key that it has had."""
+
+import unittest
+
+from support import ProcessTest
+
+
+def ask(device, sponsor):
+    return device.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+
+
+def enroll(sponsor, request, *options):
+    return sponsor.ok("enroll", request, "--even-if-stale", "--yes", *options)
+
+
+class EarlierKeys(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+        self.alma, self.sol = (self.root.sponsor(name, "--role", "admin") for name in ("alma", "sol"))
+        self.gather()
+        self.tablet = self.alma.sponsor("tablet")
+        self.old = self.tablet.key
+
+    def gather(self, *others):
+        for device in (self.alma, self.sol, *others) * 2:
+            device.run("meet", self.root.address)
+
+    def move_to(self, sponsor, *options):
+        enroll(sponsor, ask(self.tablet, sponsor), *options)
+        return self.tablet.key
+
+    def assert_revoked(self, *keys):
+        self.gather()
+        self.assertEqual([self.root.standing(key) for key in keys], ["revoked"] * len(keys))
+
+    def test_one_that_its_sponsor_has_not_heard_of(self):
+        self.tablet.meet(self.alma.serve())
+        self.sol.ok("revoke", self.move_to(self.sol), "--yes")
+        self.assert_revoked(self.old)
+
+    def test_one_that_is_cut_off_and_that_a_handover_could_bring_back(self):
+        self.gather(self.tablet)
+        self.root.ok("revoke", "alma", "--yes")
+        self.gather(self.tablet)
+        self.sol.ok("revoke", self.move_to(self.sol), "--yes")
+        self.assert_revoked(self.old)
+
+    def test_one_that_only_its_device_knows_as_an_admins_is_only_named(self):
+        self.gather(self.tablet)
+        invitation = self.root.ok("invite")["invitation"]
+        request = self.tablet.ok("join", invitation, "--keep-key", "--even-if-stale", "--yes")["request"]
+        enroll(self.root, request, "--role", "admin", "--even-if-known")
+        self.tablet.meet(self.root)
+        ben = self.tablet.sponsor("ben")
+        self.tablet.meet(self.root)
+        self.assertEqual(self.alma.ok("revoke", self.move_to(self.alma), "--yes")["not_revoked"], [self.old])
+        self.gather()
+        self.assertEqual(self.root.standing(ben.key), "trusted")
+
+    def test_that_of_an_earlier_request_to_another_sponsor(self):
+        self.gather(self.tablet)
+        keys = [self.move_to(self.alma), self.move_to(self.sol)]
+        self.sol.ok("revoke", keys[-1], "--yes")
+        self.assert_revoked(self.old, *keys)
+
+    def test_the_nickname_follows_a_second_request_to_one_sponsor(self):
+        self.gather(self.tablet)
+        first = self.move_to(self.alma)
+        ask(self.tablet, self.sol)
+        second = self.move_to(self.alma)
+        self.alma.ok("revoke", "tablet", "--yes")
+        self.assert_revoked(self.old, first, second)
+
+    def test_a_newcomer_that_answered_two_invitations(self):
+        self.tablet = self.device("newcomer")
+        keys = [self.move_to(self.alma), self.move_to(self.sol)]
+        self.sol.ok("revoke", keys[-1], "--yes")
+        self.assert_revoked(*keys)
+
+    def test_revoking_a_superfluous_key_spares_the_later_one(self):
+        self.gather(self.tablet)
+        first, second = self.move_to(self.alma), self.move_to(self.sol)
+        self.alma.ok("revoke", first, "--yes")
+        self.gather()
+        self.assertEqual(self.root.standing(second), "trusted")
+
+    def test_nothing_is_ended_while_the_new_key_stands(self):
+        self.gather(self.tablet)
+        keys = [self.old, self.move_to(self.alma), self.move_to(self.sol)]
+        self.gather()
+        self.assertEqual([self.root.standing(key) for key in keys], ["trusted"] * 3)
+
+    def test_a_sponsor_who_hears_by_a_bundle_ends_it_only_after_a_meeting(self):
+        self.gather(self.tablet)
+        new = self.move_to(self.sol)
+        self.gather()
+        self.root.ok("revoke", new, "--yes")
+        self.sol.serve().ok("import", self.root.ok("export", "--urgent", "--key", new)["bundle"])
+        self.assertEqual(self.sol.standing(self.old), "trusted")
+        self.assert_revoked(self.old)
+
+    def test_an_admins_is_never_ended_unasked(self):
+        self.tablet = self.alma
+        old, new = self.alma.key, self.move_to(self.sol)
+        self.gather()
+        self.root.ok("revoke", new, "--yes")
+        self.gather()
+        self.assertEqual(self.root.standing(old), "trusted")
+
+
+class ProvisionedWhileMoving(ProcessTest):
+    def test_the_old_keys_revocation_outlasts_a_provision(self):
+        root = self.founder().serve()
+        tablet = root.sponsor("tablet")
+        tablet.meet(root)
+        old = tablet.key
+        tablet.ok("accept", enroll(root, ask(tablet, root))["welcome"])
+        root.ok("snapshot", self.home / "stick")
+        tablet.ok("provision", self.home / "stick")
+        for _ in range(2):
+            tablet.meet(root)
+        self.assertEqual(root.standing(old), "revoked")
+
+
+if __name__ == "__main__":
+    unittest.main()
