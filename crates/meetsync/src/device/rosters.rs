@@ -5,7 +5,7 @@ use itertools::Itertools;
 
 use super::{CallerError, Device, Error, WhenStale};
 use crate::fact::{Basis, Body, Fact, FactId, Key, Roster, Scope};
-use crate::trust::{Grant, RosterToEdit, Trust, readmission};
+use crate::trust::{Grant, RosterToEdit, Trust, edited, readmission};
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
 const MAX_TRIES: usize = 8;
@@ -88,9 +88,10 @@ impl Device {
         let fact = self.sign(via.id, Body::Roster(Roster::new(team.clone(), version, members.to_vec())))?;
         let rosters = [vec![fact.clone()], self.copies_of_roster(&fact, &via)?].concat();
         // Without a basis, the caller may never have seen the removal that it undoes.
-        let readmission = if basis.is_some() { self.readmission(team, &via, members)? } else { None };
+        let notes =
+            if basis.is_some() { self.notes_on_edit(team, &via, version, members)? } else { Vec::new() };
         let mut facts = Vec::new();
-        for (body, via) in readmission.iter().cartesian_product(rosters.iter().filter_map(Fact::via)) {
+        for (body, via) in notes.iter().cartesian_product(rosters.iter().filter_map(Fact::via)) {
             facts.push(self.sign(via, body.clone())?);
         }
         facts.extend(rosters);
@@ -120,12 +121,21 @@ impl Device {
         self.store().read_note(PAST_A_FALL).unwrap_or_default()
     }
 
-    /// What says that an edit puts back knowingly those whom another admin has dropped, if it puts back any.
-    fn readmission(&self, team: &Scope, via: &Grant, members: &[Key]) -> Result<Option<Body>, Error> {
-        let trust = self.trust()?;
-        let Some(edited) = trust.apparent_roster(team)? else { return Ok(None) };
-        let keys = trust.would_bring_back(team, &edited, &via.subtree(), members)?;
-        Ok((!keys.is_empty()).then(|| readmission::body(team, edited.version, &keys)))
+    /// What the rosters alone would not show of an edit: whom it puts back knowingly, and what another's roster listed.
+    fn notes_on_edit(
+        &self,
+        team: &Scope,
+        via: &Grant,
+        version: u64,
+        members: &[Key],
+    ) -> Result<Vec<Body>, Error> {
+        let (trust, signer) = (self.trust()?, via.subtree());
+        let Some(old) = trust.apparent_roster(team)? else { return Ok(Vec::new()) };
+        let put_back = trust.would_bring_back(team, &old, &signer, members)?;
+        let listed = trust.to_note_as_edited(team, &old, &signer, members)?;
+        let put_back = (!put_back.is_empty()).then(|| readmission::body(team, old.version, &put_back));
+        let listed = (!listed.is_empty()).then(|| edited::body(team, version, &listed));
+        Ok(put_back.into_iter().chain(listed).collect())
     }
 
     fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {

@@ -21,7 +21,8 @@ const MAX_TEAMS: usize = 128;
 pub struct Memos {
     pub rosters: Cache<Scope, Box<Search>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
-    /// The same for the unsettled conflicts: teams with no conflict, and with one live signer at most.
+    /// The same for the unsettled conflicts: teams with no conflict, and with one live signer at most, who has edited no
+    /// other's roster.
     pub undisputed: Mutex<Option<ConflictFreeRanges>>,
 }
 

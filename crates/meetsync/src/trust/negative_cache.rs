@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 
-use super::Trust;
 use super::memo::{ConflictFreeRanges, LogPoint, WORTH_KEEPING};
+use super::{Trust, edited};
 use crate::fact::Scope;
 use crate::store::Result;
 
@@ -115,8 +115,11 @@ impl Trust<'_> {
             ranges: BTreeMap::new(),
         });
         for record in self.view.records_from(conflict_free.as_of.end) {
-            if let Some(roster) = record?.fact.as_roster() {
+            let fact = record?.fact;
+            if let Some(roster) = fact.as_roster() {
                 conflict_free.invalidate(&roster.team);
+            } else if let Some((team, ..)) = edited::parse(&fact) {
+                conflict_free.invalidate(&team);
             }
         }
         Ok(ConflictFreeRanges { as_of: LogPoint::of(&self.view), ..conflict_free })

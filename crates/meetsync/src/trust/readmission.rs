@@ -10,13 +10,17 @@ use crate::store::{Result, Subtree};
 
 const KIND: u8 = 6;
 /// An honest admin has far fewer notices and facts of this kind.
-const MAX_READ: usize = 16 * 1024;
+pub const MAX_READ: usize = 16 * 1024;
 
 /// `edited` is the version that she saw, and that lacks the `keys`. They are in order.
 pub fn body(team: &Scope, edited: u64, keys: &[Key]) -> Body {
-    let mut bytes = [team.as_str().as_bytes(), &[0], &edited.to_be_bytes()].concat();
+    Body::Unknown { kind: KIND, bytes: encode(team, edited, keys) }
+}
+
+pub fn encode(team: &Scope, version: u64, keys: &[Key]) -> Vec<u8> {
+    let mut bytes = [team.as_str().as_bytes(), &[0], &version.to_be_bytes()].concat();
     bytes.extend(keys.iter().flat_map(|key| key.0));
-    Body::Unknown { kind: KIND, bytes }
+    bytes
 }
 
 /// Visits each time that the last key of `signer` has put members back in `team`: the version edited, and the keys.
@@ -36,8 +40,13 @@ pub fn visit(
 
 fn parse(fact: &Fact, team: &Scope) -> Option<(u64, Vec<Key>)> {
     let Body::Unknown { kind: KIND, bytes } = fact.body() else { return None };
-    let (edited, keys) =
-        bytes.strip_prefix(team.as_str().as_bytes())?.strip_prefix(&[0])?.split_first_chunk()?;
+    decode(bytes).filter(|(named, ..)| named == team).map(|(_, edited, keys)| (edited, keys))
+}
+
+pub fn decode(bytes: &[u8]) -> Option<(Scope, u64, Vec<Key>)> {
+    let (team, rest) = bytes.split_at(bytes.iter().position(|byte| *byte == 0)?);
+    let (version, keys) = rest[1..].split_first_chunk()?;
     let (keys, []) = keys.as_chunks() else { return None };
-    Some((u64::from_be_bytes(*edited), keys.iter().copied().map(Key).collect()))
+    let team = str::from_utf8(team).ok()?.parse().ok()?;
+    Some((team, u64::from_be_bytes(*version), keys.iter().copied().map(Key).collect()))
 }

@@ -1,11 +1,12 @@
 //! Removals that a higher version has undone. A roster does not name the one that it was made from, so whoever lists
 //! a dropped member again is taken not to have seen the removal, unless her own facts show that she had.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
 
+use super::edited::Edits;
 use super::signers::LiveSigners;
 use super::{Conflict, InForce, Trust, readmission};
 use crate::fact::{Key, Scope};
@@ -25,12 +26,18 @@ struct Version {
     rosters: Rosters,
     /// The members that each of them lists.
     lists: Vec<Vec<Key>>,
+    /// The keys that its signers [say](super::edited) they dropped.
+    dropped: Vec<Key>,
+    /// Those that they say they only kept.
+    kept: Vec<Key>,
 }
 
 /// The version from which on a member is always listed.
 struct Comeback {
     version: u64,
     signers: Vec<Subtree>,
+    /// These came back earlier, in a roster that is cut off. So they were not its signers' choice.
+    kept: Vec<Key>,
 }
 
 /// A member who was dropped, and is listed again.
@@ -42,10 +49,11 @@ struct Undone {
 
 impl Trust<'_> {
     /// The highest version that dropped members whom the roster in force lists, as a conflict.
-    pub(super) fn undone_removal(&self, team: &Scope) -> Result<Option<Conflict>> {
+    pub(super) fn undone_removal(&self, team: &Scope, edits: &mut Edits) -> Result<Option<Conflict>> {
         let Some(in_force) = self.apparent_roster(team)? else { return Ok(None) };
         // Most teams' later versions are all one admin's. They are read only if there is something to confirm.
-        let search = |skips| self.undone(team, in_force.version, in_force.members.clone(), None, skips);
+        let mut search =
+            |skips| self.undone(team, in_force.version, in_force.members.clone(), None, skips, edits);
         let undone = if search(true)?.is_empty() { Vec::new() } else { search(false)? };
         let Some(&Undone { dropped_in, .. }) = undone.first() else { return Ok(None) };
         let listings = self.window(self.view.rosters(team)?, dropped_in, 1)?.into_values().concat();
@@ -65,9 +73,33 @@ impl Trust<'_> {
         if added.is_empty() || signer.last() == Some(&in_force.signer) {
             return Ok(Vec::new());
         }
-        let comeback = Comeback { version: u64::MAX, signers: vec![signer.clone()] };
-        let undone = self.undone(team, in_force.version, added, Some(comeback), false)?;
+        let comeback = Comeback { version: u64::MAX, signers: vec![signer.clone()], kept: Vec::new() };
+        let undone =
+            self.undone(team, in_force.version, added, Some(comeback), false, &mut Edits::default())?;
         Ok(undone.iter().map(|one| one.key).sorted().dedup().collect())
+    }
+
+    /// The members of the roster in force of whom `signer` must [say](super::edited) so, if it makes `members` of it.
+    pub(crate) fn to_note_as_edited(
+        &self,
+        team: &Scope,
+        in_force: &InForce,
+        signer: &Subtree,
+        members: &[Key],
+    ) -> Result<Vec<Key>> {
+        // Its own roster, or one from above, is not cut off without the new one.
+        if signer.contains(&in_force.signer) {
+            return Ok(Vec::new());
+        }
+        let flagged =
+            self.undone_removal(team, &mut Edits::default())?.map(|one| one.brought_back).unwrap_or_default();
+        let members: HashSet<_> = members.iter().collect();
+        Ok(in_force
+            .members
+            .iter()
+            .copied()
+            .filter(|key| !members.contains(key) || lists(&flagged, key))
+            .collect())
     }
 
     /// Follows each of the `listed` keys down from the version `highest`, to the last roster that dropped it.
@@ -79,6 +111,7 @@ impl Trust<'_> {
         mut listed: Vec<Key>,
         comeback: Option<Comeback>,
         mut skips: bool,
+        edits: &mut Edits,
     ) -> Result<Vec<Undone>> {
         let (mut comeback, mut above) = (comeback.map(Rc::new), None::<Version>);
         let (mut lacking, mut undone) = (Vec::<(Key, Rc<Comeback>)>::new(), Vec::new());
@@ -87,18 +120,21 @@ impl Trust<'_> {
         let mut versions = self.versions_down_from(team, highest).peekable();
         while !(listed.is_empty() && lacking.is_empty()) {
             let next = versions.next().transpose()?;
-            if let (Some((_, these)), Some(Ok((_, lower)))) = (&next, versions.peek()) {
+            if let (Some((number, these)), Some(Ok((_, lower)))) = (&next, versions.peek()) {
                 skips &= these.len() == 1 && lower.iter().all(|(chain, _)| chain.last() == these[0].0.last());
-                if skips && lower.len() == 1 {
+                if skips && lower.len() == 1 && edits.keys(self, &these[0].0, team, *number)?.is_empty() {
                     continue;
                 }
                 skips = false;
             }
-            let version = next.map(|(number, rosters)| self.read_version(number, rosters)).transpose()?;
+            let version =
+                next.map(|(number, rosters)| self.read_version(team, number, rosters, edits)).transpose()?;
             if let Some(above) = above.take().filter(|_| !lacking.is_empty()) {
                 let cut_off = self.cut_off_list_before(team, &above, version.as_ref())?;
                 let was_dropped = |(key, _): &mut (Key, _)| {
-                    lists(&cut_off, key) || version.as_ref().is_some_and(|base| above.drops(key, base))
+                    lists(&above.dropped, key)
+                        || lists(&cut_off, key)
+                        || version.as_ref().is_some_and(|base| above.drops(key, base))
                 };
                 let dropped = lacking.extract_if(.., was_dropped);
                 undone.extend(dropped.map(|(key, comeback)| Undone {
@@ -114,7 +150,9 @@ impl Trust<'_> {
                 let is_chosen = settling_list.as_ref().is_some_and(|list| version.lists.contains(list));
                 lacking.extend(gone.filter(|_| !is_chosen).map(|key| (key, comeback.clone())));
             }
-            lacking.retain(|(key, comeback)| !version.lacks_by(key, &comeback.signers));
+            lacking.retain(|(key, comeback)| {
+                lists(&comeback.kept, key) || !version.lacks_by(key, &comeback.signers)
+            });
             comeback = Some(Rc::new(version.as_comeback()));
             settling_list = version.lists.iter().all_equal_value().ok().cloned().or(settling_list);
             above = Some(version);
@@ -149,10 +187,24 @@ impl Trust<'_> {
         Ok(held.and_then(|held| Some(held.fact.as_roster()?.members.clone())).unwrap_or_default())
     }
 
-    fn read_version(&self, number: u64, rosters: Rosters) -> Result<Version> {
-        let members =
-            |(_, listing): &(_, Listing)| self.view.roster_at(listing.at).map(|(one, _)| one.members);
-        Ok(Version { number, lists: rosters.iter().map(members).try_collect()?, rosters })
+    fn read_version(
+        &self,
+        team: &Scope,
+        number: u64,
+        rosters: Rosters,
+        edits: &mut Edits,
+    ) -> Result<Version> {
+        let (mut all, mut dropped, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+        for (chain, listing) in &rosters {
+            let members = self.view.roster_at(listing.at)?.0.members;
+            for key in edits.keys(self, chain, team, number)? {
+                if lists(&members, key) { &mut kept } else { &mut dropped }.push(*key);
+            }
+            all.push(members);
+        }
+        dropped.sort();
+        kept.sort();
+        Ok(Version { number, rosters, lists: all, dropped, kept })
     }
 
     fn versions_down_from(&self, team: &Scope, highest: u64) -> impl Iterator<Item = Result<(u64, Rosters)>> {
@@ -214,6 +266,7 @@ impl Version {
         Comeback {
             version: self.number,
             signers: self.rosters.iter().map(|(chain, _)| chain.clone()).collect(),
+            kept: self.kept.clone(),
         }
     }
 }

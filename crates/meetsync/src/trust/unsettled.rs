@@ -1,6 +1,7 @@
 //! The conflicts that still need an admin. A conflict is settled while a higher version is in force, unless
 //! that has only [overridden](super::overridden) it. An [undone](super::undone) removal counts as one.
 
+use super::edited::Edits;
 use super::negative_cache::Visit;
 use super::window::MAX_WINDOW;
 use super::{Conflict, ConflictCursor, Trust};
@@ -22,6 +23,7 @@ impl Trust<'_> {
         let first = only.max(from.map(|from| &from.team)).cloned().unwrap_or_default();
         let limit = limit.min(MAX_WINDOW - 1);
         let (mut conflicts, mut next, mut settled_teams) = (Vec::new(), None, 0);
+        let mut edits = Edits::default();
         self.visit_disputed(&first, |team| {
             if next.is_some() || only.is_some_and(|only| only != team) {
                 return Ok(Visit::Enough);
@@ -33,12 +35,12 @@ impl Trust<'_> {
             let mut highest = Vec::new();
             self.add_conflicts(team, u64::MAX, 1, &mut highest)?;
             let highest = highest.pop();
-            if highest.is_none() && !self.has_several_signers(team)? {
+            if highest.is_none() && !self.has_had_several_signers(team, &mut edits)? {
                 return Ok(Visit::NoConflict);
             }
             let top = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
             if self.highest_version(team)? > highest.as_ref().map(|conflict| conflict.version) {
-                match self.overridden_conflict(team, highest)? {
+                match self.overridden_conflict(team, highest, &mut edits)? {
                     Some(conflict) if conflict.version <= top => conflicts.push(conflict),
                     _ => settled_teams += 1,
                 }

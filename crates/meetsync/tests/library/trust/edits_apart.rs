@@ -91,7 +91,6 @@ fn admins_who_have_seen_each_others_edits_get_no_flag() {
 
 /// The admin who removed edits the roster that has undone it, past the flag. Its signer is then revoked.
 #[test]
-#[should_panic(expected = "undone in silence")] // Known issue: bug 31.
 fn a_removal_stays_flagged_when_its_admin_has_edited_a_roster_that_is_then_cut_off() {
     story(2179, true);
 }

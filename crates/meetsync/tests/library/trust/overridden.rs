@@ -272,8 +272,59 @@ fn a_removal_stays_flagged_when_the_roster_that_was_edited_is_cut_off() {
     assert_eq!(apart_before_a_revocation(true), [(3, vec![key("zoe")])]);
 }
 
+/// An earlier release does not say whom it drops, so these are also the facts of cora's adding zoe.
 #[test]
 #[should_panic(expected = "undone in silence")] // Known issue: bug 31.
 fn a_removal_is_flagged_where_no_earlier_roster_with_the_member_is_held() {
     assert!(!apart_before_a_revocation(false).is_empty(), "undone in silence");
+}
+
+/// Sam edits the roster in force among `held` to have these members. Returns what that adds.
+fn edit_by_sam(team: &Team, held: &[Fact], names: &[&str]) -> Vec<Fact> {
+    let sam = Phone::of(&team.sam).holding(&[team.alma.enrollment()]).holding(held);
+    let (basis, end) =
+        (sam.roster_to_edit(&scope(TEAM)).unwrap().basis, sam.arrivals(0, usize::MAX).unwrap().next);
+    sam.edit_roster(scope(TEAM), basis, None, names.iter().copied().map(key).collect(), SignAnyway).unwrap();
+    sam.arrivals(end, usize::MAX).unwrap().facts
+}
+
+#[test]
+fn a_removal_by_an_edit_is_flagged_where_no_earlier_roster_with_the_member_is_held() {
+    let team = Team::new();
+    let mut removal = edit_by_sam(&team, &[team.roster(&team.alma, 2, "ben zoe")], &["ben"]);
+    removal.push(team.root.revoke(&team.alma));
+    let coras = [team.roster(&team.cora, 3, "ben zoe ana"), team.roster(&team.cora, 4, "ben zoe ana dan")];
+    for coras in [&coras[..], &coras[1..]] {
+        assert_eq!(team.flagged(&[&removal, coras].concat()), [(3, vec![key("zoe")])]);
+    }
+
+    let cora = team.phone(&team.cora, &removal);
+    let basis = cora.roster_to_edit(&scope(TEAM)).unwrap().basis;
+    cora.edit_roster(scope(TEAM), basis, None, vec![key("ben"), key("zoe")], SignAnyway).unwrap();
+    assert_eq!(
+        team.flagged(&cora.arrivals(0, usize::MAX).unwrap().facts),
+        [],
+        "she has put her back knowingly"
+    );
+}
+
+/// His word comes last, when the team lies in a run of teams that is remembered as having nothing to flag.
+#[test]
+fn a_removal_stays_flagged_when_only_its_own_admins_rosters_are_left() {
+    let team = Team::new();
+    let (sam, ben) = (&team.sam, team.member("ben"));
+    let sams = [team.roster(sam, 1, "ben"), team.roster(sam, 2, "")];
+    let edit =
+        edit_by_sam(&team, &[&sams[..], &[team.roster(&team.alma, 3, "ben")]].concat(), &["ben", "ana"]);
+    let (rosters, word): (Vec<_>, Vec<_>) = edit.into_iter().partition(|fact| fact.as_roster().is_some());
+    let others = (0..400).map(|n| team.root.roster(&format!("{}{n}", ["a", "z"][n % 2]), 1, &[&ben]));
+    let later = [team.roster(sam, 5, "ben ana dan"), team.root.revoke(&team.alma)];
+    let phone = Phone::of(&team.root).holding(&[sam.enrollment()]).holding(&Vec::from_iter(others));
+    phone.add(&[&sams[..], &rosters, &later].concat());
+    let flagged = || phone.inspect().unwrap().unsettled_conflicts(None, None, 10).unwrap().conflicts;
+    assert_eq!(flagged().len(), 0);
+    phone.add(&word);
+    assert_eq!(flagged()[0].brought_back, [key("ben")]);
+    phone.add(&[team.roster(sam, 6, "ana dan"), team.roster(sam, 7, "ben ana dan")]);
+    assert_eq!(flagged().len(), 0, "now it is his choice");
 }

@@ -1,0 +1,50 @@
+//! The fact by which an admin says what another's roster listed when she edited it. That roster may be cut off later,
+//! and then nothing else shows that she [dropped](super::undone) a key, or that she only kept one that was flagged.
+//!
+//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::{Trust, readmission};
+use crate::fact::{Body, Fact, Key, Scope};
+use crate::store::address::notices_and_unknown;
+use crate::store::{Result, Subtree};
+
+const KIND: u8 = 7;
+
+/// `version` is that of her own roster. The `keys` are in order.
+pub fn body(team: &Scope, version: u64, keys: &[Key]) -> Body {
+    Body::Unknown { kind: KIND, bytes: readmission::encode(team, version, keys) }
+}
+
+pub fn parse(fact: &Fact) -> Option<(Scope, u64, Vec<Key>)> {
+    let Body::Unknown { kind: KIND, bytes } = fact.body() else { return None };
+    readmission::decode(bytes)
+}
+
+/// The keys, by the version that was signed.
+pub type KeysByVersion = BTreeMap<u64, Vec<Key>>;
+
+/// What has been read of these facts. They lie among an admin's notices, and she may sign for many teams.
+#[derive(Default)]
+pub struct Edits(HashMap<Subtree, BTreeMap<Scope, KeysByVersion>>);
+
+impl Edits {
+    pub fn of(&mut self, trust: &Trust, signer: &Subtree, team: &Scope) -> Result<Option<&KeysByVersion>> {
+        if !self.0.contains_key(signer) {
+            let mut teams = BTreeMap::<_, KeysByVersion>::new();
+            for item in trust.view().items(&notices_and_unknown(signer), readmission::MAX_READ)? {
+                if let Some((team, version, keys)) = parse(&trust.view().read(item.at)?.fact) {
+                    teams.entry(team).or_default().entry(version).or_default().extend(keys);
+                }
+            }
+            self.0.insert(signer.clone(), teams);
+        }
+        Ok(self.0[signer].get(team))
+    }
+
+    /// What the roster from which `signer` made `version` is said to have listed.
+    pub fn keys(&mut self, trust: &Trust, signer: &Subtree, team: &Scope, version: u64) -> Result<&[Key]> {
+        Ok(self.of(trust, signer, team)?.and_then(|edits| edits.get(&version)).map_or(&[], Vec::as_slice))
+    }
+}
