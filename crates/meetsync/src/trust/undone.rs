@@ -117,6 +117,7 @@ impl Trust<'_> {
         let (mut lacking, mut undone) = (Vec::<(Key, Rc<Comeback>)>::new(), Vec::new());
         // The list of the lowest version so far that is not in conflict.
         let mut settling_list = None;
+        let mut kept = HashSet::new();
         let mut versions = self.versions_down_from(team, highest).peekable();
         while !(listed.is_empty() && lacking.is_empty()) {
             let next = versions.next().transpose()?;
@@ -150,8 +151,10 @@ impl Trust<'_> {
                 let is_chosen = settling_list.as_ref().is_some_and(|list| version.lists.contains(list));
                 lacking.extend(gone.filter(|_| !is_chosen).map(|key| (key, comeback.clone())));
             }
+            // The word may be in a version that has another list too, and so lies below the comeback.
+            kept.extend(lacking.iter().map(|(key, _)| *key).filter(|key| lists(&version.kept, key)));
             lacking.retain(|(key, comeback)| {
-                lists(&comeback.kept, key) || !version.lacks_by(key, &comeback.signers)
+                kept.contains(key) || lists(&comeback.kept, key) || !version.lacks_by(key, &comeback.signers)
             });
             comeback = Some(Rc::new(version.as_comeback()));
             settling_list = version.lists.iter().all_equal_value().ok().cloned().or(settling_list);

@@ -94,3 +94,9 @@ fn admins_who_have_seen_each_others_edits_get_no_flag() {
 fn a_removal_stays_flagged_when_its_admin_has_edited_a_roster_that_is_then_cut_off() {
     story(2179, true);
 }
+
+/// He edits it in a version that then turns out to have another list too.
+#[test]
+fn and_when_that_edit_is_in_conflict() {
+    assert!([7437, 13531, 15794].into_iter().all(|seed| story(seed, true)));
+}
