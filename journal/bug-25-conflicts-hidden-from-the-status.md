@@ -26,3 +26,5 @@ A conflict between a team's admin and a deputy whom she enrolled stays flagged u
 
 ## The independent check
 The change was read, and its tests were run again. The replaced test still demands the empty page, and more of the status.
+
+A second check read the rule for a team's admin, and agrees that the stolen coordinator's case is forced: the facts are those of two honest admins.

@@ -78,8 +78,17 @@ The device gives it only to an admin whom it trusts, since anyone can make an in
 
 It costs about 260 characters more in a request, and a trusted admin whose invitation was answered can end the old key without enrolling the new one. Revoking a key that was enrolled by mistake ends the device's old key too, as the question says.
 
-**What is left:** only the folder that enrolled the new key knows the old one, so a revocation by a higher admin, by guardians elsewhere or through the bindings ends the new key alone. `revoking_it_elsewhere_than_at_its_sponsor_…` is expected to fail.
-The cure would be a new kind of fact that links the two keys, and was not tried. Nor is the key of an earlier request ended, if that was enrolled too and the device never heard of it.
+### Revoked elsewhere
+
+Only the folder that enrolled the new key knows the old one, so a revocation by a higher admin or by guardians ended the new key alone. Now the sponsor ends the earlier keys by itself when it hears of that (`daemon/earlier_keys.rs`).
+Nobody is asked, so it uses only revocations that the device has entrusted, none of a key that either side knows as an admin's, and none while it is stale. A new key that revokes itself counts too, or its thief could save the old one that way.
+
+`revoking_it_elsewhere_than_at_its_sponsor_…` has lost its mark, and is unchanged. `processes/test_earlier_keys.py` has the wait for a meeting, and what must not be ended. This mend has had no independent check.
+
+It costs a look at each kept request when facts arrive. Whoever can revoke the new key now ends the old one too. So a device that was put back to before its `join`, and goes on with the old key, needs a rescue once its unused new key is revoked.
+
+**What is left:** the old key stays trusted until the sponsor has heard, and for good if that is lost, cut off or an app. `test_one_whose_sponsor_never_hears_…` is expected to fail. Nor does revoking the old key end the new one.
+That is not forced. A fact that carries the revocation, sealed to each key above the sponsor, would narrow it, and was not tried.
 
 ## A restored admin
 
@@ -100,3 +109,13 @@ Those give a thief a yes after any move. This needs a promotion of the kind that
 One peer could be allowed for a store that has never left the mount in which it was made, as in that test. That was turned down, since every device in use has rebooted.
 
 `the_secret_opens_no_more_of_the_api_…` in `cli/console.rs` lists what the page may post, and now has `/v1/earlier-keys` too. It still compares the whole list.
+
+## A third independent check
+
+It ran real processes against the entrusted revocations and the two witnesses, and found bugs [115](bug-115-a-provision-loses-a-revocation.md), [116](bug-116-the-wrong-earlier-keys.md) and [117](bug-117-the-key-of-an-earlier-request.md).
+These held: a second `revoke` at the sponsor, after one elsewhere; and requests in both directions between this release and `d65c0dc`.
+
+The replaced tests are as strict. The rescue test has the same assertions after one more meeting, the console's list is still compared whole, and `test_neither_her_folder_…` is inherited unchanged.
+
+It agrees, by argument, that the restored admin is forced. Waiting for a root would pass `test_nor_does_her_second_peer`, but only because a root made that promotion. The same two worlds exist with any other promoter, and most devices would then never revoke.
+Leaving it all to the sponsor moves the same choice to a device that knows no more. Refusing `--keep-key` promotions would not undo those that exist, and any sponsor can promote a key with its old consent.

@@ -48,3 +48,5 @@ The device's own rosters since the fall are passed over only if the first of the
 
 `nor_does_a_backup_from_between_…` failed before, and has lost its mark. `only_the_store_that_signed_…` gives two stores the same facts in the same order.
 It costs `--team` for the remaining rescues of a team, if the store is restored or provisioned between them. The note keeps the latest 1,024 rosters.
+
+An independent check read this rule and ran its tests. A lost or missing note only makes a member count as dropped, and it found no way to put one back. The test lost only its mark.

@@ -42,9 +42,21 @@ By hand, with real daemons: a fact of kind 6 went through a device of `d65c0dc` 
 
 What is left:
 
-- If every earlier roster with the member is cut off, only a device that still holds the last of them raises the flag, as the two admins' own do until they compact. Elsewhere the facts are those of a new member. `a_removal_is_flagged_where_no_earlier_roster…` is expected to fail. Only a further fact with every removal would mend it, which was not tried.
+- If every earlier roster with the member is cut off, and the removal came without [its word](#when-the-edited-roster-is-cut-off), only a device that still holds the last of them raises the flag. That is a removal by an earlier release, by `sign_roster`, or by a first roster after a fall.
+  It is forced: elsewhere those are the very facts of a new member whom the other admin added, so a flag for one is a flag for both. `a_removal_is_flagged_where_no_earlier_roster…` is expected to fail.
 - A roster that repeats one of the lists in conflict settles it. Those are the very facts of an admin who chooses that list.
-- If the admin who removed edits the roster that undid it, past the flag, and its signer is then revoked, the flag goes: the live rosters are those of an admin who takes back his own removal. Seed 2179 is that, and is expected to fail. The seeds below it pass, and none above it was run. A way, not tried: take a member for inherited if the cut-off roster just before lists it.
+
+## When the edited roster is cut off
+
+Two cases were left, and both lacked the roster that had been edited. A removal looked like a member who was never there. And an admin who edited the roster that had undone his removal looked as if he had taken it back (seed 2179).
+
+So an edit of another's roster now says what that listed, in a fact of kind 7 (`trust/edited.rs`): the keys that it drops, and the flagged ones that it keeps. The first count as dropped, and the second are not the editor's choice. None is needed for his own roster or one from above him, which is not cut off without his.
+
+Seed 2179 has lost its mark. `a_removal_by_an_edit_is_flagged_…` is the other case with a real edit, and `…when_only_its_own_admins_rosters_are_left` has a team with one live signer.
+Seeds 7437, 13531 and 15794 broke the first form of the rule, in which the word counted only in a version without a conflict. They are a test now. SEEDS_RESULT
+With real daemons the fact went through a device of `d65c0dc`, all had one digest, and a device that joined after the revocation showed the flag.
+
+It costs a small fact with such an edit, which a handover does not copy later. `status` reads the notices of each admin whose teams it looks at, up to 16,384, once in a call. This mend has had no independent check.
 
 ## The independent check
 
@@ -57,3 +69,9 @@ The reproductions fail with the program of `d65c0dc`, and pass now.
 Of the replaced tests, the judge's `next_version` is as exact as it was. `racing.rs` let any one settled conflict be flagged. It now allows that only if a list lacks a member who is in force, or one key signed two.
 
 The flag that lapses after 64 versions, and the thief with an admin of its own making, now have tests in `overridden.rs` that are expected to fail. A repeated list has none: those are the very facts of an admin who chooses one list, which must settle a conflict.
+
+## A second independent check
+
+This was of the rule with kind 6. It found no case in which `skips` hides a flag, by reading, and ran the seeds above. A thief's 2,000 teams with two signers, and one with 6,000 versions, made `status` take 0.14 s in a test build.
+
+The last change to `racing.rs` allows more than before, as it must, and only lists that lack a member in force whom a lower roster has. It is as exact above the version in force. Below that it never demanded a flag, which `edits_apart.rs` does.

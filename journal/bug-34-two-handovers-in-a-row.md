@@ -25,3 +25,5 @@ A small fact for each chain of a key that is handed over, which stays after a co
 ## The independent check
 
 The reproduction fails with the program of `d65c0dc`, and passes now. Only the device's own signature makes a consent count, so counting cut-off ones gives a thief nothing. The consent that a compaction loses had a test that was expected to fail, and is kept now: `a_device_follows_although_its_only_consent…`. A roster that is signed after a handover could still be lost: see [bug 27](bug-27-roster-edit-undoes-a-removal.md#the-independent-check).
+
+A second check read the compaction's exception and ran the tests. Only the device's own consents are kept, so a thief can add none. The test lost only its mark.

@@ -32,3 +32,5 @@ A request of an earlier release looks just like a wrapped one. It is still enrol
 
 `a_thief_cannot_call_a_newcomers_request_its_own_rescue` failed before, and has lost its mark. `nor_can_it_put_its_own_key_…` and `a_rescue_by_an_earlier_release_…` are new.
 It costs about 90 characters in a request, and those options for a device that has not been upgraded. A sponsor of an earlier release can still be fooled.
+
+An independent check ran requests in both directions between this release and `d65c0dc`, and the tests of wrapped ones, and broke nothing. Two requests from one old key were [bug 117](bug-117-the-key-of-an-earlier-request.md).

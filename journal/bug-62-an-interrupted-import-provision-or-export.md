@@ -27,3 +27,9 @@ The killed export failed before too, and the last test fails if the checkpoint i
 
 One request and one small synced file for each part but the last. Each run still reads and hashes the parts that it passes over, and counts them as held already.
 After a repair or a compaction nothing is passed over until the store has gained a fact. Apps that post parts themselves must keep their own note.
+
+## The independent check
+
+An import was killed, the second copy removed, and the log overwritten in four places in turn or cut short. Each time the next import brought all ten revocations.
+`provision` was killed at each `fsync`, `fdatasync`, `unlinkat` and `renameat2`. No fact was lost, and the next command left no `store.new`. But the old store held more than facts: [bug 115](bug-115-a-provision-loses-a-revocation.md).
+The three tests lost only their marks, and one gained an assertion.

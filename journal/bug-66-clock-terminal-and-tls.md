@@ -21,3 +21,4 @@ A handshake asks at least twice. A configuration that an app builds itself asks 
 
 ## The independent check
 An escape in a name that was copied into the sheet is shown escaped too. The handshake was still open at that check.
+A second check broke its mend with two configurations on one thread: [bug 119](bug-119-a-question-for-another-connection.md). The held handshake's test lost only its mark.

@@ -27,3 +27,10 @@ These are the facts of a device that had followed in time, and then met nobody f
 A key that is cut off below a handed-over admin may come back by itself. So a stolen tablet must be revoked even then, and the old key of a rescued one comes back if it was not. A late roster wins by its version, like any that is delayed. A device that was handed over goes on looking through its own facts after each change, also once the leaver is revoked.
 
 What is left: a device that is compacted or wiped in between has nothing to copy, and its keys need a rescue.
+
+## The independent check
+
+With real daemons, a late copy undid the leaver's last removal: [bug 118](bug-118-a-late-copy-undoes-a-removal.md). A key that was revoked while it was cut off stayed revoked, and so did the old key of a rescued tablet.
+A key that the leaver had revoked after the takeover got a yes at first, since that revocation stayed behind. BUG13
+A late roster with a higher version outranks one that another admin signed after the fall. The devices that hold a cut-off roster flag that, and one that joins later does not: [bug 31](bug-31-a-removal-made-while-apart.md).
+Only the device's own facts are copied, so no thief's comes back. The replaced test is as strict: it still demands no yes for the subkey before a witness has spoken.

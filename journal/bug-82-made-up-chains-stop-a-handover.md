@@ -24,3 +24,7 @@ Two cases are left, and both are forced:
 
 - A thief who holds the very key that is handed over can consent to any number of successors, and a device below cannot tell the honest one. That key must be revoked, not handed over. `two_stolen_admins_get_a_bounded_number…` has the bound.
 - A leaver with over 4,096 revoked keys is not taken over. Those are the facts of the third flood in `a_stolen_leaver_cannot_hide_a_flood…`, whose copies would outlast the thief. The refusal names the cure, a rescue.
+
+## The independent check
+
+`Chains::of` has no bound but the sponsor's allowance. After 4,000 requests by a stolen sponsor to enroll one admin again, her `roster sign` took 0.03 s in a test build. The chains that are kept are bounded, and the tests of the bounds are unchanged.

@@ -21,3 +21,8 @@ Making that no wait for a complete meeting would trade it for a refusal in every
 ## What it cost
 
 Nothing. The denial is never a yes, and since [bug 81](bug-81-signed-before-the-new-chain-came.md) it also ends if the admin had not yet followed.
+
+## The independent check
+
+It agrees that no rule can give this device a yes. The test asks for less, though: a refusal would pass it. So its case is a choice, and not strictly forced: every no below a stolen admin would become a refusal until a complete meeting.
+The bug would remain even then, after a complete meeting with a witness that lacks the copies too, and that is forced.

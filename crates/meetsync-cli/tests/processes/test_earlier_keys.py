@@ -2,6 +2,7 @@
 
 import unittest
 
+from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -99,6 +100,14 @@ class EarlierKeys(ProcessTest):
         self.sol.serve().ok("import", self.root.ok("export", "--urgent", "--key", new)["bundle"])
         self.assertEqual(self.sol.standing(self.old), "trusted")
         self.assert_revoked(self.old)
+
+    @known_issue(28, "the old key is still trusted")
+    def test_one_whose_sponsor_never_hears_of_the_theft(self):
+        self.gather(self.tablet)
+        new = self.move_to(self.sol)
+        self.gather()
+        self.root.ok("revoke", new, "--yes")
+        self.assertNotEqual(self.root.standing(self.old), "trusted", "the old key is still trusted")
 
     def test_an_admins_is_never_ended_unasked(self):
         self.tablet = self.alma
