@@ -129,6 +129,10 @@ class Machine:
         trusted = [name for name, key in names.items() if hub.api().get("explain", key=key)["standing"] == "trusted"]
         own = [device for device in self.devices if device.name in trusted]
         for number in itertools.count():
+            # Two hubs in doubt can confirm each other, and must not do that only in the barrier that follows their statuses.
+            self.barrier(hub, hubs, f"met-{number}")
+            for peer in hubs:
+                self.meet_to_the_end(hub, peer)
             unconfirmed = self.barrier(hub, hubs, f"unconfirmed-{number}", [device.key for device in own if not device.is_confirmed()])
             witnesses = [name for name in trusted if names[name] not in unconfirmed]
             if not (waiting := [name for name, key in names.items() if key in unconfirmed and name not in provisioned]):
