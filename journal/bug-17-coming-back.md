@@ -110,6 +110,8 @@ A second check traced seeds 72001845 and 9000416. In both, a key confirms under 
 Seed 91001451 showed a false refusal: a key was answered for, and then refused as `unconfirmed` once it had been a witness itself. The operator had added its admin's enrollment during a meeting, so only the enrollment below counted as shown. The second word now follows the rule of [bug 14](bug-14-late-enrollments.md), that whoever held an enrollment held those above it. The seed is the test. Neither change has had a check of its own.
 A third check agrees with the new `CatchingUp`. With a fault planted that lets a witness of the same branch confirm, it and the old check fail the same 114 of 1,000 seeds. That check found [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md).
 
+A fourth read what the judges have changed for `Hearsay` and snapshots. One check of each judge was too wide, and [has been narrowed](bug-98-a-subtree-that-was-never-handed-back.md#the-independent-check). The recorder [did not allow for two hubs that confirm each other](bug-107-two-hubs-confirm-each-other.md).
+
 ## A fleet that refuses
 
 In the strict check's random faults, so many devices were wiped or restored that all the confirmed ones lay below one key. No meeting then confirmed the rest, and the last confirmed device had no witness and refused everything.

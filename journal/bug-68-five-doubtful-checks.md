@@ -93,3 +93,13 @@ Now the audit's own counts pick the set (`audited_trust`), so any set is found, 
 `test_audits.py` has thirty notices in doubt. Before, its honest audits took 9,053 tries each without a fit.
 
 The recorder also looked for words in the log that a put-off conversion no longer writes, so it could have tried an ended cursor again. It has the new words, which no run has needed yet.
+
+## A check of the last three sections
+
+They were read, and their histories and twelve real runs were judged.
+
+| where | verdict |
+| --- | --- |
+| `unread.py` | As strict for every fact that a client has read, except below a key that an unanswered request named. It may tie an unread fact to the wrong such request, since the record cannot tell. Only a compaction is excused |
+| `taken_unseen`, `seen_around` | It needs a meeting with that peer, and still leaves out what either side knew to be cut off. A fact that the peer got only after the meeting can pass, but only as one that may be pending after a repair |
+| `audited_trust` | It cannot be too wide: whatever set it picks is of the notices in doubt, and all the counts are then judged against that set |

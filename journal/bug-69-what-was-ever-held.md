@@ -33,3 +33,4 @@ Asking for more witnesses changes nothing, since the device may have been the on
 Nothing in the program. Not reached: the simulator still drops a device that lacks its own chain from the final agreement, and does not mind one that stops being caught up for no reason.
 
 An independent check agrees that the loss of every copy is forced, and that the simulator's check is stricter than before. The helper in `found/forgetting.rs` lost nothing, since the case that it no longer counts now fails the script.
+Another agrees. One excuse is wider than needed, and was left: a second copy that was ever damaged excuses for good, also once it has been mended.

@@ -24,3 +24,8 @@ It reads that count as soon as the dialer's session has begun.
 ## What it cost
 
 Nothing in the program.
+
+## The independent check
+
+The old check was wrong, and the new one excuses only a stall after the dialer's session has begun. But the stories of both seeds have changed since, and they pass without the fix.
+`a_stall_of_the_listeners_disk_while_a_meeting_opens_…` in `found/meetings.rs` now stages it, and fails without the fix with the same words.

@@ -32,3 +32,7 @@ One real daemon, given a notice, two rosters, the notice's `via` and a restart, 
 ## What it cost
 
 Nothing in the library. The judge does not know where a pending record lies, so from any other cursor it demands no event for such a notice. `library/store/notices.rs` holds that.
+
+## The independent check
+
+The change was read, and its histories were run. It is as strict, but for notices that may have a pending record in that log. It also remembers those after a compaction or a restore, which may have dropped the record. That is wider than needed, for those notices only, and was left.

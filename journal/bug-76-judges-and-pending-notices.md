@@ -32,4 +32,5 @@ In a history by hand, a notice waits and its device then leaves a cut-off roster
 A real record on which the old judges raised 123 alarms of eight rules now has none.
 
 One thing broke: the search for the notices that fit an audit could take an hour and miss them. [That is mended](bug-68-five-doubtful-checks.md#the-judge-that-did-not-end).
-One gap is as it was: after a restart an acknowledged notice only *may* be waiting, so these judges would not see it forgotten. The strict check and the simulator demand that.
+One gap was as before: after a restart an acknowledged notice only *may* be waiting, so these judges would not have seen it forgotten.
+A second check closed that. `check_notices` in `durability.py` demands that its key stays revoked in every later run, until the store is lost, damaged, replaced or opened by the earlier release. `test_limits.py` has the lie. Twelve real runs raised no alarm, and three of them asked about such a key.

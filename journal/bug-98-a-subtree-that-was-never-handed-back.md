@@ -29,3 +29,10 @@ The thief of a full subtree can keep a wiped device that it meets from being a w
 | --- | --- | --- |
 | the simulator's `must_be_confirmed_by` and `doubts` | A witness under another root had to confirm, and the first witness's branch stayed doubted until then | Not if a subtree was full at one of its witnesses since it was last confirmed |
 | `checker/judge`: `readiness.py`, `freshness.py`, `snapshots.py` | Only a key on a witness's chain could be doubted | Also the top of a subtree that a flood can fill. A complete meeting with a witness outside it must end that |
+
+## The independent check
+
+The rule was read, and no fault was found. It was not attacked on real daemons. Two of the replaced checks were too wide, and have been narrowed:
+
+- `doubted` in `readiness.py` went on excusing a doubt about a team's admin after a complete meeting outside that team, against the table above. No device of a real run lies in such a team, so no run was misjudged. `test_limits.py` now has that history.
+- Once a subtree had been full at any witness, the simulator took a second key of the *same* branch to clear the first witness. It now asks for one that may lie outside the branch.

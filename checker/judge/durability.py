@@ -15,6 +15,7 @@ class Debt:
 
     facts: int = 0
     pending: set = field(default_factory=set)
+    notices: set = field(default_factory=set)  # acknowledged as pending, with no loss or damage since
     damage: list = field(default_factory=list)
     may_have_mended: bool = False
     visits: list = field(default_factory=list)  # those since the repair that may have caught it up again
@@ -36,6 +37,8 @@ def check(history, findings):
                     copies[call.args["path"].rsplit("/", 1)[1]] = Debt(item.acknowledged_before(call.start).mask)
             elif item["event"] == "snapshot refused":
                 check_refused_snapshot(history, findings, item)
+            elif item["event"] in ("emptied", "provisioned"):
+                debt.notices = set()
             elif item["event"] == "upgraded":
                 findings.count("upgrades" + bool(debt.damage) * " of a damaged store")
             elif item["event"] == "fault":
@@ -48,6 +51,7 @@ def check(history, findings):
                     debt = Debt(debt.facts & copies[item["copy"]].facts, debt.pending & copies[item["copy"]].pending)
                 elif item["kind"] in DAMAGE:
                     debt.damage.append(item["kind"])
+                    debt.notices = set()
     findings.count("faults: disk filled", history.disks_filled)
     findings.count("machines started again", len(history.boots) - len({boot["machine"] for boot in history.boots}))
 
@@ -83,6 +87,7 @@ def check_run(history, findings, run, debt, following):
             held = run.acknowledged_before(call.start).mask & history.numbering.mask([call.args["id"]])
             findings.require(not held, DURABLE, call, "acknowledged, but not found")
     check_pending(history, findings, run, debt)
+    check_notices(history, findings, run, debt)
     debt.facts |= run.acks[-1].mask
     for call in () if run.is_old else run.answers(*SIGNING):  # a conversion packs what was signed before it
         debt.signed.update(history.numbering.members(history.numbering.mask(call.acknowledged()) & ~run.acknowledged_before(call.start).mask))
@@ -131,7 +136,7 @@ def check_start(history, findings, run, debt):
     if not run.on_damage:
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} facts that it acknowledged after its repair, such as {sorted(lost)[:3]}")
-        vars(debt).update(vars(Debt(pending=debt.pending, signed=set() if debt.damage else debt.signed)))
+        vars(debt).update(vars(Debt(pending=debt.pending, notices=debt.notices, signed=set() if debt.damage else debt.signed)))
 
 
 def flips_needed(catalog, lost, signed_here=frozenset()):
@@ -199,6 +204,19 @@ def check_pending(history, findings, run, debt):
             if due:
                 findings.count("pending facts that came due")
                 findings.require(run.place.get(id, due.length) < due.length, PENDING, run, f"{id} did not take effect")
+
+
+def check_notices(history, findings, run, debt):
+    """A notice that waits still revokes its key after a restart. No listing shows that, so the answers must."""
+    if run.is_old or run.on_damage:
+        debt.notices = set()
+        return
+    keys = {history.catalog.revoked_by[id] for id in debt.notices}
+    for call in (call for call in run.answers("trusted", "allowed", "explain") if call.args["key"] in keys):
+        findings.count("answers about the key of a notice that waited in an earlier run")
+        is_revoked = call.body["standing"] == "revoked" if call.op == "explain" else call.body["answer"] in ("untrusted", "denied")
+        findings.require(is_revoked, PENDING, call, f"has forgotten the notice that revokes this key: {call.body}")
+    debt.notices |= run.acks[-1].notices
 
 
 def check_health(findings, run):

@@ -98,12 +98,11 @@ def branch(history, run, peer):
 
 
 def doubted(history, run, peers):
-    """The keys that a device which has lost its past may still doubt, once it has met all of `peers`."""
+    """The keys that a device which has lost its past may still doubt, after complete meetings with all of `peers`. Those skip no subtree."""
     own = lineage(history.catalog, history.keys[run.device])
     exempt = own if surely_remembers(history, run) else [own[0], own[-1]]
     chains = [set(lineage(history.catalog, history.keys[peer.device])) for peer in peers]
-    skipped = set.union(*chains).intersection(history.items.fillable_keys)  # by an earlier witness, at which it was full
-    return (set.intersection(*chains) | skipped) - set(exempt)
+    return set.intersection(*chains) - set(exempt)
 
 
 def may_remember(history, run):

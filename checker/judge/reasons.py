@@ -90,7 +90,8 @@ def may_lack_room(history, call, before, after):
     if call.op == "trusted" and staleness["reason"] == "fact_awaited":
         # No client need have read the enrollment of an unknown key.
         lacked = (id for id in history.catalog.enrollments.get(key, ()) if not before.holds(id))
-        if not is_unknown and (before.finished(key) or all(history.views[id]["author"] != top for id in lacked)):
+        stays_trusted = not after.revoked(key) and after.live(filter(before.holds, history.catalog.enrollments.get(key, ())))
+        if not is_unknown and (stays_trusted or before.finished(key) or all(history.views[id]["author"] != top for id in lacked)):
             return False
     elif call.op == "trusted" and not is_unknown:
         return False

@@ -209,3 +209,38 @@ class FloodAfterRepair(Witnesses):
         self.start("b", *FIRST[:-2], caught_up=False)
         self.call("b", "meetings", CUT, address="a")
         self.follow("b", "ef", "j1", label="after a restore")
+
+
+class AwaitedEnrollment(Limits):
+    KIT = [*Limits.KIT, enrollment("ek3", "F", "ef", "K", "device", "n/f")]
+
+    def chapters(self):
+        return (self.awaits,)
+
+    def awaits(self):
+        """a lacks the enrollment of K by F, whose subtree can be full."""
+        for device in "ab":
+            self.start(device, *FIRST, "ek", *self.said("what cuts K off", ["rt"]))
+            self.link(device)
+        self.call("a", "meetings", COMPLETE, address="b")
+        self.ask("a", "trusted", stale("fact_awaited", signer="F"), None, key="K")
+
+
+class WitnessInSmallTeam(Limits):
+    DEVICES = "bdg"
+
+    def chapters(self):
+        return (self.comes_back,)
+
+    def comes_back(self):
+        """d is wiped. Its witnesses are g, whose admin's subtree can be full, and then one that shares only the root with it."""
+        for device in self.DEVICES:
+            self.start(device, *FIRST)
+            self.link(device)
+        self.note("emptied", device="d")
+        self.note("fault", device="d", kind="wipe")
+        self.start("d", *FIRST, caught_up=False)
+        self.call("d", "meetings", COMPLETE, address="g")
+        if self.said("it meets another", False):
+            self.call("d", "meetings", COMPLETE, address="b")
+        self.ask("d", "trusted", stale("unconfirmed", branch="F"), None, key="G")

@@ -11,7 +11,7 @@ from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL, VERDICT
-from .limits import ALL_CLEAR, FIRST, AnswersOnPendingNotices, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, declined, refusal
+from .limits import ALL_CLEAR, FIRST, AnswersOnPendingNotices, AwaitedEnrollment, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, WitnessInSmallTeam, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
@@ -71,6 +71,7 @@ class Doctored(unittest.TestCase):
             (WITNESS, "before the notice comes", {**UNTRUSTED, "witness": None}),
             (VERDICT, "before the notice comes", UNTRUSTED),
             (VERDICT, "the key in this run", TRUSTED),
+            (PENDING, "the key in the next run", TRUSTED),
             (WITNESS, "another key in this run", {**UNTRUSTED, "witness": None}),
             (WITNESS, "another key in the next run", {**UNTRUSTED, "witness": None}),
         ):
@@ -117,6 +118,14 @@ class Doctored(unittest.TestCase):
         ):
             with self.subTest(lies=lies):
                 self.assertIn(ALLOWANCE, violations(lies, FloodAfterRepair))
+
+    def test_only_a_no_may_wait_for_a_declined_enrollment(self):
+        self.assertEqual(violations({}, AwaitedEnrollment), {})
+        self.assertIn(REASON, violations({"what cuts K off": []}, AwaitedEnrollment))
+
+    def test_a_complete_meeting_outside_a_subtree_that_can_be_full_ends_the_doubt_about_it(self):
+        self.assertEqual(violations({}, WitnessInSmallTeam), {})
+        self.assertIn(AVAILABLE, violations({"it meets another": True}, WitnessInSmallTeam))
 
     def test_each_lie_is_caught(self):
         for promise, label, lie in LIES:
