@@ -14,7 +14,7 @@ If a declined group has a valid live chain for the key, its revocation waits in 
 The spare knows its keys singly and drops the deepest first, so a thief's junk does not push out its own revocation.
 
 A full *subtree* declined the two as well. Storing that revocation would let a thief add any number, since no enrollment has paid for it. So it waits in a list of 256 that is shared down the tree (`ingest/unpaid.rs`), and is stored in the commit that enrolls its key, under any sponsor.
-A peer that knows the subtree to be full still sends up to eight enrollments of revoked keys in a meeting.
+A peer that knows the subtree to be full still sends up to eight enrollments of revoked keys there in a meeting.
 
 ## Test
 
@@ -27,7 +27,7 @@ A peer that knows the subtree to be full still sends up to eight enrollments of 
 
 ## What it cost
 
-Nothing that was measured. What is left: a full subtree keeps at most 256 of these, in one file with no second copy (`more_revocations_than_a_full_subtrees_list_holds_…` is expected to fail: some bound is forced by promise 8), and such a key still gets meetings. For a tight disk, see [what a crowd costs](bug-02-declined-revocations-wait-in-the-spare.md#what-a-crowd-costs).
+Nothing that was measured. What is left: a full subtree keeps at most 256 of these (`more_revocations_than_a_full_subtrees_list_holds_…` is expected to fail: some bound is forced by promise 8), and such a key still gets meetings. For a tight disk, see [what a crowd costs](bug-02-declined-revocations-wait-in-the-spare.md#what-a-crowd-costs).
 
 ## The independent check
 
@@ -44,3 +44,5 @@ The simulator's check of a replayed meeting was wrong in seed 84011882: it count
 A second check agrees. The old check fails that seed for 26 revocations that are stored before the recording begins, and every rule still holds for what comes after.
 It was wrong in seed 72000035 too: it let a recording bring four revocations, and an announcement has room for five, as the documents say. It now allows five, and asks that each was in that announcement, which it did not before.
 A further check agrees that a recording may bring five revocations: an announcement had room for five in `d65c0dc` too. By reading, its last mend of the spare has no fault.
+
+A check of the full subtree's list broke it in three ways: bugs [105](bug-105-a-thief-uses-up-the-samples.md) and [106](bug-106-the-list-of-unpaid-revocations.md). Promise 8 forces a bound on the list, but not that a peer sends the same eight each time.

@@ -18,7 +18,7 @@ Declining a fact ended only the agreements of that moment. A friend that held th
 3. **Revoking a thief makes room.** Cut-off facts count against an admin only beyond one further allowance. The index keeps their cost as one more running total.
    That figure is halved for each admin above with the same kind of allowance. A deputy used to be forgiven as much as its team, so one that filled the team, revoked the puppet that did it and filled it again left no room after its own revocation.
 4. **No key is denied whose enrollment a full subtree has declined.** Those enrollments are awaited too, in 64 places of their own, and a no for that key is refused as `fact_awaited`: also for a cut-off or unlisted key, but not for a revoked one. No other answer changes.
-5. **A peer holds back no roster and no admin's enrollment, up to eight in a meeting** (`Outbox::shows`). The full device then stores it, or awaits it on its own evidence. Rosters go highest first.
+5. **A peer holds back no roster and no admin's enrollment, up to eight in a meeting** (since [bug 105](bug-105-a-thief-uses-up-the-samples.md) for each subtree, in `samples.rs`). The full device then stores it, or awaits it on its own evidence. Rosters go highest first.
    Awaiting on the peer's word was rejected: a liar could prolong any refusal, and after a raise a device would wait for peers that have nothing it lacks, which `search.rs` forbids.
 6. **What is cut off is measured once in a commit**, and again only if a revocation in that commit cuts more off. It was measured for each fact that did not fit, so a million facts beyond an allowance [took 524 s](../results/cost-of-the-fixes.md#the-two-that-did-not-finish).
 
@@ -38,13 +38,10 @@ For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `d
 
 ### What is left
 
-Each has a test that is expected to fail.
-
-- **A no for a subkey beyond the list** (`…more_subkeys_than_the_list_holds…` in `denials.rs`). This is forced. The device keeps a bounded number of bytes about a tablet, which can enroll any number of keys, so two sets of them must leave it in one state. For a key in one set only, it must deny both or refuse both.
+- **A no for a subkey beyond the list** (`…more_subkeys_than_the_list_holds…` in `denials.rs`, which is expected to fail). This is forced. The device keeps a bounded number of bytes about a tablet, which can enroll any number of keys, so two sets of them must leave it in one state. For a key in one set only, it must deny both or refuse both.
   If it never denies wrongly, a tablet can so make it refuse about almost any unknown key, which `a_stolen_tablet_stops_no_answer_outside…` forbids. The device that lacks the fact says no, never yes.
-  A peer that knows the tablet to be full holds its subkeys back, with the same result. For a few subkeys that is not forced: they could be sent as in point 5, at the price of sending a flood's junk again in every meeting, which `thieves/known_full.rs` forbids. The random search still ends in such a no in 2 of 150 seeds (15 and 83), which were not traced.
-- **A roster that the meeting never found is not awaited after a raise** (`…never_found_among_much_junk…` in `scenes.rs`). Where both sides are full and very much differs, the leader does not search. The same goes for the ninth roster. The device is behind, as after a cut meeting, until it meets a holder.
-  This is not forced. It needs the rosters' spans of a left-out subtree to be reconciled by themselves, which was not tried.
+  A peer that knows the tablet to be full holds back all but eight of its subkeys, with the same result. Before [bug 105](bug-105-a-thief-uses-up-the-samples.md) it held back all, and the random search ended in such a no in 2 of 150 seeds (15 and 83), which were not traced.
+- **The ninth roster of a full subtree is not awaited after a raise**, nor one whose signer's enrollment the meeting never found. The device is behind, as after a cut meeting, until it meets a holder.
 
 Not forced, and not done: an admin's allowance of under 150 KB can decline a roster before the refusal begins (point 2 then still applies), and the list of awaited facts lasts only until a restart if the disk cannot write it.
 
@@ -79,3 +76,10 @@ It does not catch a device that awaits nothing, which `scenes.rs` demands, nor o
 The history checker accepted `no_room` for any team's admin that had signed anything. It now demands that three quarters of the allowance were signed below it.
 
 A further check read the last mend and found no fault. It ran no attack of its own on it, beyond 3,000 fresh seeds.
+
+### Of the halving, and points 4 to 6
+
+Points 4 and 5 broke on real daemons: [bug 105](bug-105-a-thief-uses-up-the-samples.md). A sponsor that is promoted in the middle of a commit leaves its deputy the same room as in single commits (`a_promotion_counts_at_once_…`).
+The argument for the no beyond the list holds, but it forces only some bound, and neither 64 nor eight. The list of awaited facts is still one file: if that is lost, the device is behind until it meets a holder.
+
+The simulator's `Allowance` and `Room` were read, and are as strict. `reasons.py` was too wide: it let a device refuse as `fact_awaited` about a key that was trusted throughout. It no longer does (`test_only_a_no_may_wait_…`).

@@ -2,7 +2,7 @@
 //!
 //! An enrollment pays for its key's revocation, so these cannot go into the store: a thief could send any number. They
 //! wait in a capped list instead, and each is stored in the commit that first enrolls its key, under any sponsor.
-//! Until then that key is not trusted here, so no answer depends on the list.
+//! Until then that key is not trusted here, so no answer depends on the list. It is kept on both disks.
 
 use std::collections::BTreeMap;
 
@@ -10,29 +10,41 @@ use parking_lot::Mutex;
 
 use super::Ledger;
 use super::checking::Checked;
-use crate::fact::{Fact, Key, Verified};
-use crate::store::{Result, Store, Subtree, View, busiest_subtree};
+use crate::fact::{Fact, Key, NetworkId, Verified};
+use crate::platform::Disk;
+use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
 
 const FILE: &str = "unpaid";
 const MAX_UNPAID: usize = 256;
 
-/// For each key, where it would have been enrolled, and its revocation.
-type List = BTreeMap<Key, (Subtree, Vec<u8>)>;
+/// The revocations, by their keys and by where those would have been enrolled. The thief of a key can enroll it in its own
+/// subtree too, and then push that entry out.
+type List = BTreeMap<(Key, Subtree), Vec<u8>>;
 
 pub(super) struct Unpaid {
     list: Mutex<List>,
-    /// What the file holds. Held while that is written.
+    /// What both files hold. Held while they are written.
     saved: Mutex<List>,
 }
 
 impl Unpaid {
-    pub fn read(store: &Store) -> Self {
-        let list: List = store.read_note(FILE).unwrap_or_default();
-        Self { saved: list.clone().into(), list: list.into() }
+    pub fn read(disk: &dyn Disk, second_disk: Option<&dyn Disk>, network: NetworkId) -> Self {
+        let read = |disk| read_note::<(NetworkId, List)>(disk, FILE).filter(|(of, _)| *of == network);
+        let copies =
+            [disk].into_iter().chain(second_disk).map(|disk| read(disk).unwrap_or((network, List::new())).1);
+        let (copies, mut list): (Vec<List>, _) = (copies.collect(), List::new());
+        for (place, revocation) in copies.iter().flatten() {
+            add(&mut list, place.clone(), revocation);
+        }
+        let saved = if copies.iter().all(|copy| *copy == list) { list.clone() } else { List::new() };
+        Self { saved: saved.into(), list: list.into() }
     }
 
     pub fn revocation_of(&self, key: &Key) -> Option<Verified> {
-        Fact::decode(&self.list.lock().get(key)?.1).ok().map(Verified::read_back)
+        let list = self.list.lock();
+        let (_, bytes) =
+            list.range((*key, Subtree::default())..).next().filter(|((first, _), _)| first == key)?;
+        Fact::decode(bytes).ok().map(Verified::read_back)
     }
 }
 
@@ -45,43 +57,51 @@ impl Ledger {
                 && !view.is_revoked(&key)?
                 && let Some(subtree) = group.shown_subtree_of(&self.trust_at(view.clone()), revocation)?
             {
-                let list = &mut *self.unpaid.list.lock();
-                list.entry(key).or_insert_with(|| (subtree, revocation.bytes().to_vec()));
-                if list.len() > MAX_UNPAID {
-                    list.remove(&least_needed(list, key));
-                }
+                add(&mut self.unpaid.list.lock(), (key, subtree), revocation.bytes());
             }
         }
         Ok(())
     }
 
-    /// Drops the revocations of keys that the store knows to be revoked, and saves the rest. If the file cannot be
-    /// written, what is new lasts until the next start.
+    /// Drops the revocations of keys that the store knows to be revoked, and saves the rest.
     pub(super) fn save_unpaid(&self) -> Result<()> {
-        let (mut saved, view) = (self.unpaid.saved.lock(), self.store().view()?);
-        let keys: Vec<Key> = self.unpaid.list.lock().keys().copied().collect();
-        for key in keys {
-            if view.is_revoked(&key)? {
-                self.unpaid.list.lock().remove(&key);
+        let view = self.store().view()?;
+        let places: Vec<_> = self.unpaid.list.lock().keys().cloned().collect();
+        for place in places {
+            if view.is_revoked(&place.0)? {
+                self.unpaid.list.lock().remove(&place);
             }
         }
+        self.write_unpaid();
+        Ok(())
+    }
+
+    /// Brings both files up to date. If neither can be written, what is new lasts until the next start.
+    pub(super) fn write_unpaid(&self) {
+        let mut saved = self.unpaid.saved.lock();
         let list = self.unpaid.list.lock().clone();
         if list != *saved && !self.store().is_low_on_space() {
-            match self.store().write_note(FILE, &list) {
+            let write = |disk| write_note(disk, FILE, &(self.network(), &list));
+            let (first, second) =
+                (write(self.store().disk()), self.options.second_disk.as_deref().map(write));
+            match first.and(second.unwrap_or(Ok(()))) {
                 Ok(()) => *saved = list,
                 Err(error) => {
                     tracing::warn!(%error, "could not save the revocations of declined enrollments")
                 }
             }
         }
-        Ok(())
     }
 }
 
-/// The deepest key of the busiest subtree. That is the `newest` if it can be, so that a flood does not have the list
-/// written again and again.
-fn least_needed(list: &List, newest: Key) -> Key {
-    let busiest = busiest_subtree(list.values().map(|(subtree, _)| subtree));
-    let inside = list.iter().filter(|(_, (subtree, _))| busiest.holds(subtree));
-    inside.max_by_key(|(key, (subtree, _))| (subtree.len(), **key == newest)).map_or(newest, |(key, _)| *key)
+/// A full list drops the deepest key of the busiest subtree. That is the new one if it can be, so that a flood does not
+/// have the list written again and again.
+fn add(list: &mut List, new: (Key, Subtree), revocation: &[u8]) {
+    list.entry(new.clone()).or_insert_with(|| revocation.to_vec());
+    if list.len() > MAX_UNPAID {
+        let busiest = busiest_subtree(list.keys().map(|(_, subtree)| subtree));
+        let inside = list.keys().filter(|(_, subtree)| busiest.holds(subtree));
+        let least = inside.max_by_key(|place| (place.1.len(), **place == new)).unwrap_or(&new).clone();
+        list.remove(&least);
+    }
 }

@@ -40,8 +40,8 @@ impl FullSubtrees {
         }
     }
 
-    pub fn is_declined(&self, chain: &Subtree) -> bool {
-        self.declined.holds(chain)
+    pub fn declined_around(&self, chain: &Subtree) -> Option<&Subtree> {
+        self.declined.iter().find(|declined| declined.holds(chain))
     }
 
     pub fn forget_declined(&mut self) {
@@ -91,6 +91,9 @@ mod tests {
         let (mut full, puppet) =
             (FullSubtrees::default(), |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32]))));
         (0..100).for_each(|byte| full.note_declined(&puppet(byte)));
-        assert_eq!((0..=255).filter(|byte| full.is_declined(&puppet(*byte))).count(), MAX_NAMED_SUBTREES);
+        assert_eq!(
+            (0..=255).filter(|byte| full.declined_around(&puppet(*byte)).is_some()).count(),
+            MAX_NAMED_SUBTREES
+        );
     }
 }

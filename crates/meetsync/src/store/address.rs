@@ -120,6 +120,11 @@ pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
     roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
 }
 
+/// All the rosters that the last key of `signer` signed.
+pub(crate) fn all_rosters(signer: &Subtree) -> Span {
+    starting_with(Tier::Rest.class(signer, Class::Roster))
+}
+
 /// The notices, and the facts of unknown kinds, that the last key of `signer` signed.
 pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Other))

@@ -12,7 +12,7 @@ use crate::by_hand::{Call, raw, subtree_of};
 use crate::guessing::{question, subkeys};
 use crate::leading::{REST, huge};
 use crate::probing::want_mark;
-use crate::sending::{is_facts, leading, take_all, want};
+use crate::sending::{is_facts, junk, leading, take_all, want};
 
 /// It has no room for four subkeys of one device, and remembers many full subtrees.
 fn tight_device(net: &Network, history: &[Fact]) -> Device {
@@ -75,8 +75,8 @@ fn a_device_names_no_more_full_subtrees_than_its_peer_will_hear_of() {
 fn facts_are_held_back_while_the_peer_calls_their_subtree_full_and_no_longer() {
     let net = Network::new();
     let (author, another) = (&net.teams[4][3], subtree_of(&net.teams[5][3]));
-    let (facts, full) = (author.subkeys(4), subtree_of(author));
-    let mut call = leading(&net, &facts);
+    let (facts, full) = (junk(&net, author, 4), subtree_of(author));
+    let mut call = leading(&net, &[&facts[..], &author.subkeys(4)].concat());
     call.say([Message::KnownFull(List(vec![full.clone()])), want(&facts)]).listen();
     assert_eq!((call.count_heard(is_facts), times_left_out(&call)), (0, 1));
 
@@ -90,7 +90,7 @@ fn facts_are_held_back_while_the_peer_calls_their_subtree_full_and_no_longer() {
 #[test]
 fn a_fact_that_failed_is_not_tried_again_once_its_subtree_is_full() {
     let net = Network::new();
-    let facts = net.teams[4][3].subkeys(1);
+    let facts = junk(&net, &net.teams[4][3], 1);
     for (full, messages) in [(&net.teams[4][3], 1), (&net.teams[5][3], 2)] {
         let mut call = leading(&net, &facts);
         let failed =

@@ -8,8 +8,8 @@ use meetsync::meeting::wire::{
 use meetsync::store::Subtree;
 use meetsync::store::address::{self, Tier};
 use meetsync::store::sums::{Counts, Sketch};
-use meetsync_testkit::Network;
 use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, subtree_of, tell};
 
@@ -20,6 +20,11 @@ pub fn leading(net: &Network, history: &[Fact]) -> Call {
 pub fn want(facts: &[Fact]) -> Message {
     let items = facts.iter().map(|fact| fact.id().short().to_be_bytes()).collect();
     Message::Want { id: 0, step: Step::Rest, items }
+}
+
+/// Facts of the size of a subkey's enrollment, on which no answer rests.
+pub fn junk(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
+    (0..count).map(|_| net.sign(by, Body::Unknown { kind: 200, bytes: vec![0; 100] })).collect()
 }
 
 pub fn ack(messages: usize) -> Message {
@@ -54,17 +59,25 @@ fn it_finishes_only_once_its_facts_are_acknowledged() {
 fn it_sends_no_more_of_what_the_peer_has_no_room_for() {
     let net = Network::new();
     let author = &net.teams[4][3];
-    let facts: Vec<Fact> = (0..600).map(|_| net.enroll(author, Role::Subkey).enrollment()).collect();
-    for full in [subtree_of(author), Subtree::default()] {
-        let mut call = leading(&net, &facts);
-        let first_window = call.say([want(&facts)]).listen().count_heard(is_facts);
+    let subkeys: Vec<Fact> = (0..600).map(|_| net.enroll(author, Role::Subkey).enrollment()).collect();
+    // A few enrollments still go into a full subtree.
+    for (full, facts, samples) in [
+        (subtree_of(author), &junk(&net, author, 600), 0),
+        (subtree_of(author), &subkeys, 8),
+        (Subtree::default(), &subkeys, 0),
+    ] {
+        let mut call = leading(&net, facts);
+        let first_window = call.say([want(facts)]).listen().count_heard(is_facts);
+        let sent = call.session.report().facts_sent;
+        assert!(sent < 500);
         call.say([Message::Ack {
             messages: 1,
             failed: List(vec![(0, GroupError::Declined)]),
             full: List(vec![full]),
         }]);
         take_all(&mut call, 1);
-        assert_eq!(call.count_heard(is_facts), first_window);
+        assert_eq!(call.count_heard(is_facts), first_window + usize::from(samples > 0));
+        assert_eq!(call.session.report().facts_sent, sent + samples);
         assert_eq!(call.count_heard(|message| matches!(message, Message::Served(0))), 1);
     }
 }

@@ -55,6 +55,10 @@ impl Exchange {
         if self.awaits_revoked && !self.outbox.is_acknowledged() {
             return Ok(false);
         }
+        let (unsearched, queued) = &mut self.unsearched;
+        for full in &unsearched[std::mem::replace(queued, unsearched.len())..] {
+            self.outbox.push_unsought(&host.view()?, full)?;
+        }
         if !self.probes.is_done() && self.outbox.has_room_for_probe() {
             let mut keys = self.probes.next(&host.view()?)?;
             self.survey.note_asked(&keys);

@@ -10,6 +10,7 @@ pub mod group;
 mod inbox;
 mod outbox;
 mod packing;
+mod samples;
 mod unpacking;
 mod window;
 

@@ -7,6 +7,8 @@ use meetsync::{Allowances, Device, Settings};
 use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
+use super::stage::{junk, raise};
+
 const TEAM_BYTES: usize = 2_000_000;
 
 fn small_facts(net: &Network, by: &Member, count: usize) -> Vec<Fact> {
@@ -51,4 +53,31 @@ fn a_revocation_makes_room_for_the_rest_of_its_own_commit() {
     let groups = [&facts[0], &net.revoke(admin, &deputy), &facts[1]].map(|fact| vec![fact.clone()]);
     let deliveries = device.ledger().deliver(&groups, || ()).unwrap();
     assert_eq!(deliveries.iter().map(|delivery| delivery.new).collect::<Vec<_>>(), [0, 1, 1]);
+}
+
+/// A sponsor's wider scope takes a halving off its deputy, which the same commit has already measured.
+#[test]
+fn a_promotion_counts_at_once_within_a_commit() {
+    let net = Network::new();
+    let (coordinator, admin) = (&net.coordinators[0], &net.teams[0][0]);
+    let deputy = net.enroll(admin, Role::Admin);
+    let puppet = net.enroll(&deputy, Role::Admin);
+    let history =
+        [puppet.chain.clone(), vec![raise(coordinator, admin)], junk(&net, &puppet, TEAM_BYTES - 10_000)];
+    let wider = coordinator.amend_on(1 << 21, admin, |terms| terms.scope = coordinator.scope.clone());
+    let [before, after] = [TEAM_BYTES, TEAM_BYTES / 4].map(|bytes| junk(&net, &deputy, bytes));
+    let groups: Vec<_> = [before, vec![wider.enrollment()], after.clone()]
+        .concat()
+        .into_iter()
+        .map(|fact| vec![fact])
+        .collect();
+    let [together, singly] = [groups.len(), 1].map(|size| {
+        let device = device(&net, &Arc::default(), &history.concat());
+        give(&device, &[net.revoke(&deputy, &puppet)]);
+        let deliveries =
+            groups.chunks(size).flat_map(|groups| device.ledger().deliver(groups, || ()).unwrap());
+        deliveries.map(|delivery| delivery.new == 1).collect::<Vec<_>>()
+    });
+    assert_eq!(together, singly);
+    assert!(together.contains(&false) && together.ends_with(&vec![true; after.len()]));
 }

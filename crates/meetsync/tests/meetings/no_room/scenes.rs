@@ -240,9 +240,8 @@ fn the_highest_of_many_rosters_is_among_the_few_that_are_sent() {
     assert_eq!(version_after_a_carrier_of(0, news), None);
 }
 
-/// Where both are full and much differs, nobody looks for what differs.
+/// Where both are full and much differs, nobody looks for what differs. The latest rosters are sent unasked.
 #[test]
-#[should_panic(expected = "left: Some(7)")] // Known issue: bug 16.
 fn a_roster_that_was_never_found_among_much_junk_is_awaited_after_a_raise() {
     let net = Network::new();
     let admin = &net.teams[0][0];

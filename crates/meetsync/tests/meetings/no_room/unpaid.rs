@@ -4,7 +4,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
-use super::stage::{DEVICE_BYTES, Node, junk, raise};
+use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, raise};
 
 /// Leaves no room below `tablet` for an enrollment.
 fn fill(net: &Network, node: &Node, tablet: &Member) {
@@ -49,6 +49,25 @@ fn so_it_is_with_a_key_that_was_known_only_as_cut_off() {
     west.hear(&[again.enrollment(), net.revoke(tablet, &again)]);
     give(&west, &[net.enroll_again(&net.teams[2][0], moved, Role::Device).enrollment()]);
     assert!(is_revoked(&west, moved));
+}
+
+/// The thief of a key can enroll it anywhere, and revoke it.
+#[test]
+fn a_thief_that_brings_the_revocation_first_cannot_push_it_out_again() {
+    let net = Network::new();
+    let (honest, thief, west) = (&net.teams[0][4], &net.teams[3][0], Node::new(&net, 16, &[]));
+    let puppet = net.enroll(thief, Role::Device);
+    fill(&net, &west, honest);
+    give(&west, &[puppet.enrollment()]);
+    let small = (0..60).flat_map(|_| junk(&net, thief, 200));
+    give(&west, &junk(&net, thief, TEAM_BYTES - 8000).into_iter().chain(small).collect::<Vec<_>>());
+    let (keys, group) = revoked_subkeys(&net, honest, 1);
+    let again = net.enroll_again(&puppet, &keys[0], Role::Subkey);
+    let mut all = vec![vec![again.enrollment(), net.revoke(&puppet, &again)], group[0].clone()];
+    all.extend(revoked_subkeys(&net, thief, 300).1);
+    west.ledger().deliver(&all, || ()).unwrap();
+    give(&west, &[keys[0].enrollment()]);
+    assert!(is_revoked(&west, &keys[0]));
 }
 
 /// Says whether an honest tablet's subkey and the last of a thief's are revoked, once they are enrolled.

@@ -1,0 +1,97 @@
+//! The few facts that are sent into a full subtree all the same.
+//!
+//! A peer that has declined a roster or an enrollment awaits it, and so neither answers from an older roster nor denies
+//! that key. It would not take this device's word for that. Each full subtree has its own share, so a thief uses up no
+//! other's.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
+
+use crate::fact::Role;
+use crate::meeting::limits::MAX_NAMED_SUBTREES;
+use crate::store::address::{self, Tier};
+use crate::store::{Item, Position, Record, Result, Subtree, View};
+
+/// The most that is sent of each [`Kind`], into one subtree and in one meeting.
+const MAX_FACTS: usize = 8;
+const MAX_BYTES: usize = 64 << 10;
+/// Of how many admins in a subtree the rosters are looked at.
+const MAX_ADMINS: usize = 256;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    RosterOrAdmin,
+    /// The enrollment of a device or a subkey.
+    Member,
+    /// The enrollment of a revoked key, without which the peer would not keep its revocation.
+    Revoked,
+    /// A roster that the peer may well have.
+    Unsought,
+}
+
+#[derive(Default)]
+struct Share {
+    facts: Vec<Position>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Samples(HashMap<Subtree, [Share; 4]>);
+
+impl Samples {
+    /// Whether to send `record`, though the peer has no room in `full`. A retry costs nothing more.
+    pub fn allows(&mut self, view: &View, full: &Subtree, record: &Record) -> Result<bool> {
+        let kind = match record.fact.as_enrollment() {
+            Some(terms) if view.is_revoked(&terms.key)? => Kind::Revoked,
+            Some(terms) if terms.role != Role::Admin => Kind::Member,
+            None if record.fact.as_roster().is_none() => return Ok(false),
+            _ => Kind::RosterOrAdmin,
+        };
+        Ok(self.take(full, kind, record))
+    }
+
+    /// The rosters to send unasked once `full` is left out, since the meeting then stops looking for what the peer
+    /// lacks there. They are the highest of each admin, latest first, and then the next, which may be its rival.
+    pub fn unsought(&mut self, view: &View, full: &Subtree) -> Result<Vec<Item>> {
+        let (mut admins, mut seen, mut rosters) = (VecDeque::from([full.clone()]), 1, Vec::new());
+        while let Some(admin) = admins.pop_front() {
+            if view.first_revoked(&admin)?.is_some() {
+                continue;
+            }
+            rosters.extend(view.items(&address::all_rosters(&admin), 2)?.into_iter().enumerate());
+            let mut deputies = Vec::new();
+            for item in view.items(&Tier::Members.slots(&admin, Role::Admin), MAX_ADMINS - seen)? {
+                deputies.extend(view.read(item.at)?.fact.subject().map(|key| admin.child(key)));
+            }
+            seen += deputies.len();
+            deputies.dedup();
+            admins.extend(deputies);
+        }
+        rosters.sort_by_key(|(rank, item)| (*rank, Reverse(item.at)));
+        let mut chosen = Vec::new();
+        for (_, item) in rosters.into_iter().take(MAX_FACTS) {
+            if self.take(full, Kind::Unsought, &view.read(item.at)?) {
+                chosen.push(item);
+            }
+        }
+        Ok(chosen)
+    }
+
+    fn take(&mut self, full: &Subtree, kind: Kind, record: &Record) -> bool {
+        // A peer can name other subtrees in every message.
+        if self.0.len() >= MAX_NAMED_SUBTREES && !self.0.contains_key(full) {
+            return false;
+        }
+        let (shares, bytes) = (self.0.entry(full.clone()).or_default(), record.fact.bytes().len());
+        if shares.iter().any(|share| share.facts.contains(&record.at)) {
+            return true;
+        }
+        let share = &mut shares[kind as usize];
+        let fits = share.facts.len() < MAX_FACTS && share.bytes + bytes <= MAX_BYTES;
+        if fits {
+            share.facts.push(record.at);
+            share.bytes += bytes;
+        }
+        fits
+    }
+}

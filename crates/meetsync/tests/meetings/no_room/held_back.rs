@@ -1,0 +1,89 @@
+//! What a peer still sends into a subtree that it has been told is full.
+
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network};
+
+use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, raise, roster};
+
+/// Two friends with no room below any of `full` for the smallest enrollment. The first knows that, and tells its peers.
+fn known_full<'a>(net: &'a Network, full: &[&Member], allowance: usize, history: &[Fact]) -> [Node<'a>; 2] {
+    let nodes = [16, 17].map(|team| Node::new(net, team, history));
+    for by in full {
+        let small = (0..60).flat_map(|_| junk(net, by, 200));
+        let filling: Vec<Fact> = junk(net, by, allowance - 8000).into_iter().chain(small).collect();
+        nodes.iter().for_each(|node| give(node, &filling));
+        nodes[0].hear(&junk(net, by, 20_000));
+    }
+    nodes
+}
+
+#[test]
+fn a_full_tablets_new_subkeys_are_not_held_back_and_so_not_denied() {
+    let net = Network::new();
+    let tablet = &net.teams[0][5];
+    let [west, friend] = known_full(&net, &[tablet], DEVICE_BYTES, &[]);
+    let keys: Vec<Member> = (0..8).map(|_| net.enroll(tablet, Role::Subkey)).collect();
+    west.hear(&keys.iter().map(Member::enrollment).collect::<Vec<_>>());
+    west.meet(&friend);
+    assert_eq!(keys.iter().map(|key| west.trusts(&key.key())).collect::<Vec<_>>(), [None; 8]);
+    assert_eq!(west.trusts(&meetsync_testkit::key("stranger")), Some(false));
+}
+
+#[test]
+fn a_thiefs_admins_do_not_keep_another_teams_roster_back() {
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[3][0], &net.teams[0][0]);
+    let [west, friend] = known_full(&net, &[thief, admin], TEAM_BYTES, &[roster(admin, 7, &[], 0)]);
+    let puppets = (0..20).map(|_| net.enroll(thief, Role::Admin).enrollment());
+    west.hear(&puppets.chain([roster(admin, 8, &[], 0)]).collect::<Vec<_>>());
+    [&west, &friend].into_iter().for_each(|node| give(node, &[raise(&net.coordinators[0], admin)]));
+    west.meet(&friend);
+    assert_eq!(west.version(&admin.scope), None);
+}
+
+#[test]
+fn a_thiefs_revoked_keys_do_not_keep_another_teams_revocation_back() {
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[3][0], &net.teams[0][0]);
+    let [west, _] = known_full(&net, &[thief, admin], TEAM_BYTES, &[]);
+    let stolen = net.enroll(&net.teams[0][4], Role::Subkey);
+    let puppets = (0..20).map(|_| net.enroll(thief, Role::Device));
+    let junk = puppets.flat_map(|key| [key.enrollment(), net.revoke(thief, &key)]);
+    west.hear(&junk.chain([stolen.enrollment(), net.revoke(&net.teams[0][4], &stolen)]).collect::<Vec<_>>());
+    give(&west, &[stolen.enrollment()]);
+    assert!(is_revoked(&west, &stolen));
+}
+
+#[test]
+fn a_flood_of_every_kind_costs_a_meeting_only_a_few_facts() {
+    let net = Network::new();
+    let thief = &net.teams[3][0];
+    let [west, _] = known_full(&net, &[thief], TEAM_BYTES, &[]);
+    let round = |version| {
+        let [admin, device] = [Role::Admin, Role::Device].map(|role| net.enroll(thief, role).enrollment());
+        [vec![admin, device, roster(thief, version, &[], 4000)], thief.subkeys(1), junk(&net, thief, 200)]
+            .concat()
+    };
+    let carrier = west.hear(&(1..300).flat_map(round).collect::<Vec<_>>());
+    for _ in 0..2 {
+        let [_, sent] = meet(&west, &carrier);
+        assert!(sent.facts_sent <= 24, "{sent:?}");
+    }
+}
+
+/// The peer cannot tell which it has sent before, so it is the same eight in every meeting.
+#[test]
+#[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 3.
+fn the_ninth_revoked_key_of_a_full_subtree_is_not_held_back() {
+    let net = Network::new();
+    let tablet = &net.teams[0][5];
+    let [west, _] = known_full(&net, &[tablet], DEVICE_BYTES, &[]);
+    let keys: Vec<Member> = (0..200).map(|_| net.enroll(tablet, Role::Subkey)).collect();
+    let carrier = west
+        .hear(&keys.iter().flat_map(|key| [key.enrollment(), net.revoke(tablet, key)]).collect::<Vec<_>>());
+    (0..3).for_each(|_| _ = west.meet(&carrier));
+    give(&west, &keys.iter().map(Member::enrollment).collect::<Vec<_>>());
+    assert!(keys.iter().all(|key| is_revoked(&west, key)), "it trusts a key whose revocation its peer held");
+}
