@@ -45,4 +45,4 @@ A second check agrees. The old check fails that seed for 26 revocations that are
 It was wrong in seed 72000035 too: it let a recording bring four revocations, and an announcement has room for five, as the documents say. It now allows five, and asks that each was in that announcement, which it did not before.
 A further check agrees that a recording may bring five revocations: an announcement had room for five in `d65c0dc` too. By reading, its last mend of the spare has no fault.
 
-A check of the full subtree's list broke it in three ways: bugs [105](bug-105-a-thief-uses-up-the-samples.md) and [106](bug-106-the-list-of-unpaid-revocations.md). Promise 8 forces a bound on the list, but not that a peer sends the same eight each time.
+A check of the full subtree's list broke it in three ways: bugs [105](bug-105-a-thief-uses-up-the-samples.md) and [106](bug-106-the-list-of-unpaid-revocations.md). Its tests fail with the list taken out. Promise 8 forces a bound on the list, but not that a peer sends the same eight each time.

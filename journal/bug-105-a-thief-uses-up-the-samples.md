@@ -5,7 +5,7 @@
 ## How it showed
 
 On real daemons, two teams were full on a phone. Its peer held the next roster of one, and twenty new admins of the thief of the other. After a raise the phone answered from the old roster, and without those admins it refused.
-In the same way twenty revoked keys of a thief's kept another tablet's revocation back, and the phone later said yes for that key.
+In the library, a thief's revoked keys kept another team's revocation back in the same way, and its key was later trusted. That depends on whose turn comes first, and did not show on real daemons.
 
 ## Cause
 
@@ -20,7 +20,7 @@ Each full subtree has its own share (`meeting/transfer/samples.rs`). Two more ki
 
 ## Test
 
-`cli/no_room.rs`, on real daemons: `a_thiefs_admins_…`, `a_thiefs_revoked_keys_…` and `a_full_tablets_next_subkey_…` each fail with the program of `bf46362`. `no_room/held_back.rs` has the same in the library, and bounds what a flood costs.
+`cli/no_room.rs`, on real daemons: `a_thiefs_admins_…` and `a_full_tablets_next_subkey_…` fail with the program of `bf46362`. In `no_room/held_back.rs`, `a_thiefs_revoked_keys_…` fails if all subtrees have one share, and another test bounds what a flood costs.
 `a_roster_that_was_never_found_among_much_junk_…` has lost its mark.
 
 ## What it cost

@@ -32,7 +32,7 @@ The thief of a full subtree can keep a wiped device that it meets from being a w
 
 ## The independent check
 
-The rule was read, and no fault was found. It was not attacked on real daemons. Two of the replaced checks were too wide, and have been narrowed:
+The rule was read, and no fault was found. Its test fails with the rule taken out. It was not attacked on real daemons. Two of the replaced checks were too wide, and have been narrowed:
 
 - `doubted` in `readiness.py` went on excusing a doubt about a team's admin after a complete meeting outside that team, against the table above. No device of a real run lies in such a team, so no run was misjudged. `test_limits.py` now has that history.
 - Once a subtree had been full at any witness, the simulator took a second key of the *same* branch to clear the first witness. It now asks for one that may lie outside the branch.

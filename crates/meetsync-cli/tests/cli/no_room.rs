@@ -102,24 +102,17 @@ fn a_thiefs_admins_do_not_hide_another_teams_roster() {
 }
 
 /// What the phone says of a subkey that it was sent with its revocation, and that its friend brings alone after a raise.
-fn verdict_after(puppets: usize, fault: impl Fn(&Device)) -> i32 {
+fn verdict_after(fault: impl Fn(&Device)) -> i32 {
     let mut stage = Stage::new();
-    let (thief, tablet) = (stage.full(Role::Admin, "north/a"), stage.full(Role::Device, "north/b"));
-    let keys = vec![(&thief, Role::Device); puppets].into_iter().chain([(&tablet, Role::Subkey)]);
-    let keys: Vec<_> = keys.map(|(by, role)| (by, enroll(by, role, by.scope.as_str()))).collect();
-    stage.hear(&keys.iter().flat_map(|(by, key)| [key.enrollment(), by.revoke(key)]).collect::<Vec<_>>());
+    let tablet = stage.full(Role::Device, "north/a");
+    let stolen = enroll(&tablet, Role::Subkey, "north/a");
+    stage.hear(&[stolen.enrollment(), tablet.revoke(&stolen)]);
     stage.daemons.pop();
     fault(&stage.phone);
     stage.daemons.push(stage.phone.serve());
-    [&thief, &tablet].into_iter().for_each(|member| stage.raise(member));
-    let (_, stolen) = &keys[puppets];
+    stage.raise(&tablet);
     stage.friend.client().add_facts(&[stolen.enrollment()]).unwrap();
     stage.ask(&["check", &stolen.key().to_string()])
-}
-
-#[test]
-fn a_thiefs_revoked_keys_do_not_hide_another_tablets_revocation() {
-    assert_eq!([0, 20].map(|puppets| verdict_after(puppets, |_| ())), [NO; 2]);
 }
 
 #[test]
@@ -131,6 +124,6 @@ fn one_lost_or_damaged_file_does_not_lose_a_revocation_that_waits_for_its_key() 
         drop(phone.serve());
         lose(phone);
     };
-    assert_eq!([verdict_after(0, lose), verdict_after(0, damage)], [NO; 2]);
-    assert_eq!(verdict_after(0, lose_each_in_turn), NO);
+    assert_eq!([verdict_after(|_| ()), verdict_after(lose), verdict_after(damage)], [NO; 3]);
+    assert_eq!(verdict_after(lose_each_in_turn), NO);
 }

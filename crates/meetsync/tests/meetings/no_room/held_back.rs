@@ -5,7 +5,7 @@ use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
-use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, raise, roster};
+use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, roster};
 
 /// Two friends with no room below any of `full` for the smallest enrollment. The first knows that, and tells its peers.
 fn known_full<'a>(net: &'a Network, full: &[&Member], allowance: usize, history: &[Fact]) -> [Node<'a>; 2] {
@@ -31,25 +31,14 @@ fn a_full_tablets_new_subkeys_are_not_held_back_and_so_not_denied() {
     assert_eq!(west.trusts(&meetsync_testkit::key("stranger")), Some(false));
 }
 
-#[test]
-fn a_thiefs_admins_do_not_keep_another_teams_roster_back() {
-    let net = Network::new();
-    let (thief, admin) = (&net.teams[3][0], &net.teams[0][0]);
-    let [west, friend] = known_full(&net, &[thief, admin], TEAM_BYTES, &[roster(admin, 7, &[], 0)]);
-    let puppets = (0..20).map(|_| net.enroll(thief, Role::Admin).enrollment());
-    west.hear(&puppets.chain([roster(admin, 8, &[], 0)]).collect::<Vec<_>>());
-    [&west, &friend].into_iter().for_each(|node| give(node, &[raise(&net.coordinators[0], admin)]));
-    west.meet(&friend);
-    assert_eq!(west.version(&admin.scope), None);
-}
-
+/// With few of them, the honest revocation can have its turn first.
 #[test]
 fn a_thiefs_revoked_keys_do_not_keep_another_teams_revocation_back() {
     let net = Network::new();
     let (thief, admin) = (&net.teams[3][0], &net.teams[0][0]);
     let [west, _] = known_full(&net, &[thief, admin], TEAM_BYTES, &[]);
     let stolen = net.enroll(&net.teams[0][4], Role::Subkey);
-    let puppets = (0..20).map(|_| net.enroll(thief, Role::Device));
+    let puppets = (0..600).map(|_| net.enroll(thief, Role::Device));
     let junk = puppets.flat_map(|key| [key.enrollment(), net.revoke(thief, &key)]);
     west.hear(&junk.chain([stolen.enrollment(), net.revoke(&net.teams[0][4], &stolen)]).collect::<Vec<_>>());
     give(&west, &[stolen.enrollment()]);
