@@ -5,13 +5,15 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
+use serde::{Deserialize, Serialize};
+
 use crate::fact::Key;
 use crate::store::Subtree;
 
 /// Strangers share one place in the tree, as deep as a team's device.
 const STRANGERS_DEPTH: usize = 3;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct BareKey {
     pub key: Key,
     /// A peer sent its revocation while the store could not tell whether it is known.
@@ -51,7 +53,8 @@ impl BareKey {
 impl BareKeys {
     pub fn load(&mut self, key: BareKey, slot: Option<usize>) {
         let place = self.places.entry(key).or_default();
-        (place.slot, place.is_durable, place.is_new) = (slot.or(place.slot), true, false);
+        place.slot = slot.or(place.slot);
+        (place.is_durable, place.is_new) = (place.slot.is_some(), place.slot.is_none());
     }
 
     pub fn place_of(&self, key: BareKey) -> Option<&Place> {

@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use super::bare_keys::{BareKey, BareKeys};
 use super::mark::Mark;
+use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, Key};
 use crate::ingest::declined::Dropped;
 use crate::store::{
@@ -188,6 +189,7 @@ impl Entries {
             let loaded = bytes.and_then(|bytes| match slot {
                 MARK_SLOT => postcard::from_bytes::<Mark>(&bytes).ok().map(|mark| {
                     self.may_have_lost_uncopied = mark.uncopied.is_some();
+                    mark.unwritten.iter().for_each(|key| self.bare_keys.load(*key, None));
                     self.mark.join(mark);
                 }),
                 SMALL_SLOTS_HEAD => Some(()),
@@ -394,8 +396,9 @@ impl Entries {
         Ok(())
     }
 
-    /// In the file, the mark also stands for the entries and the keys that could not be written.
-    fn write_mark(&mut self) -> Result<()> {
+    /// The mark, standing also for the entries and the keys that could not be written. Unless it `names` them, that
+    /// lasts until the operator's word.
+    fn mark_for_file(&self, names: bool) -> Mark {
         let mut mark = self.mark.clone();
         let has_key = |entry: &Entry| {
             entry
@@ -404,19 +407,32 @@ impl Entries {
                 .is_some_and(|place| place.is_durable)
         };
         for entry in self.list.iter().filter(|entry| entry.has_failed && !has_key(entry)) {
-            entry.leave_in(&mut mark, self.lineage);
+            match entry.bare_key().filter(|_| names && entry.content.why() != Why::Uncopied) {
+                Some(key) => mark.unwritten.push(key),
+                None => entry.leave_in(&mut mark, self.lineage),
+            }
         }
         let in_list: BTreeSet<Key> = self.list.iter().filter_map(|entry| entry.content.key()).collect();
         for (bare, place) in &self.bare_keys.places {
             if place.is_new && !in_list.contains(&bare.key) {
                 match &place.subtree {
+                    _ if names => mark.unwritten.push(*bare),
                     Some(subtree) => mark.add(subtree, self.lineage),
                     None => mark.has_lost = true,
                 }
             }
         }
-        let is_due = !mark.is_empty();
-        let mark = is_due.then(|| postcard::to_stdvec(&mark).expect("keys can be encoded"));
+        mark
+    }
+
+    fn write_mark(&mut self) -> Result<()> {
+        let encode =
+            |mark: Mark| (!mark.is_empty()).then(|| postcard::to_stdvec(&mark).expect("keys can be encoded"));
+        let mark = match encode(self.mark_for_file(true)) {
+            Some(named) if named.len() > MAX_REVOCATION_BYTES => encode(self.mark_for_file(false)),
+            named => named,
+        };
+        let is_due = mark.is_some();
         if mark == self.written_mark && is_due == self.occupied.contains(&MARK_SLOT) {
             return Ok(());
         }

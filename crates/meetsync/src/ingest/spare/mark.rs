@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::bare_keys::BareKey;
 use crate::fact::Key;
 use crate::store::{Lineage, Subtree, SubtreeSet};
 
@@ -19,11 +20,13 @@ pub(super) struct Mark {
     pub uncopied: Option<(Key, Lineage)>,
     /// Something is lost that may have been anybody's junk. The device has to catch up again.
     pub has_lost: bool,
+    /// Only in the file: keys whose own slots could not be written. A start makes bare keys of them.
+    pub unwritten: Vec<BareKey>,
 }
 
 impl Mark {
     pub fn is_empty(&self) -> bool {
-        self.subtrees.is_empty() && self.uncopied.is_none() && !self.has_lost
+        self.subtrees.is_empty() && self.uncopied.is_none() && !self.has_lost && self.unwritten.is_empty()
     }
 
     pub fn add(&mut self, subtree: &Subtree, lineage: Lineage) {

@@ -1,0 +1,120 @@
+//! A write whose sync fails may land all the same, and a restart then reads it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use itertools::Itertools;
+use meetsync::platform::{Disk, File};
+use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::network::{give, maintain};
+
+use crate::bulk::says_yes;
+use crate::spare::Tablet;
+use crate::spare_overflow::meet_witnesses;
+
+/// The first slot of the spare, behind its table of 257 flags, and the second.
+const MARK_AT: u64 = 257 * 8;
+const ENTRIES_AT: u64 = MARK_AT + 1280;
+
+/// Its files' syncs fail once `is_failing` is set. Their writes may be lost too, but for those of the mark.
+struct Failing<T> {
+    inner: T,
+    is_failing: Arc<AtomicBool>,
+    loses_writes: bool,
+}
+
+impl Failing<FaultyDisk> {
+    fn wrap(&self, inner: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(Failing { inner, is_failing: self.is_failing.clone(), loses_writes: self.loses_writes })
+    }
+}
+
+impl Disk for Failing<FaultyDisk> {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.inner.open(name).map(|file| self.wrap(file))
+    }
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.inner.create(name).map(|file| self.wrap(file))
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.inner.remove(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.inner.rename(from, to)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.inner.list()
+    }
+    fn sync_names(&self) -> io::Result<()> {
+        self.inner.sync_names()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.inner.free_bytes()
+    }
+}
+
+impl File for Failing<Arc<dyn File>> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.inner.read_at(buffer, offset)
+    }
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let is_lost = self.loses_writes && self.is_failing.load(Ordering::Relaxed);
+        let is_of_mark = offset == 0 || (MARK_AT..ENTRIES_AT).contains(&offset);
+        if is_lost && !is_of_mark { Ok(()) } else { self.inner.write_at(bytes, offset) }
+    }
+    fn size(&self) -> io::Result<u64> {
+        self.inner.size()
+    }
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.inner.truncate(size)
+    }
+    fn sync(&self) -> io::Result<()> {
+        if self.is_failing.load(Ordering::Relaxed) {
+            Err(io::Error::other("no sync"))
+        } else {
+            self.inner.sync()
+        }
+    }
+}
+
+/// A full store declines so many revocations while the second disk fails. After a restart none of the keys gets a yes.
+/// Returns whether it answers again once it has been handed them, and is compacted.
+fn answers_again_after(count: usize, loses_writes: bool) -> bool {
+    let scene = Tablet::new();
+    let (net, (keys, enrollments, revocations)) = (&scene.net, scene.junk());
+    let stolen = keys[..count - 1].iter().chain([&net.teams[3][0]]).collect_vec();
+    let revocations = [&revocations[..count - 1], &[net.depose(3)]].concat();
+    drop(scene.set_up(&enrollments[..count]));
+    let is_failing = Arc::new(AtomicBool::new(false));
+    let copy = Failing { inner: scene.copy.clone(), is_failing: is_failing.clone(), loses_writes };
+    let tablet = scene.start_on(Arc::new(scene.store.clone()), Arc::new(copy));
+    scene.store.fill_up();
+    is_failing.store(true, Ordering::Relaxed);
+    tablet.add_facts(&revocations).ok();
+    drop(tablet);
+
+    scene.store.make_room();
+    drop(scene.start());
+    let tablet = scene.start();
+    meet_witnesses(&scene, &tablet, &enrollments[..count]);
+    assert!(stolen.iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
+    give(&tablet, &revocations);
+    maintain(&tablet);
+    assert!(tablet.compact(&mut |_, _| {}).unwrap().dropped_facts > 0);
+    meet_witnesses(&scene, &tablet, &enrollments[..count]);
+    says_yes(&tablet, &net.teams[5][3]) && tablet.status().unwrap().partly_stale.is_none()
+}
+
+#[test]
+fn failed_syncs_and_a_restart_leave_no_refusal_once_the_revocations_are_stored() {
+    for (count, loses_writes) in itertools::iproduct!([1, 30], [false, true]) {
+        assert!(answers_again_after(count, loses_writes), "{count} of them; lost: {loses_writes}");
+    }
+}
+
+/// It cannot name those, and so waits for the operator's word.
+#[test]
+fn more_of_them_than_the_mark_can_name_bring_no_key_back() {
+    assert!(!answers_again_after(60, true));
+}
