@@ -17,3 +17,8 @@ A client that sent such arguments now gets `bad_request`.
 
 ## The independent check
 A false query and a false body were sent to every endpoint but the events and the metrics. All 118 were refused, and `checker/spot_check.py` held.
+
+## Three more bodies
+
+An independent tester of the clients found that `/v1/summaries`, `/v1/unenrolled` and a revocation's `plan` still took any field, because their types were also those of replies. The first two now have a type of their own, and a plan refuses what it does not know.
+`UnknownArguments` in `processes/test_guards.py` fails without that. It costs that a plan cannot gain a field without breaking the clients that send it back.

@@ -223,3 +223,9 @@ pub struct PrefixQuery {
 pub struct KeyList {
     pub keys: Vec<Key>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct KeysRequest {
+    pub keys: Vec<Key>,
+}

@@ -16,7 +16,7 @@ impl Client {
 
     /// Those of `keys` that are no roots, and of which no valid enrollment is held.
     pub fn unenrolled(&mut self, keys: Vec<Key>) -> Result<Vec<Key>> {
-        Ok(self.post::<api::KeyList>("/v1/unenrolled", api::KeyList { keys })?.keys)
+        Ok(self.post::<api::KeyList>("/v1/unenrolled", api::KeysRequest { keys })?.keys)
     }
 
     /// This device's consent to a second sponsor.

@@ -10,7 +10,7 @@ impl Client {
     pub fn summaries(&mut self, keys: &[Key]) -> Result<Vec<api::KeySummary>> {
         let mut summaries = Vec::new();
         for keys in keys.chunks(api::MAX_FACTS) {
-            let keys = api::KeyList { keys: keys.to_vec() };
+            let keys = api::KeysRequest { keys: keys.to_vec() };
             summaries.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.keys);
         }
         Ok(summaries)

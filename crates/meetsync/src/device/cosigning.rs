@@ -23,7 +23,8 @@ impl Device {
     }
 
     /// The standing of the plan's author, if a guardian must be told of it: the author is revoked or cut off, or is
-    /// a stranger both here and to the key that is to be revoked. A revocation that the disk has declined counts too.
+    /// a stranger here. A guardian of the key that is to be revoked may be a stranger, until any key has been revoked.
+    /// A revocation that the disk has declined counts too.
     pub fn untrusted_asker(&self, plan: &RevocationPlan) -> Result<Option<Standing>, Error> {
         let trust = self.trust()?;
         let (declined, author) = (self.0.ledger.declined(), [plan.author]);
@@ -46,9 +47,11 @@ impl Device {
             }
             // A revoked guardian's thief could otherwise ask with a fresh key, and cosign for that itself.
             Standing::Unknown => {
+                // A key that is cut off is unknown after a compaction, and wherever the revocation came first.
+                let may_be_cut_off = !trust.view().revoked_keys(0..trust.view().end(), 1)?.is_empty();
                 let mut doubt = None;
                 for grant in trust.all_grants(&plan.key)? {
-                    if grant?.guardians.keys.contains(&plan.author) {
+                    if grant?.guardians.keys.contains(&plan.author) && !may_be_cut_off {
                         return Ok(None);
                     }
                     doubt = Some(Standing::Unknown);

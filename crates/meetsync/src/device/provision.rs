@@ -66,7 +66,7 @@ fn fill(
     if provenance == Provenance::ThisMachine {
         snapshot.share_with(&*platform.disk, new_store_id(platform)?)?;
     }
-    let ledger = open_ledger(platform, snapshot.charter(), settings, progress)?;
+    let ledger = open_ledger(platform, snapshot.charter(), settings, None, progress)?;
     if provenance == Provenance::Outside {
         verify_into(&ledger, &snapshot, progress)?;
     }

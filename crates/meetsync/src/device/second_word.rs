@@ -22,11 +22,13 @@ impl Device {
     /// the device and its peers then trust the keys that it has forgotten to be revoked.
     ///
     /// It lasts until the next boot, or the next start if the disk cannot name its mount. A store that has not caught
-    /// up, and is new or holds only its own chain, gives [`Staleness::NotCaughtUp`]: it would vouch for knowing nothing.
+    /// up, and is new or holds only its own chain and revocations, gives [`Staleness::NotCaughtUp`]: it would vouch for knowing nothing.
     pub fn declare_current(&self) -> Result<(), Error> {
         self.check_process()?;
         let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
-        let is_empty = trust.view().len() <= self.0.identity.chain.len() as u64;
+        // A start puts the chain back, and the revocations of the second copy.
+        let (view, chain) = (trust.view(), self.0.identity.chain.len());
+        let is_empty = view.len() <= (chain + view.revoked_keys(0..view.end(), usize::MAX)?.len()) as u64;
         if !self.store().is_caught_up() && (is_empty || self.store().is_made_with(&self.key())) {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }

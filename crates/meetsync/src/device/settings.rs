@@ -60,6 +60,7 @@ impl Settings {
         store::StoreOptions {
             roots: charter.as_charter().expect("the charter has been checked").roots[..].into(),
             new_id: store::StoreId::from_le_bytes(seed.as_chunks().0[0]),
+            made_with: None,
             nonce_key: blake3::derive_key("meetsync: the nonces of the log", seed),
             flush_after_facts: self.flush_after_facts.max(1),
             reserve_bytes: self.disk_reserve_bytes,

@@ -66,6 +66,7 @@ impl Fixture {
         let options = store::StoreOptions {
             roots,
             new_id: 1,
+            made_with: None,
             nonce_key: [0; 32],
             flush_after_facts: 100,
             reserve_bytes: 0,

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use super::appender::Appender;
 use super::error::{Result, StoreError, damaged, unless_damaged};
-use super::head::Head;
+use super::head::{HEAD, Head};
 use super::health::Health;
 use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
-use super::manifest::Manifest;
+use super::manifest::{MANIFEST, Manifest};
 use super::progress::{Progress, Stage};
 use super::view::View;
 use super::{ManifestCache, Store, StoreOptions, damage_note, files};
@@ -30,7 +30,11 @@ impl Store {
         let mut manifest = match Manifest::read(&*disk) {
             Ok(manifest) if manifest.network != network => return Err(StoreError::Foreign),
             Ok(manifest) => manifest,
-            Err(StoreError::Damaged(_)) if !has_facts_from(&*disk, 0, &[])? => create(&*disk, empty)?,
+            Err(StoreError::Damaged(_)) if !has_facts_from(&*disk, 0, &[])? => {
+                let mut new = empty;
+                new.made_with = options.made_with;
+                create(&*disk, new)?
+            }
             Err(StoreError::Damaged(what)) => empty.damaged_by(what),
             Err(error) => return Err(error),
         };
@@ -62,6 +66,13 @@ impl Store {
         store.pack_log(packing, progress);
         store.keep_reserve();
         Ok(store)
+    }
+
+    /// Whether `disk` is empty, but for what an attempt to make a store has left before it wrote the manifest.
+    pub fn is_unmade(disk: &dyn Disk) -> Result<bool> {
+        let left =
+            [SEGMENTS.name(0), HEAD.into(), files::temporary_name(HEAD), files::temporary_name(MANIFEST)];
+        Ok(disk.list()?.iter().all(|name| left.contains(name)) && !has_facts_from(disk, 0, &[])?)
     }
 
     fn start(

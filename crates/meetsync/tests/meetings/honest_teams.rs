@@ -177,3 +177,24 @@ fn a_key_cannot_join_on_a_store_that_is_there() {
         Err(Error::Caller(CallerError::NotEmpty))
     ));
 }
+
+#[test]
+fn a_join_that_is_cut_short_at_any_point_leaves_a_new_device() {
+    use meetsync_testkit::disk::{DiskFault, FaultyDisk};
+    let field = Field::under(&roots()[1]);
+    for fault in [DiskFault::Kill, DiskFault::PowerLoss] {
+        for step in 0.. {
+            let disk = FaultyDisk::default();
+            let platform = Platform { disk: Arc::new(disk.clone()), ..field.net.platform() };
+            let join = || Device::join(platform.clone(), field.admin.identity(), Settings::default());
+            disk.fail_after(step, fault);
+            drop(join());
+            if disk.halted().is_none() {
+                break;
+            }
+            disk.recover_from(fault);
+            assert!(matches!(join(), Ok(_) | Err(Error::Caller(CallerError::NotEmpty))));
+            assert!(is_confirmed_at_once(&field, platform.disk, &field.admin), "{fault:?} at step {step}");
+        }
+    }
+}

@@ -6,8 +6,8 @@ use axum::extract::State;
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
 use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
 use meetsync_cli::api::{
-    BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, KeyList, PrefixQuery, SuccessorQuery, Vouched,
-    VoucherBytes,
+    BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, KeyList, KeysRequest, PrefixQuery, SuccessorQuery,
+    Vouched, VoucherBytes,
 };
 
 use super::Shared;
@@ -25,8 +25,8 @@ pub async fn keys(State(node): Shared, Query(PrefixQuery { prefix }): Query<Pref
 }
 
 /// Those of some keys that are no roots, and of which no valid enrollment is held.
-#[utoipa::path(post, path = "/v1/unenrolled", request_body = KeyList, responses((status = OK, body = KeyList)))]
-pub async fn unenrolled(State(node): Shared, Json(KeyList { keys }): Json<KeyList>) -> Reply {
+#[utoipa::path(post, path = "/v1/unenrolled", request_body = KeysRequest, responses((status = OK, body = KeyList)))]
+pub async fn unenrolled(State(node): Shared, Json(KeysRequest { keys }): Json<KeysRequest>) -> Reply {
     answer(node, move |node| {
         let (inspector, mut unenrolled) = (node.device.inspect()?, Vec::new());
         for key in keys {

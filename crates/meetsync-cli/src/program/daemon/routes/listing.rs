@@ -5,7 +5,7 @@ use meetsync::fact::{Label, Scope};
 use meetsync::{Device, Error};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
-    DeviceList, KeyList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_FACTS, MAX_LISTED,
+    DeviceList, KeySummaries, KeysRequest, ListQuery, ListedRevocation, ListedTeam, MAX_FACTS, MAX_LISTED,
     RevocationList, TeamList,
 };
 use meetsync_cli::labels::LabelSearch;
@@ -15,8 +15,8 @@ use super::plumbing::{Json, Query, Reply, answer, too_large};
 use crate::daemon::directory;
 
 /// The standing, scope and label of each of some keys.
-#[utoipa::path(post, path = "/v1/summaries", request_body = KeyList, responses((status = OK, body = KeySummaries)))]
-pub async fn summaries(State(node): Shared, Json(KeyList { keys }): Json<KeyList>) -> Reply {
+#[utoipa::path(post, path = "/v1/summaries", request_body = KeysRequest, responses((status = OK, body = KeySummaries)))]
+pub async fn summaries(State(node): Shared, Json(KeysRequest { keys }): Json<KeysRequest>) -> Reply {
     if keys.len() > MAX_FACTS {
         return Err(too_large().into());
     }

@@ -97,3 +97,18 @@ fn damage_that_was_found_outlasts_a_power_loss_before_the_repair() {
     tablet.store.restore(image);
     assert!(tablet.restart().device.status().unwrap().caught_up);
 }
+
+#[test]
+fn a_job_that_keeps_failing_does_not_keep_it_from_looking() {
+    let net = Network::new();
+    let facts = net.filler(200 + settings().flush_after_facts);
+    let tablet = depot(&net, &facts[..200]);
+    tablet.flip(find(&tablet.log(), &facts[100].signature().0), 1);
+    let tablet = tablet.restart();
+    tablet.device.add_facts(&facts[200..]).unwrap();
+    tablet.store.fill_up();
+    assert!(tablet.device.maintain().is_err() && tablet.device.status().is_ok());
+    net.clock.advance(HOUR);
+    assert!(tablet.device.maintain().is_err());
+    assert!(matches!(tablet.device.status(), Err(Error::Disk(DiskError::Damaged(_)))));
+}

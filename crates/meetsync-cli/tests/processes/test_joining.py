@@ -1,5 +1,6 @@
-"""A new tablet scans the wrong invitation first."""
+"""A new tablet scans the wrong invitation first, or its first start fails, which needs strace."""
 
+import subprocess
 import unittest
 
 from support import YES, ProcessTest
@@ -32,6 +33,34 @@ class SecondJoin(ProcessTest):
 
     def test_control_with_the_right_one_twice(self):
         self.assert_a_new_tablet_answers_in_its_team(False)
+
+
+class FirstStart(ProcessTest):
+    def assert_a_new_tablet_answers_in_its_team(self, call, fault):
+        root = self.founder().serve()
+        admin = root.sponsor("admin", "--role", "admin", "--scope", "north").serve()
+        admin.meet(root)
+        tablet, request = admin.request("tablet")
+        admin.ok("enroll", request, "--yes", "--team", "north/t", "--new-team")
+        inject = ["-e", f"inject={call}:{fault}"] if fault else []
+        first = subprocess.run(["strace", "-f", "-o", "/dev/null", "-e", f"trace={call}", *inject, *tablet.command("status")], capture_output=True)
+        self.assertEqual(first.returncode != YES, bool(fault))
+
+        tablet.serve()
+        for _ in range(3):
+            tablet.meet(admin)
+        answer = tablet.run("check", "self", "--team", "north/t")
+        self.assertEqual(answer.returncode, YES, answer.stderr)
+        self.assertTrue(tablet.ok("status")["confirmed"])
+
+    def test_after_a_full_disk(self):
+        self.assert_a_new_tablet_answers_in_its_team("pwrite64", "error=ENOSPC")
+
+    def test_after_a_kill(self):
+        self.assert_a_new_tablet_answers_in_its_team("fdatasync", "signal=KILL:when=3")
+
+    def test_control_with_no_fault(self):
+        self.assert_a_new_tablet_answers_in_its_team("fdatasync", None)
 
 
 if __name__ == "__main__":

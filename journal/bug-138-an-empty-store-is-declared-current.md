@@ -1,0 +1,23 @@
+# Bug 138: `declare-current` made a witness of a store that had just been wiped
+
+**Found by:** an independent tester of the operator's tools.
+
+## How it showed
+
+In a network that had had a revocation, a wiped tablet could be declared current before it had met anybody. The guide says that an empty store refuses.
+
+## Cause
+
+A store counted as empty if it held no more than its own chain, but a start also puts back the revocations of the second copy.
+
+## Fix
+
+Revocations are left out of that count.
+
+## Test
+
+`WipedAndDeclared` in `processes/test_guards.py`. It fails without the fix, and its control passes.
+
+## What it cost
+
+Nothing.
