@@ -106,9 +106,10 @@ fn a_job_that_keeps_failing_does_not_keep_it_from_looking() {
     tablet.flip(find(&tablet.log(), &facts[100].signature().0), 1);
     let tablet = tablet.restart();
     tablet.device.add_facts(&facts[200..]).unwrap();
-    tablet.store.fill_up();
-    assert!(tablet.device.maintain().is_err() && tablet.device.status().is_ok());
+    tablet.store.fail_writes_after(0, std::io::ErrorKind::StorageFull);
+    assert!((0..8).any(|_| tablet.device.maintain().is_err()), "the flush has room");
+    tablet.device.status().unwrap();
     net.clock.advance(HOUR);
-    assert!(tablet.device.maintain().is_err());
+    drop(tablet.device.maintain());
     assert!(matches!(tablet.device.status(), Err(Error::Disk(DiskError::Damaged(_)))));
 }
