@@ -244,3 +244,20 @@ fn a_leader_does_not_ask_for_ever_about_agreement_that_it_cannot_keep() -> Check
     })?;
     Ok(())
 }
+
+/// The first ballast does not fit, so the commit measures what is cut off before the notice comes.
+#[test]
+fn a_notice_that_cuts_off_only_itself_is_forgiven_in_the_same_commit() -> Checked {
+    for bytes in (0..3000).step_by(150) {
+        let mut script = Script::new(0);
+        let mut node =
+            script.node_with("root-0", Allowances { team_bytes: 3000, ..Allowances::default() })?;
+        let admin = GENESIS.member("admin-a");
+        let leaver = script.enroll(admin, "leaver", Role::Device);
+        let notice = leaver.notice(&leaver.revoke(&leaver));
+        script.env.registry.register([&notice, notice.revocation().unwrap()]);
+        let (too_large, last) = (script.ballast(admin, 4000), script.ballast(admin, bytes));
+        node.add(&[too_large, leaver.chain, vec![notice], last].concat())?;
+    }
+    Ok(())
+}
