@@ -67,7 +67,20 @@ A meeting that is cut may end before the orphans: see [bug 78](bug-78-a-cut-meet
 | `meetings/dead_subtrees.rs`, `no_piece_of_a_revoked_keys_flood…`; `meetings/floods.rs`, `life_of_a_flood` and `a_revoked_flooders_revocation…`; `thieves/accomplices.rs`, `a_revocation_takes_no_cut_off_enrollment_along` | They counted revocations as dead facts | Dead facts are still 0, and revocations are counted against the bound. The first two add the orphans' own airtime, 240 bytes each, for the one shape that has any. The honest facts must still cross in the old second |
 | `carried/attacks.rs`, `long_chains_…` and `a_revocation_of_an_unknown_key…` | They were written for attempts that failed: one expected dead chains to cross, the other a file of 100 to stay behind | No dead chain crosses. Revocations stop at exactly the bound, and a compaction gives no more room |
 | `wrong_yes/late_enrollment.rs`; `shared_keys.rs`, `a_cut_off_revocation_travels_once…` | They need a revocation that stays behind | The same assertions, with the signer's room used up first |
-| the simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` | The feature bit changes every meeting's salt. For the flood of revocations with the listener as its holder, partial at 60,000 bytes then held in 2 of 8 seeds: a span is asked about twice, and races with the cut. No orphan is involved. The 8 seeds were not run without the fix | The other floods as before, and all honest facts outside the flooder's subtree must have crossed, which is new. For that one, all honest facts must have crossed at 60,000 bytes, and it must be partial at 120,000, still inside the flood. **This is looser** at 60,000 bytes, where it now ends cut |
+| the simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` | The feature bit changes every meeting's salt. For the flood of revocations with the listener as its holder, partial at 60,000 bytes then held in 2 of 8 seeds: a span is asked about twice, and races with the cut. No orphan is involved. With the bit off it ended cut in 1 of 3 seeds, and so it did with an unused bit | The other floods as before, and all honest facts outside the flooder's subtree must have crossed, which is new. For that one, all honest facts must have crossed at 60,000 bytes, and it must be partial at 120,000, still inside the flood. **This is looser** at 60,000 bytes, where it now ends cut |
 | the simulator's `a_revocation_below_a_stolen_coordinator_crosses…` | An expected failure of bug 54 that passes with the new salts. Bug 54 is not fixed | It plays the same case with the giver listening too, which still fails. The mark stays |
 | `comeback/limits.rs`, `a_thief_that_brings_its_own_enrollment_after_the_devices_own_admin` | An expected failure of bug 17 that this fixes | The mark is off |
 | `frozen/wire/messages.rs`, `no_message_or_value_in_one_has_been_added` | It asks for a feature bit and a fixture of its own | It passes over the messages that have those |
+
+### The saved seeds
+
+The new salts changed most stories. All saved seeds stay and pass, and each was run with its own fix taken out. 91001451 and 72000035 then still fail. The others no longer show their bugs, so these were added, and each fails without its fix:
+
+| seeds | now |
+| --- | --- |
+| 7012900, 7178261 | `found/once_seeds.rs`, `a_long_chain_that_releases_…` |
+| 72001845, 9000416 | there too, `a_first_witness_may_confirm_…` |
+| 87002681 | there too, `a_stall_of_the_listeners_disk_…` |
+| 61163054 | `transfer/outbox.rs`, `a_probe_is_answered_although_…` |
+
+Not tried: 7131820, whose fix the spare has replaced; 112000602, for which [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md) has a script; and 61010636 and 61181286.

@@ -5,6 +5,7 @@ mod disks;
 mod forgetting;
 mod limits;
 mod meetings;
+mod once_seeds;
 
 use std::io::ErrorKind;
 use std::time::Duration;

@@ -1,0 +1,56 @@
+//! These were saved as seeds, whose stories changed with the meetings' salts.
+
+use super::*;
+
+/// The dialer's session has begun by then.
+#[test]
+fn a_stall_of_the_listeners_disk_while_a_meeting_opens_excuses_its_timeout() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    nodes[0].add(&script.revocation("root-1", GENESIS.member("south")))?;
+    // A session reads as it opens only if a revocation waits in the spare.
+    nodes[1].disk.leave_free(0);
+    script.meet(&mut nodes, |_| Ok(()))?;
+    nodes[1].disk.make_room();
+    let (delay, clock) = (Duration::from_secs(24), script.env.time.clone());
+    nodes[1].disk.disturb_reads(Outage { after: 0, reads: 1, delay, error: None, clock });
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Cut; 2]);
+    Ok(())
+}
+
+#[test]
+fn a_long_chain_that_releases_many_pending_facts_takes_few_reads() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let admin = GENESIS.member("admin-a").clone();
+    let deepest = (0..5).fold(admin, |above, n| script.enroll(&above, &format!("deputy-{n}"), Role::Admin));
+    let pending = deepest.subkeys(1000);
+    script.env.registry.register(&pending);
+    nodes[0].add(&deepest.chain)?;
+    nodes[1].add(&pending)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!(nodes[1].observer.model.holds(&pending[0]));
+    Ok(())
+}
+
+#[test]
+fn a_first_witness_may_confirm_under_a_second_sponsor_once_another_has_vouched_for_it() -> Checked {
+    let mut script = Script::new(0);
+    let [first, second] = ["phone-c1", "phone-c2"].map(|name| GENESIS.member(name));
+    let mut roots = ["root-0", "root-1", "root-2"].map(|name| GENESIS.member(name)).to_vec();
+    roots.retain(|root| root.key() != first.subtree()[0]);
+    let promoted = roots[0].recruit_on(0, first, Role::Admin);
+    script.env.registry.register(&promoted.chain);
+    let mut wiped = script.node(&roots[1].name)?;
+    wiped.wipe();
+    wiped.start(Device::open)?;
+    for (witness, news) in [(first, &[][..]), (second, &[]), (first, &promoted.chain)] {
+        assert!(!wiped.observer.is_confirmed());
+        let mut nodes = [wiped, script.node(&witness.name)?];
+        nodes[0].add(news)?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        [wiped, _] = nodes;
+    }
+    assert!(wiped.observer.is_confirmed());
+    Ok(())
+}
