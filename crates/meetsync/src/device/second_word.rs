@@ -139,11 +139,11 @@ impl Device {
     /// The keys that are no suspects: its own chain, or a team that is alone could answer nothing after a boot.
     ///
     /// A snapshot or a bundle is one witness's word. So it clears no key on its signer's chain, but the device's own
-    /// and its root.
+    /// and its root. Nor a root's only neighbour, since its thief can leave the other branches out.
     pub(super) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
         let (own, signer) = (self.own_chain(trust)?, self.0.ledger.provided_by());
         let is_clear = |key: &Key| *key == self.key() || Some(key) == own.first() || !signer.contains(key);
-        Ok(own.iter().copied().filter(is_clear).chain(self.only_neighbour(trust)?).collect())
+        Ok(own.iter().copied().chain(self.only_neighbour(trust)?).filter(is_clear).collect())
     }
 
     /// The key below which all other members lie, if this is a root and there is such a key. No witness is known
