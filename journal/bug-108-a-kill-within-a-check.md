@@ -1,0 +1,24 @@
+# Bug 108: the simulator's healing did not start a device that had died unseen
+
+**Found by:** 2,000 fresh seeds, during an independent check of the judges.
+
+## How it showed
+
+At `4411e0e`, seed 106000054 failed `Convergence`: a device "does not mend itself".
+
+## Cause
+
+The simulator was wrong. A kill was armed, and the device's last step before the faults ended was a check that found damage. By the trace the kill struck there, probably in the write of the note of that damage, after the check had looked for a death.
+The healing took the device for running, saw it dead in its first call, and never started it.
+
+## Fix
+
+`mend` starts the device again after that call. That does nothing to one that is running, so no other seed's story changes, and the device must still mend itself within the same number of jobs.
+
+## Test
+
+That seed fails without the change, and passes with it. It is not in the suite, since its story changes with the sources. The change has had no independent check.
+
+## What it cost
+
+Nothing in the program.
