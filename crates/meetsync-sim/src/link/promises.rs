@@ -91,7 +91,12 @@ impl Link {
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() {
             let named = &self.ends[index].traffic.orphans_named;
-            node.blame(node.observer.check_taken(&node.arrived, peer_held, |key| is_among(key, named)))?;
+            // A page that was heard in an earlier meeting is named only by its tag.
+            let asked = &self.ends[1 - index].traffic.orphans_wanted;
+            let is_offered = |key: &Key| {
+                is_among(key, named) || (is_among(key, &node.observer.orphans_paged) && is_among(key, asked))
+            };
+            node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered))?;
         }
         self.interrogate(nodes, index)?;
         let node = &nodes[self.ends[index].node];

@@ -78,14 +78,18 @@ impl Link {
             let observer = &mut nodes[end.node].observer;
             observer.may_doubt_hearsay |= !hearsay.is_in_doubt() && !observer.is_confirmed();
         }
-        let (traffic, model) = (&mut end.traffic, &nodes[end.node].observer.model);
+        let traffic = &mut end.traffic;
         match message {
             Message::Orphans(OrphanMessage::Names { keys, .. }) => {
                 traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key))
             }
+            Message::Orphans(OrphanMessage::Page { keys, .. }) => {
+                nodes[end.node].observer.orphans_paged.extend(keys.0.iter().map(|(key, _)| key))
+            }
             Message::Orphans(OrphanMessage::Want(keys)) => traffic.orphans_wanted.extend(&keys.0),
             _ => {}
         }
+        let model = &nodes[end.node].observer.model;
         let bytes = match message {
             Message::Piece { bytes, is_last: false } => return traffic.pieces.extend(bytes.iter()),
             Message::Piece { bytes, .. } => [&std::mem::take(&mut traffic.pieces), &bytes[..]].concat(),

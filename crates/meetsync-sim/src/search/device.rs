@@ -18,7 +18,7 @@ use meetsync_testkit::{FaultyDisk, Member, VirtualClock};
 
 use super::processor::Effort;
 use super::shape::Allowance;
-use super::tap::Tap;
+use super::tap::{Named, Tap};
 use crate::machine::{DeviceClock, SeededEntropy};
 
 /// An app would hand over a large import in parts, and let maintenance run between them.
@@ -85,6 +85,8 @@ pub struct TrialDevice {
     member: Member,
     entropy: Arc<SeededEntropy>,
     link_seed: [u8; 32],
+    /// The orphans in the pages that it has been sent since it was opened.
+    pub paged: Named,
 }
 
 impl TrialDevice {
@@ -122,7 +124,15 @@ impl TrialDevice {
         let clock = Arc::new(DeviceClock::boot(time));
         let device =
             open(Platform { clock, entropy: entropy.clone(), ..Platform::on(Arc::new(storage.0.clone())) })?;
-        Ok(Self { device, storage, cursor: 0, member: member.clone(), link_seed: entropy.last(), entropy })
+        Ok(Self {
+            device,
+            storage,
+            cursor: 0,
+            member: member.clone(),
+            link_seed: entropy.last(),
+            entropy,
+            paged: Named::default(),
+        })
     }
 
     /// It may decline some. Only [`TrialDevice::newly_held`] says what it holds.

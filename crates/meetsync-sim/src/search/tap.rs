@@ -34,14 +34,16 @@ pub struct Tap {
     listed_as_revoked: Named,
     /// The keys whose revocations the peer has offered as orphans.
     pub offered: Named,
+    /// Those that it has sent in pages, which a later meeting names only by their tags.
+    pub paged: Named,
 }
 
 impl Tap {
     pub fn new(mut channel: Channel) -> Self {
         // A dialer's channel cannot read until it has spoken.
         channel.write(std::iter::empty()).ok();
-        let (named, listed_as_revoked, offered) = Default::default();
-        Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked, offered }
+        let (named, listed_as_revoked, offered, paged) = Default::default();
+        Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked, offered, paged }
     }
 
     /// `registry` knows the enrollments that the peer could have sent. What cannot be read excuses nothing.
@@ -57,6 +59,9 @@ impl Tap {
                 Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
                 Message::Orphans(OrphanMessage::Names { keys, .. }) => {
                     self.offered.0.extend(keys.0.iter().map(|(key, _)| key))
+                }
+                Message::Orphans(OrphanMessage::Page { keys, .. }) => {
+                    self.paged.0.extend(keys.0.iter().map(|(key, _)| key))
                 }
                 Message::Facts(bytes) => self.note_enrollments(&bytes, registry),
                 Message::Piece { bytes, is_last } => {

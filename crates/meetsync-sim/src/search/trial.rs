@@ -204,6 +204,9 @@ fn meet(
     let (givers_end, givers_tap) = sides[GIVER].meet_with_tap(giver_dials)?;
     let (takers_end, takers_tap) = sides[TAKER].meet_with_tap(!giver_dials)?;
     let mut taps = [givers_tap, takers_tap];
+    for side in [GIVER, TAKER] {
+        taps[side].paged = std::mem::take(&mut sides[side].paged);
+    }
     let (mut meeting, mut next_question) = (MeetingRecord::default(), Duration::ZERO);
     meeting.bytes = case.radio.carry([givers_end, takers_end], case.processor, time, |times| {
         taps.iter_mut().for_each(|tap| tap.read(registry));
@@ -215,7 +218,9 @@ fn meet(
                 {
                     meeting.named_to[sender].insert(key);
                 }
-                if let Some(key) = fact.revoked_key().filter(|key| taps[receiver].offered.contains(*key)) {
+                if let Some(key) = fact.revoked_key()
+                    && (taps[receiver].offered.contains(key) || taps[receiver].paged.contains(key))
+                {
                     meeting.offered_to[receiver].insert(key);
                 }
                 meeting.arrivals[receiver].push((times[receiver], fact));
@@ -233,6 +238,9 @@ fn meet(
         }
         Ok(())
     })?;
+    for side in [GIVER, TAKER] {
+        sides[side].paged = std::mem::take(&mut taps[side].paged);
+    }
     for seat in HONEST.seats().chain([case.shape.target]).unique() {
         match sides[TAKER].is_trusted(seat.member().key())? {
             Some(true) => _ = meeting.called_trusted.insert(seat.member().key()),

@@ -5,16 +5,18 @@
 //! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use itertools::Itertools;
 
 use super::codec::{List, ShortId};
-use super::limits::{ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES};
+use super::limits::{ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE};
 use super::message::{Message, OrphanMessage};
+use super::orphan_pages::{self, Lot, pack, tag, unpack};
 use super::parameters::Parameters;
 use super::{Failure, Host, Result, Side};
 use crate::fact::{Fact, file};
-use crate::ingest::Offered;
+use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, Page};
 
 /// One when the leader has stopped asking, and one for what has changed while left-out subtrees were surveyed.
 const MAX_ROUNDS: usize = 2;
@@ -32,9 +34,14 @@ pub struct OrphanSwap {
     at_last_round: Option<(Fingerprint, Option<Fingerprint>)>,
     rounds: usize,
     round: Option<Round>,
-    /// The keys that either side has named, and those of this side's that the peer has yet to ask for.
+    /// This side's, as of the last round, and those of its pages that the peer has yet to ask for.
+    offer: Arc<OrphanOffer>,
+    unserved: Vec<(ShortId, Page)>,
+    /// The keys that either side has named outside a page.
     named: BTreeSet<ShortId>,
-    unserved: BTreeSet<ShortId>,
+    /// Those that this side has asked for, and those that the peer has.
+    asked: BTreeSet<ShortId>,
+    served: BTreeSet<ShortId>,
     /// Either side has declined an orphan for that reason.
     pub is_disk_full: bool,
     /// The revocations that were sent, and those that were new here.
@@ -47,6 +54,9 @@ pub struct OrphanSwap {
 #[derive(Default)]
 struct Round {
     has_heard_names: bool,
+    /// The peer's names that are still to be gone through, and how many pages of the first lot are on their way.
+    lots: VecDeque<Lot>,
+    pages_awaited: usize,
     wanted: VecDeque<ShortId>,
     /// The keys of the last `Want`, and how many more revocations may come for them.
     awaited: BTreeSet<ShortId>,
@@ -75,8 +85,11 @@ impl OrphanSwap {
             at_last_round: None,
             rounds: 0,
             round: None,
+            offer: Arc::default(),
+            unserved: Vec::new(),
             named: BTreeSet::new(),
-            unserved: BTreeSet::new(),
+            asked: BTreeSet::new(),
+            served: BTreeSet::new(),
             is_disk_full: false,
             sent: 0,
             taken: 0,
@@ -100,8 +113,12 @@ impl OrphanSwap {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let in_round = self.round.as_ref().map_or(0, |round| round.wanted.len() + round.awaited.len());
-        2 * size_of::<ShortId>() * (self.named.len() + self.unserved.len() + in_round)
+        let in_round = self.round.as_ref().map_or(0, |round| {
+            let in_lots: usize = round.lots.iter().map(|lot| lot.names.len() + lot.unheard.len()).sum();
+            in_lots + round.wanted.len() + round.awaited.len()
+        });
+        let keys = self.named.len() + self.asked.len() + self.served.len() + in_round;
+        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..])
     }
 
     /// Adds what is due to `outgoing`. Call it after the other messages have been made.
@@ -143,7 +160,13 @@ impl OrphanSwap {
                 self.is_needless = true;
                 Vec::new()
             }
-            (OrphanMessage::Names { signers, keys }, _) => self.on_names(host, &signers.0, &keys.0)?,
+            (OrphanMessage::Names { signers, keys, chosen, further }, _) => {
+                self.on_names(host, unpack(&signers.0, &keys.0)?, &chosen.0, &further.0)?
+            }
+            (OrphanMessage::WantPages(List(tags)), _) => self.serve_pages(&tags)?,
+            (OrphanMessage::Page { signers, keys }, _) => {
+                self.on_page(host, &unpack(&signers.0, &keys.0)?)?
+            }
             (OrphanMessage::Want(List(keys)), _) => self.serve(host, &keys)?,
             (OrphanMessage::Revocations { facts, is_last }, _) => self.take(host, &facts, is_last)?,
             (OrphanMessage::Done { is_disk_full }, _) => {
@@ -162,48 +185,71 @@ impl OrphanSwap {
         Ok(blake3::keyed_hash(&self.salt, &digest).as_bytes().as_chunks().0[0])
     }
 
-    /// Names the orphans that neither side has named yet.
+    /// Makes this side's offer, without the first names that either side has given already.
     fn begin_round(&mut self, host: &Host) -> Result<OrphanMessage> {
         (self.rounds, self.round) = (self.rounds + 1, Some(Round::default()));
-        let offer = host.ledger.offered_orphans()?;
-        let new = offer.iter().filter(|offered| self.named.insert(offered.key)).collect_vec();
-        self.unserved = new.iter().map(|offered| offered.key).collect();
-        self.useful_bytes += (new.len() * size_of::<ShortId>()) as u64;
-        let signers = new.iter().map(|offered| offered.signer).sorted().dedup().collect_vec();
-        let place = |signer| signers.partition_point(|other| *other < signer) as u16;
-        let keys = new.iter().map(|offered| (offered.key, place(offered.signer))).collect();
-        Ok(OrphanMessage::Names { signers: List(signers), keys })
+        self.offer = host.ledger.offered_orphans()?;
+        let tag = |page| tag(&self.salt, page);
+        self.unserved = self.offer.pages().map(|page| (tag(page), page.clone())).collect();
+        let new = self.offer.first.iter().filter(|name| self.named.insert(name.key)).copied().collect_vec();
+        self.useful_bytes += ((new.len() + self.unserved.len()) * size_of::<ShortId>()) as u64;
+        let ((signers, keys), groups) = (pack(&new), self.offer.further.iter().zip(0..=u8::MAX));
+        let further = groups.flat_map(|(pages, group)| pages.iter().map(move |page| (tag(page), group)));
+        let chosen = self.offer.chosen.iter().map(tag).collect();
+        Ok(OrphanMessage::Names { signers, keys, chosen, further: further.collect() })
     }
 
     fn on_names(
         &mut self,
         host: &Host,
-        signers: &[ShortId],
-        keys: &[(ShortId, u16)],
+        mut first: Vec<Offered>,
+        chosen: &[ShortId],
+        further: &[(ShortId, u8)],
     ) -> Result<Vec<OrphanMessage>> {
-        let offered = |(key, place): &(ShortId, u16)| {
-            let signer =
-                signers.get(usize::from(*place)).ok_or(Failure::Protocol("an orphan has no signer"))?;
-            Ok(Offered { key: *key, signer: *signer })
-        };
-        let mut offer = keys.iter().map(offered).collect::<Result<Vec<_>>>()?;
-        offer.retain(|offered| self.named.insert(offered.key));
-        self.useful_bytes += (offer.len() * size_of::<ShortId>()) as u64;
+        first.retain(|name| self.named.insert(name.key));
+        self.useful_bytes += ((first.len() + chosen.len() + further.len()) * size_of::<ShortId>()) as u64;
         let mut replies = Vec::new();
         if self.side == Side::Dialer && self.round.is_none() && self.rounds < MAX_ROUNDS {
             replies.push(self.begin_round(host)?);
         }
         let round = self.round.as_mut().filter(|round| !round.has_heard_names).ok_or(Failure::OUT_OF_TURN)?;
-        (round.has_heard_names, round.wanted) = (true, host.ledger.wanted_orphans(&offer)?.into());
-        replies.push(round.ask_on(self.is_disk_full));
+        let known = (&*self.offer, host.ledger.heard_pages());
+        (round.has_heard_names, round.lots) =
+            (true, orphan_pages::plan(&self.salt, known, first, chosen, further)?);
+        replies.push(self.ask_on(host)?);
         Ok(replies)
     }
 
-    /// Each key that this side has named is served once, so a peer cannot ask without end.
+    /// Each page is served once.
+    fn serve_pages(&mut self, tags: &[ShortId]) -> Result<Vec<OrphanMessage>> {
+        const NOT_OFFERED: Failure = Failure::Protocol("it asks for pages that were not offered");
+        if !(1..=PAGES_AT_ONCE).contains(&tags.len()) {
+            return Err(NOT_OFFERED);
+        }
+        let serve = |wanted: &ShortId| {
+            let place = self.unserved.iter().position(|(tag, _)| tag == wanted).ok_or(NOT_OFFERED)?;
+            let (signers, keys) = pack(&self.unserved.swap_remove(place).1.names);
+            self.useful_bytes += (keys.0.len() * size_of::<ShortId>()) as u64;
+            Ok(OrphanMessage::Page { signers, keys })
+        };
+        tags.iter().map(serve).collect()
+    }
+
+    fn on_page(&mut self, host: &Host, names: &[Offered]) -> Result<Vec<OrphanMessage>> {
+        const UNASKED: Failure = Failure::Protocol("it sends a page that was not asked for");
+        let round = self.round.as_mut().filter(|_| names.len() <= NAMES_IN_PAGE).ok_or(UNASKED)?;
+        round.pages_awaited = round.pages_awaited.checked_sub(1).ok_or(UNASKED)?;
+        round.lots.front_mut().ok_or(UNASKED)?.names.extend(names);
+        host.ledger.heard_pages().remember(Page::of(names));
+        self.useful_bytes += (names.len() * size_of::<ShortId>()) as u64;
+        (round.pages_awaited == 0).then(|| self.ask_on(host)).into_iter().collect()
+    }
+
+    /// Each key that this side has offered is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<OrphanMessage>> {
         if keys.is_empty()
             || keys.len() > ORPHANS_AT_ONCE
-            || !keys.iter().all(|key| self.unserved.remove(key))
+            || !keys.iter().all(|key| self.offer.keys.contains(key) && self.served.insert(*key))
         {
             return Err(Failure::Protocol("it asks for orphans that were not offered"));
         }
@@ -242,18 +288,39 @@ impl OrphanSwap {
         let taken = host.ledger.take_orphans(&facts)?;
         (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
         self.is_disk_full |= taken.is_disk_full;
-        if taken.is_disk_full && taken.new == 0 {
+        // A request's worth waits in the spare, also if the first names were fewer.
+        if taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE {
             round.wanted.clear();
+            round.lots.clear();
         }
-        Ok(Vec::from_iter(is_last.then(|| round.ask_on(self.is_disk_full))))
+        is_last.then(|| self.ask_on(host)).into_iter().collect()
     }
-}
 
-impl Round {
-    fn ask_on(&mut self, is_disk_full: bool) -> OrphanMessage {
-        let keys = self.wanted.drain(..self.wanted.len().min(ORPHANS_AT_ONCE)).collect_vec();
-        (self.awaited, self.left, self.is_done) =
-            (keys.iter().copied().collect(), 2 * keys.len(), keys.is_empty());
-        if self.is_done { OrphanMessage::Done { is_disk_full } } else { OrphanMessage::Want(List(keys)) }
+    /// Asks for the next orphans, or else for the next pages.
+    fn ask_on(&mut self, host: &Host) -> Result<OrphanMessage> {
+        let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
+        round.awaited.clear();
+        while round.wanted.is_empty() {
+            let Some(mut lot) = round.lots.pop_front() else {
+                round.is_done = true;
+                return Ok(OrphanMessage::Done { is_disk_full: self.is_disk_full });
+            };
+            if !lot.unheard.is_empty() {
+                round.pages_awaited = lot.unheard.len().min(PAGES_AT_ONCE);
+                let tags = lot.unheard.drain(..round.pages_awaited).collect();
+                round.lots.push_front(lot);
+                return Ok(OrphanMessage::WantPages(tags));
+            }
+            let new = lot.names.iter().filter(|name| !self.asked.contains(&name.key));
+            let new = new.unique_by(|name| name.key).copied().collect_vec();
+            if !new.is_empty() {
+                round.wanted = host.ledger.wanted_orphans(&new)?.into();
+                round.wanted.truncate(lot.most_wanted(&self.asked));
+                self.asked.extend(&round.wanted);
+            }
+        }
+        let keys = round.wanted.drain(..round.wanted.len().min(ORPHANS_AT_ONCE)).collect_vec();
+        (round.awaited, round.left) = (keys.iter().copied().collect(), 2 * keys.len());
+        Ok(OrphanMessage::Want(List(keys)))
     }
 }

@@ -102,7 +102,7 @@ fn a_meeting_that_is_cut_inside_a_flood_ends_partial() -> Checked {
             assert!(honest.iter().filter(is_due).all(|fact| model.holds(fact)), "{}", pool.name);
         }
         assert!(
-            outcomes == [Outcome::Partial; 2] || (hides_one && cut == 60_000),
+            outcomes == [Outcome::Partial; 2] || (hides_one && holder == 1 && cut == 60_000),
             "{}: {outcomes:?}",
             pool.name
         );

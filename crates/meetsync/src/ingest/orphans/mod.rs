@@ -7,6 +7,7 @@
 
 mod digest;
 mod offer;
+mod pages;
 mod room;
 
 use std::collections::BTreeMap;
@@ -14,7 +15,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-pub(crate) use offer::Offered;
+pub(crate) use offer::{IN_ALL as ORPHANS_IN_ALL, IN_GROUP as ORPHANS_IN_GROUP, Offered, OrphanOffer};
+pub(crate) use pages::{HeardPages, NAMES_IN_PAGE, Page};
 
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::{Ledger, Refusal};
@@ -27,18 +29,19 @@ use room::Room;
 /// With more new revocations than this, going through the index is quicker than reading them.
 const MOST_READ: usize = 1024;
 
-/// What is kept between meetings. All of it follows from the store.
+/// What is kept between meetings. All but `heard` follows from the store.
 #[derive(Default)]
 pub(super) struct OrphanCache {
     digest: Mutex<Option<RevokedDigest>>,
     orphans: Mutex<Option<Orphans>>,
+    heard: HeardPages,
 }
 
 struct Orphans {
     as_of: LogPoint,
     by_key: BTreeMap<Key, Orphan>,
     /// Made when it is first needed.
-    offer: Option<Arc<[Offered]>>,
+    offer: Option<Arc<OrphanOffer>>,
 }
 
 struct Orphan {
@@ -68,8 +71,11 @@ impl Ledger {
         RevokedDigest::update(&mut self.orphans.digest.lock(), view)
     }
 
-    /// The orphans to name to a peer, the most needed first.
-    pub(crate) fn offered_orphans(&self) -> Result<Arc<[Offered]>> {
+    pub(crate) fn heard_pages(&self) -> &HeardPages {
+        &self.orphans.heard
+    }
+
+    pub(crate) fn offered_orphans(&self) -> Result<Arc<OrphanOffer>> {
         self.with_orphans(|view, orphans| match &orphans.offer {
             Some(offer) => Ok(offer.clone()),
             None => Ok(orphans.offer.insert(offer::choose(view, &orphans.by_key)?.into()).clone()),

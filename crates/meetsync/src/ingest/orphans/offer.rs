@@ -1,20 +1,43 @@
 //! Chooses the orphans that a meeting names.
 //!
 //! They are grouped by the highest revoked key above them, or else by their signer. Each group has a cap, so a revoked
-//! thief's flood costs a meeting little, and the groups share the list down the tree.
+//! thief's flood costs a meeting little, and the groups share the list down the tree. A group that is over
+//! its cap is offered whole besides, in pages of which a peer hears only a few in one meeting.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
 
 use super::Orphan;
+use super::pages::{self, NAMES_IN_PAGE, Page};
 use super::room::UNKNOWN_SIGNERS;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View, in_fair_order};
 
-const IN_GROUP: usize = 512;
-const IN_ALL: usize = 4096;
+pub(crate) const IN_GROUP: usize = 512;
+pub(crate) const IN_ALL: usize = 4096;
+
+/// So many of a long offer are named at once, so that no flood makes a lone orphan wait for the pages.
+const NAMED_FIRST: usize = 32;
+/// The pages of all large groups. One group may have half, which is about 5,000 orphans.
+const FURTHER_PAGES: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct OrphanOffer {
+    /// The most needed of the chosen. If there are no `chosen` pages, these are all.
+    pub first: Vec<Offered>,
+    pub chosen: Vec<Page>,
+    /// All the orphans of each group that is over its cap.
+    pub further: Vec<Vec<Page>>,
+    pub keys: BTreeSet<[u8; 8]>,
+}
+
+impl OrphanOffer {
+    pub fn pages(&self) -> impl Iterator<Item = &Page> {
+        self.chosen.iter().chain(self.further.iter().flatten())
+    }
+}
 
 /// The first bytes of a revoked key, and of whoever signed its revocation.
 #[derive(Clone, Copy)]
@@ -31,7 +54,14 @@ struct Placed<'a> {
     subtree: Subtree,
 }
 
-pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Vec<Offered>> {
+impl Placed<'_> {
+    fn name(&self) -> Offered {
+        let start = |key: &Key| std::array::from_fn(|index| key.0[index]);
+        Offered { key: start(self.key), signer: start(&self.orphan.signer) }
+    }
+}
+
+pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<OrphanOffer> {
     let (mut groups, mut group_of, mut signers) =
         (BTreeMap::<_, Vec<_>>::new(), HashMap::new(), HashMap::new());
     for (key, orphan) in orphans {
@@ -50,14 +80,33 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Vec
         let placed = Placed { key, orphan, subtree: above.child(*key) };
         groups.entry(group_of[&above].clone()).or_default().push(placed);
     }
+    let most = |group: &Subtree| if group.is_empty() { UNKNOWN_SIGNERS } else { IN_GROUP };
     let chosen = groups.iter().flat_map(|(group, all)| {
-        let most = if group.is_empty() { UNKNOWN_SIGNERS } else { IN_GROUP };
-        choose_in_group(all, most).map(move |placed| (group, placed))
+        let in_order = choose_in_group(all, most(group)).enumerate();
+        in_order.map(move |(place, placed)| (group, place < most(group) / 2, placed.name()))
     });
-    let fair = in_fair_order(chosen.collect(), 1, |(group, _)| (group, 1));
-    let start = |key: &Key| std::array::from_fn(|index| key.0[index]);
-    let offered = |Placed { key, orphan, .. }| Offered { key: start(key), signer: start(&orphan.signer) };
-    Ok(fair.into_iter().take(IN_ALL).map(|(_, placed)| offered(placed)).collect())
+    let mut fair = in_fair_order(chosen.collect(), 1, |(group, ..)| (group, 1));
+    fair.truncate(IN_ALL);
+    let mut offer =
+        OrphanOffer { first: fair.iter().map(|(.., name)| *name).collect(), ..Default::default() };
+    if fair.len() > NAMES_IN_PAGE {
+        offer.first.truncate(NAMED_FIRST);
+        // The oldest stay ahead, since they are to have a room before the flood does.
+        let half = |is_old| pages::cut(fair.iter().filter(|one| one.1 == is_old).map(|(.., name)| *name));
+        offer.chosen = [half(true), half(false)].concat();
+    }
+    let large = groups.iter().filter(|(group, all)| all.len() > most(group)).collect();
+    let mut left = FURTHER_PAGES;
+    for (_, all) in in_fair_order(large, 1, |(group, _)| (group, 1)) {
+        let whole = pages::cut(all.iter().map(Placed::name));
+        if whole.len() <= left.min(FURTHER_PAGES / 2) {
+            left -= whole.len();
+            offer.further.push(whole);
+        }
+    }
+    let names = offer.pages().flat_map(|page| page.names.iter()).chain(&offer.first);
+    offer.keys = names.map(|name| name.key).collect();
+    Ok(offer)
 }
 
 /// Half are the admins and devices that have been known longest, which a thief's new keys cannot push out. The others

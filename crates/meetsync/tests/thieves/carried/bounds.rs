@@ -149,7 +149,8 @@ fn offer(net: &Network, victim: &Device, signer: &Member, revocations: &[Fact]) 
     let mut call = Call::over(channel, Side::Listener, victim);
     let keys = revocations.iter().map(|revocation| (start_of(revocation), 0)).collect();
     let signers = List(vec![*signer.key().0.first_chunk().unwrap()]);
-    call.say([Message::Orphans(OrphanMessage::Names { signers, keys })]).listen();
+    let (chosen, further) = Default::default();
+    call.say([Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further })]).listen();
     call
 }
 
@@ -182,6 +183,61 @@ fn a_peer_may_send_only_what_was_asked_for_and_ask_only_once_for_what_was_offere
     call.say([want.clone()]).listen().say([want]).listen();
     assert_eq!(call.count_heard(Message::carries_facts), 1);
     assert_ended_because(call.session.finish(), "not offered");
+}
+
+fn orphans_heard(call: &Call) -> impl Iterator<Item = &OrphanMessage> {
+    call.heard.iter().filter_map(|message| if let Message::Orphans(one) = message { Some(one) } else { None })
+}
+
+fn page(signer: &Member, revocations: &[Fact]) -> Message {
+    let keys = revocations.iter().map(|revocation| (start_of(revocation), 0)).collect();
+    Message::Orphans(OrphanMessage::Page {
+        signers: List(vec![*signer.key().0.first_chunk().unwrap()]),
+        keys,
+    })
+}
+
+/// A leader that has offered so many pages.
+fn offer_pages(net: &Network, victim: &Device, pages: u64) -> Call {
+    let channel = channel_of(&net.teams[0][4], Side::Listener).offering(Offer::with_all_features());
+    let mut call = Call::over(channel, Side::Listener, victim);
+    let ((signers, keys, further), chosen) = (Default::default(), (0..pages).map(u64::to_le_bytes).collect());
+    call.say([Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further })]).listen();
+    call
+}
+
+#[test]
+fn the_same_goes_for_pages() {
+    let net = Network::new();
+    let thief = &net.teams[0][4];
+    let (victim, junk) = (holder(&net, 21, &bare(&net, &net.teams[3][0], 100)), bare(&net, thief, 65));
+    assert_ended_because(offer_pages(&net, &victim, 257).session.finish(), "too many");
+    for sent in [vec![page(thief, &junk)], vec![page(thief, &junk[..1]); 2]] {
+        let mut call = offer_pages(&net, &victim, 1);
+        call.say(sent).listen();
+        assert_ended_because(call.session.finish(), "not asked for");
+    }
+
+    let mut call = offer_pages(&net, &victim, 1);
+    let Some(OrphanMessage::Names { chosen, .. }) =
+        orphans_heard(&call).find(|one| matches!(one, OrphanMessage::Names { .. }))
+    else {
+        panic!("it made no offer")
+    };
+    let want = Message::Orphans(OrphanMessage::WantPages(List(vec![chosen.0[0]])));
+    call.say([want.clone()]).listen().say([want]).listen();
+    assert_eq!(orphans_heard(&call).filter(|one| matches!(one, OrphanMessage::Page { .. })).count(), 1);
+    assert_ended_because(call.session.finish(), "not offered");
+}
+
+#[test]
+fn the_oldest_have_a_room_before_the_flood_also_if_they_are_many() {
+    let net = Network::new();
+    let (before, flood) = (bare(&net, &net.teams[0][0], 200), bare(&net, &net.teams[0][0], 1000));
+    let (carrier, peer) = (holder(&net, 20, &before), holder(&net, 21, &[]));
+    give(&carrier, &flood);
+    complete(&carrier, &peer);
+    assert_eq!(count_held(&peer, &before), before.len());
 }
 
 /// Only its dead chain could show where it lies, and nothing below a revoked key travels.

@@ -45,6 +45,17 @@ fn no_yes_follows_once_there_is_room_and_its_key_is_enrolled() {
 }
 
 #[test]
+fn a_hundred_wait_there() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let orphans: Vec<Fact> = (0..100).map(|_| net.revoke(admin, &net.enroll(admin, Role::Device))).collect();
+    let (peer, _, disk) = after_declining(&net, &[], &orphans);
+    disk.make_room();
+    maintain(&peer);
+    assert_eq!(count_held(&peer, &orphans), orphans.len());
+}
+
+#[test]
 fn a_thiefs_orphans_on_a_full_disk_stop_no_answer_about_another_team() {
     let net = Network::new();
     let thief = &net.teams[0][4];

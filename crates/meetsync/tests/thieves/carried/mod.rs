@@ -3,6 +3,7 @@
 mod attacks;
 mod bounds;
 mod declined;
+mod large_subtrees;
 mod search;
 
 use meetsync::fact::{Fact, Role};

@@ -8,15 +8,19 @@ pub const NUMBER: u8 = 26;
 
 #[test]
 fn they_are_still_written_and_read_in_the_same_way() {
-    let names =
-        OrphanMessage::Names { signers: List(vec![*b"a signer"]), keys: List(vec![(*b"some key", 300)]) };
-    let frozen: [(OrphanMessage, &[u8]); 6] = [
+    let (signers, keys) = (List(vec![*b"a signer"]), List(vec![(*b"some key", 300)]));
+    let page = OrphanMessage::Page { signers: signers.clone(), keys: keys.clone() };
+    let (chosen, further) = (List(vec![*b"some tag"]), List(vec![(*b"next tag", 200)]));
+    let names = OrphanMessage::Names { signers, keys, chosen, further };
+    let frozen: [(OrphanMessage, &[u8]); 8] = [
         (OrphanMessage::Fingerprint(*b"its fingerprint."), b"\x00its fingerprint."),
         (OrphanMessage::Same, b"\x01"),
-        (names, b"\x02\x01a signer\x01some key\xac\x02"),
+        (names, b"\x02\x01a signer\x01some key\xac\x02\x01some tag\x01next tag\xc8"),
         (OrphanMessage::Want(List(vec![*b"some key"])), b"\x03\x01some key"),
         (OrphanMessage::Revocations { facts: b"file".to_vec().into(), is_last: true }, b"\x04\x04file\x01"),
         (OrphanMessage::Done { is_disk_full: true }, b"\x05\x01"),
+        (OrphanMessage::WantPages(List(vec![*b"some tag"])), b"\x06\x01some tag"),
+        (page, b"\x07\x01a signer\x01some key\xac\x02"),
     ];
     assert_eq!(usize::from(variants::<OrphanMessage>(&[])), frozen.len());
     for (message, bytes) in frozen {

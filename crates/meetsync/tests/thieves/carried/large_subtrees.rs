@@ -1,0 +1,72 @@
+//! A coordinator falls, with more honest revocations below it than a meeting names.
+
+use meetsync::Device;
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::{Member, Network};
+
+use super::{complete, device, says_yes};
+
+struct Region {
+    net: Network,
+    lost: Vec<Member>,
+    /// Their enrollments, and the coordinator's revocation.
+    common: Vec<Fact>,
+    revocations: Vec<Fact>,
+}
+
+impl Region {
+    fn new(tablets: usize) -> Self {
+        let net = Network::new();
+        let admin = |number: usize| &net.teams[3 * (number % 4)][0];
+        let lost: Vec<Member> = (0..tablets).map(|number| net.enroll(admin(number), Role::Device)).collect();
+        let revocations =
+            lost.iter().enumerate().map(|(number, key)| net.revoke(admin(number), key)).collect();
+        let fall = net.revoke(&net.root, &net.coordinators[0]);
+        let common = lost.iter().map(Member::enrollment).chain([fall]).collect();
+        Self { net, lost, common, revocations }
+    }
+
+    fn holder(&self, team: usize, revocations: &[Fact]) -> Device {
+        device(&self.net, &self.net.teams[team][4], &[&self.common, revocations].concat())
+    }
+}
+
+#[test]
+fn no_yes_follows_a_meeting_with_the_holder_of_one_that_is_neither_old_nor_new() {
+    both_ways(|order| {
+        let region = Region::new(2000);
+        let (net, all, missed) = (&region.net, &region.revocations, 1000);
+        let (carrier, peer) =
+            (region.holder(20, all), region.holder(22, &[&all[..missed], &all[missed + 1..]].concat()));
+        let [dialer, listener] = order([&carrier, &peer]);
+        complete(dialer, listener);
+        let again = net.enroll_again(&net.teams[1][0], &region.lost[missed], Role::Device);
+        complete(&device(net, &net.teams[19][4], &again.chain), &peer);
+        assert!(!says_yes(&peer, &again), "a yes for a revoked key");
+    });
+}
+
+#[test]
+fn nor_does_a_thiefs_flood_beside_it_keep_that_one_behind() {
+    let region = Region::new(2000);
+    let (net, all) = (&region.net, &region.revocations);
+    let (carrier, peer) = (region.holder(20, all), region.holder(22, &[&all[..1000], &all[1001..]].concat()));
+    for device in [&carrier, &peer] {
+        let keys = (0..1500).map(|_| net.enroll(&net.teams[1][4], Role::Subkey));
+        give(device, &Vec::from_iter(keys.map(|key| net.revoke(&key, &key))));
+    }
+    complete(&carrier, &peer);
+    assert_eq!(count_held(&peer, all), all.len());
+}
+
+#[test]
+fn further_meetings_bring_all_of_them() {
+    let region = Region::new(700);
+    let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));
+    for _ in 0..20 {
+        assert!(complete(&carrier, &peer)[1].facts_received <= 512);
+    }
+    assert_eq!(count_held(&peer, &region.revocations), 700);
+}
