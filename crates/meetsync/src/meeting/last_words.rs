@@ -8,11 +8,14 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::codec::{List, ShortId};
-use super::limits::{FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_NAMED, FURTHER_WANTED};
+use super::limits::{
+    FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_NAMED, FURTHER_READ, FURTHER_SHARED, FURTHER_WANTED,
+};
 use super::message::{LastWords, Message};
 use super::transfer::prefix;
 use super::{Host, Result, eager};
 use crate::fact::{Fact, file};
+use crate::store::in_fair_order;
 
 /// The carrier's keys to name, besides those of the `sent` messages.
 pub fn further_keys(host: &Host, sent: &[Message]) -> Result<Vec<ShortId>> {
@@ -21,8 +24,13 @@ pub fn further_keys(host: &Host, sent: &[Message]) -> Result<Vec<ShortId>> {
         _ => None,
     };
     let (view, sent) = (host.view()?, sent.iter().filter_map(key_of).collect::<BTreeSet<_>>());
-    let latest = view.revoked_keys(0..view.end(), FURTHER_NAMED)?.into_iter().map(|(_, key)| key);
-    Ok(latest.filter(|key| !sent.contains(key)).map(|key| prefix(&key.0)).unique().collect())
+    let mut keys = view.revoked_keys(0..view.end(), FURTHER_READ)?.into_iter().map(|(_, key)| key);
+    let latest = keys.by_ref().take(FURTHER_NAMED).collect_vec();
+    // The latest can all be one thief's.
+    let earlier = keys.map(|key| Ok((key, view.first_subtree(&key)?.unwrap_or_default())));
+    let earlier = in_fair_order(earlier.collect::<Result<_>>()?, 1, |(_, subtree)| (subtree, 1));
+    let keys = latest.into_iter().chain(earlier.into_iter().map(|(key, _)| key).take(FURTHER_SHARED));
+    Ok(keys.filter(|key| !sent.contains(key)).map(|key| prefix(&key.0)).unique().collect())
 }
 
 /// The carrier's answer to the refuser's request.

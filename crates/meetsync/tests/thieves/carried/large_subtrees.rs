@@ -62,6 +62,15 @@ fn nor_does_a_thiefs_flood_beside_it_keep_that_one_behind() {
 }
 
 #[test]
+#[should_panic(expected = "some stayed behind")] // Known issue: bug 146.
+fn one_meeting_brings_all_of_them() {
+    let region = Region::new(700);
+    let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));
+    complete(&carrier, &peer);
+    assert!(count_held(&peer, &region.revocations) == 700, "some stayed behind");
+}
+
+#[test]
 fn further_meetings_bring_all_of_them() {
     let region = Region::new(700);
     let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));

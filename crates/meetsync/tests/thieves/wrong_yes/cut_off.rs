@@ -69,6 +69,33 @@ fn a_cut_off_carrier_hands_over_the_revocation_of_anothers_subkey() {
     assert_eq!(handed_over_of(1, Role::Subkey), 1);
 }
 
+/// Whether it hands over a subkey's revocation, after which a thief's orphans have come.
+fn is_handed_over_before(orphans: usize) -> bool {
+    let net = Network::new();
+    let (phone, thief) = (&net.teams[10][4], &net.teams[1][4]);
+    let app = net.enroll(phone, Role::Subkey);
+    let carrier = device(&net, &net.teams[0][4], &[app.enrollment(), net.revoke(phone, &app)]);
+    give(
+        &carrier,
+        &Vec::from_iter((0..orphans).map(|_| net.revoke(thief, &net.enroll(thief, Role::Subkey)))),
+    );
+    let peer = device(&net, &net.teams[21][4], &[app.enrollment(), net.depose(0)]);
+    assert_eq!(dock(&carrier, &peer)[1].outcome, Outcome::Refused);
+    is_revoked(&peer, &app)
+}
+
+/// As many as a stolen admin can leave on every device without their enrollments.
+#[test]
+fn also_if_a_thiefs_orphans_have_come_since() {
+    assert!(is_handed_over_before(5120));
+}
+
+#[test]
+#[should_panic(expected = "it stayed behind")] // Known issue: bug 147.
+fn however_many_revocations_have_come_since() {
+    assert!(is_handed_over_before(16_384), "it stayed behind");
+}
+
 /// A refused peer may send only so much, since it may be the thief.
 #[test]
 #[should_panic(expected = "right: 700")] // Known issue: bug 20.

@@ -1,0 +1,40 @@
+# Bug 145: a revoked thief's orphans kept devices from catching up
+
+**Found by:** an independent check of the fixes of bugs 13 and 100, which caused it.
+
+## How it showed
+
+A stolen tablet had 1,024 made-up keys revoke themselves, passed those on, and was revoked. A new device then met its root 15 times for 3 s on the poor link, as real daemons, and still refused everything. Without the flood it answered after one meeting.
+Two devices that held such floods never completed a meeting there, and an honest orphan never crossed between them.
+
+## Cause
+
+All names went in one message, from the start in every meeting. With a signer for each they are 18 KB, which is all that such a meeting carries. Devices keep different parts of a flood for good, so their digests always differ.
+
+## Fix
+
+An offer of more than 64 names 32 at once, in the fair order. All go in **pages** of up to 64, of which it gives only tags (`ingest/orphans/pages.rs`, `meeting/orphan_pages.rs`).
+A device asks for no page that it has itself or has heard before. It keeps the heard names, not what it made of them, and judges them anew in each meeting. So a remembered page changes only what is sent.
+The oldest half of each group has pages of its own, which come first, since the order decides who gets a room.
+
+## Test
+
+`meetings/stalls/orphan_names.rs`: four tests failed without the fix. `carried/bounds.rs` has a peer that lies about pages. The daemons now answer after four meetings.
+
+## Tests that were replaced
+
+These have had no independent check.
+
+| test | why | now |
+| --- | --- | --- |
+| the simulator's `CutOffTaken`, and the flood search's `cut-off-facts` | They allowed only an orphan that was named on that link | Also one in a page that this device was sent before. The simulator demands that it asked for it on this link. The bounds are as they were |
+| `frozen/wire/orphans.rs` | `Names` has two more fields, and there are two more messages. None has been released | The new bytes |
+
+## What it cost
+
+A long offer takes one more round trip for each 32 pages that are lacking, and 8 bytes for each page. A device keeps up to 0.5 MB of heard pages in memory. Beyond the first 32, names no longer cross in the fair order.
+
+## What is left
+
+A device that meets ever new peers, each with another part of a flood, completes no short meeting on the poor link. A test is expected to fail. One longer meeting, or a few with the same peer, end the refusal. A restart forgets the pages.
+This is not shown to be forced. Leaving out the names for a room that is full was rejected, since the hearer may hold the key's enrollment although the giver does not.
