@@ -1,8 +1,9 @@
 """Old cursors, events and exports leave out nothing that the device held."""
 import math
 from collections import Counter
+from itertools import accumulate
 
-from .history import Run
+from .history import DAMAGE, Run
 from .items import State
 from .travel import runs_with_own_facts
 
@@ -31,13 +32,28 @@ def notices_that_may_have_waited(history):
     waited, revoking = {}, history.numbering.mask(history.catalog.revoked_by)
     for timeline in history.timelines.values():
         pending_in, in_log = {run: pending for run, _, pending, *_ in runs_with_own_facts(history, timeline)}, 0
+        last_listed, log_was_damaged = None, False
         for item in timeline:
             if isinstance(item, Run):
                 in_log |= pending_in[item] & revoking
+                if item.listings:
+                    if last_listed and log_was_damaged:
+                        in_log |= history.numbering.mask(notices_whose_via_came_back(history, last_listed, item))
+                    last_listed, log_was_damaged = item, log_was_damaged and item.on_damage
                 waited[item] = set() if item.is_old else set(history.numbering.members(in_log))
             elif item["event"] == "emptied" or item.get("kind") == "new disk":
-                in_log = 0
+                in_log, last_listed = 0, None
+            elif item.get("kind") in DAMAGE:
+                log_was_damaged |= item.get("file", "").startswith("facts-")
     return waited
+
+
+def notices_whose_via_came_back(history, before, after):
+    """A `via` that a repair lost may be back before any listing. It then stands behind facts that it stood before."""
+    listed = after.arrivals[:after.listings[0].length]
+    old_places = [before.place.get(id, math.inf) for id in listed]
+    moved = {id for id, place, latest in zip(listed, old_places, accumulate(old_places, max)) if place < latest}
+    return [id for id in listed if id in history.catalog.revoked_by and history.views[id]["via"] in moved]
 
 
 def since_cursor(giver, run, call):

@@ -53,6 +53,26 @@ class NoticeThatWaits(Limits):
         self.ask("a", "export", export([*FIRST, "rt"]), None)
 
 
+class ViaThatCameBack(Limits):
+    KIT = NoticeThatWaited.KIT
+
+    def chapters(self):
+        return (self.repair,)
+
+    def repair(self):
+        """The repair loses N's enrollment, so N's notice waits where it lay. The enrollment is back before any listing."""
+        self.start("a", *FIRST, "en", "nc", "r1", "r2")
+        if file := self.said("the damaged file", "facts-1"):
+            self.note("fault", device="a", kind="flip", file=file)
+            self.note("examined", device="a")
+        self.runs["a"] = len(self.events)
+        self.note("start", run=self.runs["a"], device="a")
+        order = self.said("the order", ["r1", "r2", "en", "nc"])
+        self.follow("a", *FIRST, *order)
+        self.ask("a", "events", {"events": [C_REVOKED, R1]}, "the first page", after=0)
+        self.ask("a", "events", {"events": [C_REVOKED, R1, R2], "next": order[-1]}, "all at once", after=0)
+
+
 class Events(unittest.TestCase):
     def test_a_notice_that_waited_in_an_earlier_run_is_told_of_before_it_arrives(self):
         self.assertEqual(violations({}, NoticeThatWaited), {})
@@ -71,3 +91,18 @@ class Events(unittest.TestCase):
     def test_a_notice_that_still_waits_cuts_off_rosters_and_its_revocation_is_exported(self):
         self.assertEqual(violations({}, NoticeThatWaits), {})
         self.assertEqual(violations({"the notice waits": False}, NoticeThatWaits).keys(), {EVENTS, EXPORT})
+
+    def test_a_notice_whose_via_came_back_after_a_repair_is_told_of_where_it_lay(self):
+        self.assertNotIn(EVENTS, violations({}, ViaThatCameBack))
+
+    def test_but_only_if_the_log_was_damaged_and_the_via_has_moved_and_nothing_else_is_skipped(self):
+        for lies in (
+            {"the damaged file": None},
+            {"the damaged file": "cards-1"},
+            {"the order": ["en", "r1", "r2", "nc"]},
+            {"the first page": {"events": [C_REVOKED, R2]}},
+            {"all at once": {"events": [R1, R2], "next": "nc"}},
+            {"all at once": {"events": [C_REVOKED, R1], "next": "nc"}},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(EVENTS, violations(lies, ViaThatCameBack))
