@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word, overflowed_before
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word, overflowed_before, recent_visits
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -124,6 +124,15 @@ def check_all_clear(history, findings, status, refusals):
             may_have_expired = any(status.start - history.skew <= each.end + period and each.start + period <= call.end + history.skew for each in meetings)
             may_have_fallen = call.staleness["reason"] == "witness_untrusted" and after.cut_off | after.ended != before.cut_off | before.ended
             may_have_filled = call.staleness["reason"] == "not_agreed" and after.held & items.fillable & ~before.cut_off
-            may_be_new = call.staleness["reason"] == "enrolled_since" and may_be_enrolled_since(history, run, call.staleness["key"], status)
+            may_be_new = call.staleness["reason"] == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], status) or may_have_lost_its_witness(history, status, call))
             is_due = may_be_new or may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in (*JUDGED_BY_REASON, "excluded")
             findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")
+
+
+def may_have_lost_its_witness(history, status, call):
+    """The witness that spoke for an enrollment has fallen since the status, and the meeting with another was before that enrollment."""
+    run, visits = call.run, recent_visits(history, call)
+    before, after = run.least_trust(status.start), run.most_trust(call.end)
+    peers = {visit.peer.device for visit in visits if visit.start <= status.end}
+    fallen = {peer for peer in peers if after.finished(history.keys[peer]) and not before.finished(history.keys[peer])}
+    return any(fallen - {visit.peer.device} and may_be_enrolled_since(history, run, call.staleness["key"], visit.meeting) for visit in visits)
