@@ -27,6 +27,8 @@ A segment is now verified from its first sign of damage, or first record of an e
 In `library/store/faults/short_runs.rs`, `and_in_many_short_ones` passes unchanged. Beside it are a kill and a power loss at each step, runs that are limited in their reads, and damage to each file between two runs.
 That last test found that our first version took a new flipped bit at the end of the log for a loss. `it_ends_in_many_short_runs` in `library/frozen/conversion.rs` is for conversions.
 
+At full size, `Repair.test_it_ends_though_each_run_lasts_ten_seconds` passes. With the first 16 KB of the log lost, so that all 3 million facts were verified, a repair took 19 runs of 10 s, in 31 MB and under 50 descriptors. No conversion was run at full size.
+
 ## What it cost
 
 Three more syncs for each flush of these jobs. A store has more tables after them, until maintenance has merged those.

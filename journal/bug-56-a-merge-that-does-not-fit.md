@@ -19,7 +19,7 @@ Maintenance and repair tried only the widest merge that is due (`store/maintenan
 ## Test
 
 In `library/store/faults/maintenance.rs`, the two that were expected to fail pass unchanged, and `and_though_no_run_is_long_enough_for_the_widest_merge` is new.
-`Merges` in `full_size/test_short_runs.py`, outside the test command, is the first case.
+`Merges` in `full_size/test_short_runs.py`, outside the test command, is the first case, and passes.
 
 ## What it cost
 

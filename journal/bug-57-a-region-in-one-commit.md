@@ -14,19 +14,23 @@ A commit released every pending fact that it made valid (`ingest/commit_builder.
 
 A commit releases at most 512 KB of pending facts. The rest follows in commits of that size, with a flush and a brief merge between them (`ingest/releasing.rs`).
 
-- Before the first such commit, the file `releasing` is written, which tells the next start of the work.
+- Before the first such commit, the file `releasing` is written, which tells the next start of the work, and how far it has got.
 - **No answer sees half of it.** A question first finishes the release, and fails with the disk's error if that cannot be done.
 - `add_facts` finishes it before it returns. A meeting and a start leave it to maintenance, or to catching up.
 - Between two commits the store is like one that has yet to receive the rest, so its sums and agreements are true. The revocations in pending notices were in force already.
+
+A run at full size then showed two more costs of the same damage. Each start and each catching up looked again at every fact that had ever been released, for 4 s after 400,000. The file `released` now says that a long search has left nothing.
+And `status` held all pending facts in memory to count them, 175 MB for 2.6 million. It now only counts.
 
 ## Test
 
 In `library/store/faults/lost_sponsors.rs`, `and_so_does_a_region` passes unchanged. Beside it are the memory after each commit, a question between two commits, also on a full disk, a kill and a power loss at each step, and a meeting.
 
+At full size, with the first 16 KB of the log lost, 2.6 million facts waited. All were in force again after 51 runs of 10 s on a loaded machine, in 37 MB and about 60 descriptors.
+
 ## What it cost
 
-A question may wait for the release, as a commit did before. If the disk fills up halfway, the device answers nothing until it has room.
+A question, and `status`, wait for the release: seconds for a region, and minutes if most of the store had waited. If the disk fills up halfway, the device answers nothing until it has room.
 What is released after a meeting's commit is not passed on in that meeting, and answers about it may need another one.
-After a restart, the release looks again at each fact that it has done.
 
-**Left:** an audit still sorts in memory, and has no test for that.
+**Left:** an audit still keeps about 120 bytes for each fact. Moving that to the disk was not tried. `Memory` in `full_size/test_short_runs.py`, outside the test command, is expected to fail.

@@ -64,7 +64,7 @@ impl Device {
             key: self.key(),
             standing: trust.standing(&self.key())?,
             facts: view.len() + 1,
-            pending_facts: view.pending()?.len() as u64,
+            pending_facts: view.count_pending()? as u64,
             cursor: view.cursor_at(view.end())?,
             caught_up: self.store().is_caught_up(),
             confirmed: self.store().is_confirmed(),

@@ -5,8 +5,6 @@
 
 use std::collections::HashMap;
 
-use itertools::Itertools;
-
 use crate::fact::{Key, Role};
 use crate::store::Result;
 use crate::trust::Trust;
@@ -30,8 +28,9 @@ pub(super) struct PendingQueues<'a> {
 
 impl<'a> PendingQueues<'a> {
     pub fn count(trust: Trust<'a>, cap: usize) -> Result<Self> {
-        let mut lengths = HashMap::new();
-        for (author, count) in trust.view().pending()?.into_values().counts() {
+        let (mut lengths, mut by_author) = (HashMap::new(), HashMap::<Key, usize>::new());
+        trust.view().for_each_pending(|_, author| *by_author.entry(author).or_default() += 1)?;
+        for (author, count) in by_author {
             *lengths.entry(queue_of(&trust, author)?).or_default() += count;
         }
         Ok(Self { trust, cap, lengths })

@@ -8,19 +8,34 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use crate::fact::Verified;
-use crate::store::{Result, Store};
+use crate::store::{Lineage, Result, Store, StoreError};
 
 /// About 2,000 facts, which take 3 MB of memory during their commit.
 pub(super) const RELEASED_BYTES_PER_COMMIT: usize = 512 << 10;
 const MARKER: &str = "releasing";
+/// The store in which a long search has left nothing overdue. Only a repair, or a commit that is cut short, ends that.
+const SEARCHED: &str = "released";
+
+/// How far the present pass over the pending facts has got.
+#[derive(Clone, Serialize, Deserialize)]
+struct Marker {
+    lineage: Lineage,
+    /// An entry of the index.
+    from: Vec<u8>,
+    /// A commit was cut short during it.
+    needs_another: bool,
+}
 
 pub(super) struct Releasing {
     /// How many commits were cut short, and how many of those are made up for. Both change under the commit lock.
     cut_short: AtomicU64,
     finished: AtomicU64,
+    /// As it is on disk. It too changes under the commit lock.
+    marker: Mutex<Option<Marker>>,
     turn: Mutex<()>,
     has_failed: AtomicBool,
     /// Maintenance has failed at that too, and trying again at once would only spin.
@@ -31,7 +46,8 @@ impl Releasing {
     pub fn read(store: &Store) -> Self {
         let is_marked = store.disk().list().map_or(true, |names| names.iter().any(|name| name == MARKER));
         let (finished, turn, has_failed, is_stalled) = Default::default();
-        Self { cut_short: u64::from(is_marked).into(), finished, turn, has_failed, is_stalled }
+        let marker = is_marked.then(|| store.read_note(MARKER)).flatten().into();
+        Self { cut_short: u64::from(is_marked).into(), finished, marker, turn, has_failed, is_stalled }
     }
 }
 
@@ -42,11 +58,24 @@ impl Ledger {
 
     /// Called under the commit lock, before a commit that leaves facts overdue.
     pub(super) fn note_cut_short(&self) -> Result<()> {
-        if !self.is_releasing() {
-            self.store().write_note(MARKER, &())?;
+        let marker = self.marker();
+        if !marker.needs_another {
+            self.write_marker(Marker { needs_another: true, ..marker })?;
         }
         self.releasing.cut_short.fetch_add(1, Ordering::SeqCst);
         Ok(())
+    }
+
+    fn marker(&self) -> Marker {
+        let lineage = self.store().lineage();
+        let marker = self.releasing.marker.lock().clone().filter(|marker| marker.lineage == lineage);
+        marker.unwrap_or(Marker { lineage, from: Vec::new(), needs_another: false })
+    }
+
+    fn write_marker(&self, marker: Marker) -> Result<()> {
+        // If this fails, either one may be on disk.
+        *self.releasing.marker.lock() = None;
+        self.store().write_note(MARKER, &marker).map(|()| *self.releasing.marker.lock() = Some(marker))
     }
 
     /// What `look` sees at a moment when no release is half done.
@@ -76,39 +105,53 @@ impl Ledger {
     }
 
     fn release_all(&self) -> Result<()> {
-        let Releasing { cut_short, finished, .. } = &self.releasing;
+        let (store, Releasing { cut_short, finished, .. }) = (self.store(), &self.releasing);
+        // Under the lock, so that each commit that it counts can be seen.
+        let no_commit = store.begin_write()?;
+        let (mut pass, mut seen) = (self.marker(), cut_short.load(Ordering::SeqCst));
+        drop(no_commit);
+        if !self.is_releasing() && store.read_note(SEARCHED) == Some(pass.lineage) {
+            return Ok(());
+        }
+        let mut is_long = !pass.from.is_empty();
+        pass.needs_another &= is_long;
         loop {
-            // Under the lock, so that each commit that it counts can be seen.
-            let before = self.store().begin_write().map(|_no_commit| cut_short.load(Ordering::SeqCst))?;
-            self.release_each_once()?;
-            let _no_commit = self.store().begin_write()?;
-            if cut_short.load(Ordering::SeqCst) == before {
-                if finished.swap(before, Ordering::SeqCst) != before {
-                    // One that stays only makes the next start look again.
-                    drop(self.store().disk().remove(MARKER));
+            let next = self.release_some(&pass.from)?;
+            let _no_commit = store.begin_write()?;
+            let now = cut_short.load(Ordering::SeqCst);
+            pass.needs_another |= std::mem::replace(&mut seen, now) != now || pass.lineage != store.lineage();
+            if let Some(from) = next {
+                (pass.from, is_long) = (from, true);
+                // It only saves work.
+                drop(self.write_marker(pass.clone()));
+            } else if pass.needs_another {
+                pass = Marker { lineage: store.lineage(), from: Vec::new(), needs_another: false };
+            } else {
+                // If either fails, the next start looks again.
+                drop(is_long.then(|| store.write_note(SEARCHED, &pass.lineage)));
+                if finished.swap(now, Ordering::SeqCst) != now || is_long {
+                    *self.releasing.marker.lock() = None;
+                    drop(store.disk().remove(MARKER));
                 }
                 return Ok(());
             }
         }
     }
 
-    fn release_each_once(&self) -> Result<()> {
-        let mut next = Some(Vec::new());
-        while let Some(from) = next {
-            let view = self.store().view()?;
-            let overdue;
-            (overdue, next) = view.overdue_from(&from, RELEASED_BYTES_PER_COMMIT)?;
-            if self.is_releasing() && !overdue.is_empty() {
-                self.store().make_room_in_memory()?;
-            }
-            let mut commit_builder =
-                self.readmit(&overdue.into_iter().map(Verified::read_back).collect_vec())?;
-            // Invalid facts stay overdue for good, and must not ask for one pass after another.
-            commit_builder.is_cut_short |=
-                next.is_some() && !self.is_releasing() && commit_builder.transaction.len() > view.len();
-            commit_builder.commit()?;
+    /// Makes one commit, and returns the entry of the index at which to go on.
+    fn release_some(&self, from: &[u8]) -> Result<Option<Vec<u8>>> {
+        let (overdue, next) = self.store().view()?.overdue_from(from, RELEASED_BYTES_PER_COMMIT)?;
+        if self.is_releasing() && !overdue.is_empty() && !self.store().is_low_on_space() {
+            self.store().make_room_in_memory()?;
         }
-        Ok(())
+        let mut commit_builder = self.readmit(&overdue.into_iter().map(Verified::read_back).collect_vec())?;
+        // Invalid facts stay overdue for good, and must hold up nothing.
+        let has_released = commit_builder.transaction.len() > self.store().view()?.len();
+        if has_released && self.is_releasing() && self.store().is_low_on_space() {
+            return Err(StoreError::Full);
+        }
+        commit_builder.is_cut_short |= has_released && next.is_some() && !self.is_releasing();
+        commit_builder.commit().map(|()| next)
     }
 
     /// Goes on with a release that has failed or is half done, and returns whether there was one.

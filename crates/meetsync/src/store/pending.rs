@@ -23,15 +23,24 @@ impl View {
 
     /// The pending facts whose `via` has arrived. Some may be invalid.
     pub fn overdue(&self) -> Result<Vec<Fact>> {
-        Ok(self.overdue_from(&[], usize::MAX)?.0)
+        let (mut facts, mut next) = self.overdue_from(&[], usize::MAX)?;
+        while let Some(from) = next {
+            let more;
+            (more, next) = self.overdue_from(&from, usize::MAX)?;
+            facts.extend(more);
+        }
+        Ok(facts)
     }
 
-    /// About `most_bytes` of them, from the index entry `from` on, and the entry at which to go on.
+    /// At most about `most_bytes` of them, from the index entry `from` on, and the entry at which to go on.
     pub fn overdue_from(&self, from: &[u8], most_bytes: usize) -> Result<(Vec<Fact>, Option<Vec<u8>>)> {
-        let (mut facts, mut bytes) = (Vec::new(), 0);
+        /// Those that were released long ago take time too.
+        const MOST_ENTRIES: usize = 4096;
+        let (mut facts, mut bytes, mut entries) = (Vec::new(), 0, 0);
         let mut scan = self.index.scan(&schema::pending())?;
         scan.skip_to(from)?;
-        while let Some((fields, at)) = scan.rest().filter(|_| bytes < most_bytes) {
+        while let Some((fields, at)) = scan.rest().filter(|_| bytes < most_bytes && entries < MOST_ENTRIES) {
+            entries += 1;
             if !self.has_come(fields)? {
                 scan.skip_group(size_of::<FactId>())?;
                 continue;
@@ -55,6 +64,16 @@ impl View {
     /// The facts that still wait: where each is, and its author.
     pub fn pending(&self) -> Result<BTreeMap<Position, Key>> {
         let mut pending = BTreeMap::new();
+        self.for_each_pending(|at, author| _ = pending.insert(at, author)).map(|()| pending)
+    }
+
+    /// After damage they can be most of the store.
+    pub fn count_pending(&self) -> Result<usize> {
+        let mut count = 0;
+        self.for_each_pending(|_, _| count += 1).map(|()| count)
+    }
+
+    pub fn for_each_pending(&self, mut visit: impl FnMut(Position, Key)) -> Result<()> {
         let mut scan = self.index.scan(&schema::pending())?;
         while let Some((fields, _)) = scan.rest() {
             let missing = fields[..size_of::<FactId>().min(fields.len())].to_vec();
@@ -62,11 +81,11 @@ impl View {
                 scan.skip_group(missing.len())?;
             }
             while let Some((fields, at)) = scan.rest().filter(|(fields, _)| fields.starts_with(&missing)) {
-                pending.extend(fields.last_chunk().map(|author| (at, Key(*author))));
+                fields.last_chunk().into_iter().for_each(|author| visit(at, Key(*author)));
                 scan.advance()?;
             }
         }
-        Ok(pending)
+        Ok(())
     }
 
     /// Whether the fact that this entry waited for is now held.

@@ -130,3 +130,27 @@ fn a_meeting_that_brings_the_enrollment_ends_in_agreement() {
     assert_eq!(count_held(&tablet.device, &history), history.len());
     assert_eq!(held(&peer.device), held(&tablet.device));
 }
+
+/// Looking again at all that is done would take more than one run's reads, and so would each later start.
+#[test]
+fn a_release_ends_in_many_short_runs_and_is_not_looked_at_again() {
+    let net = Network::new();
+    let history: Vec<Fact> = (0..8).flat_map(|team| net.filler_in(3 * team..3 * team + 1, 3000)).collect();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &history, Settings::default());
+    tablet.flip(find(&tablet.log(), net.coordinators[0].enrollment().bytes()) + 100, BEYOND_CORRECTION);
+    let mut tablet = tablet.mended();
+    tablet.take_from_peer(&[net.coordinators[0].enrollment()]);
+    for runs in 0.. {
+        assert!(runs < 100, "it is still not done");
+        tablet = tablet.restart();
+        tablet.store.time_out(40_000, usize::MAX);
+        let is_done = tablet.device.ledger().retry_release().is_ok();
+        tablet.store.stop_failing();
+        if is_done {
+            break;
+        }
+    }
+    assert_eq!(count_held(&tablet.device, &history), history.len());
+    let tablet = tablet.restart();
+    assert!(tablet.store.reads_during(|| tablet.device.ledger().release_overdue().unwrap()) < 10);
+}
