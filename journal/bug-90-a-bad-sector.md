@@ -25,4 +25,12 @@ If a read of the index or a card file fails, a read of the other of the two succ
 
 A read of the index that fails is tried up to six times instead of three, with up to three reads of the other file between.
 
-**Left, and not tried:** a bad sector of the log still stops every start or repair that needs it, until a person replaces it by zeros. Skipping it loses facts for good if it would have come back. `a_repair_gets_past_a_bad_sector_in_the_log` is an expected failure.
+**Left:** a bad sector of the log still stops every start or repair that needs it, until a person replaces it by zeros. Skipping it loses facts for good if it would have come back. `a_repair_gets_past_a_bad_sector_in_the_log` is an expected failure.
+
+## An attempt for the log, which was undone
+
+[The patch](bug-90-attempt.patch) sets a sector aside once it has stopped 20 starts, repairs or scrubs while the manifest could be read. A stand-in of zeros then takes its reads and writes, and is repaired like any lost sector.
+The sector itself is never written, and if a later start can read it, a repair takes its facts back. The expected failure passes with it, and so do its own tests.
+
+The simulator's seed 483 then failed: after a sector had stopped many starts and repairs, the device went on without an enrollment that it had acknowledged. That breaks the promise that a failed read costs no fact, at least until the sector returns and the device restarts.
+A higher count would only hide it, since no count tells a sector that is gone from one that will be back. So either the device waits, or that promise and the check `Durable` must except a sector that is set aside. A refusal that names the file is the smaller harm, so the wait stays.
