@@ -31,7 +31,7 @@ The simulator no longer excuses the loss of a sound record after one fault, unle
 Format 14 takes **258 bytes a fact, against 233**, with 3 million facts as generated: 173 in the log and 85 in the index. In the lifelike world it is 263, against 238. Both miss the target of 240.
 The nonce and the second checksum are 8 of the 25, and most of the rest is whole revocations.
 
-**Left:** if a sector of the log is lost together with the index and its card files, or with the manifest, what refers to that sector is lost as before, revocations aside. So it is if a file of the log is replaced by one from another history.
+**Left:** if a sector of the log is lost together with the index and its card files, or with the manifest, what refers to that sector must be [searched for](#remnants), revocations aside. It is lost if a file of the log is replaced by one from another history.
 A store that has no room to be rewritten keeps its packed revocations until it has.
 
 ## The independent check
@@ -54,8 +54,20 @@ A missing card file is damage at a start, and an audit and [scrubbing](bug-87-da
 `a_lost_sector_and_a_lost_index_cost_no_fact_that_refers_to_the_sector` passes unchanged. Beside it are a kill and a power loss at each step of a flush, a merge and that repair, which was seen to fail without the fix, and card files of another log.
 The simulator now excuses such a loss only if both kinds of file have been harmed, or some other file outside the log.
 
-This is one more copy, not a cure: `nor_does_the_loss_of_every_copy_of_a_card` is an expected failure. With every copy gone, a roster has only its checksum and signature to say which keys it listed, and a lost file leaves thousands to choose from.
-A few bytes of each member's key in the record would let a device find them among the enrollments that come back. That was not tried.
+That is one more copy, not a cure. [Remnants](#remnants) are for when every copy is gone.
 
 Replaced tests: `snapshots.rs::no_flipped_bit_in_a_snapshot_from_outside_…` takes the card files as part of the index, which is never read there. `an_index_of_another_log_…` puts back that log's card files too.
 `tamper::remove_index` removes the card files too, since tests in `packing.rs` use it to destroy every spare card.
+
+## Remnants
+
+A repair leaves the records that it cannot read where they are. Those whose own checksum is right are **remnants**. Whenever more enrollments have come since the repair, maintenance tries them in place of the lost cards, and the fact's checksum shows which fit (`store/log/remnants.rs`).
+A subkey needs one try for each enrollment. A roster needs one for each choice among them, and those of its own team go first. What is found is verified and taken like a peer's facts, since a thief may have planted it. So a fact that is cut off, or over an allowance, does not come back.
+
+`nor_does_the_loss_of_every_copy_of_a_card` passes unchanged. Beside it, the enrollments come back one at a time, rosters list only some of the lost keys, and the power is lost at each step.
+
+It costs no space. A search takes a second or two at worst, and is made again for each new enrollment, up to 256.
+
+**Left:** a search reads 4 MB of remnants, knows the first 256 enrollments since the last repair, and makes 65,536 tries for a roster and a million in all. That is enough for a sector, but not for a whole file: a roster with 24 of 256 keys has over 10^33 choices, and its record says nothing else about them.
+`nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` is an expected failure. Only more bytes in each roster's record could mend that, and it was not tried.
+Records of format 13 are not searched. A compaction before the enrollments are back drops the remnants, and a second repair makes the search forget the enrollments that came before it. The simulator still excuses these losses.

@@ -36,6 +36,14 @@ impl Device {
         }
     }
 
+    /// Returns whether there was a search to make. One that fails is made again after the next commit or start.
+    pub(super) fn take_back_remnants(&self) -> bool {
+        self.0.ledger.take_back_remnants().unwrap_or_else(|error| {
+            tracing::warn!(%error, "could not take back the facts that referred to lost enrollments");
+            true
+        })
+    }
+
     /// Tries again to store what the disk did not take, and returns whether that got anywhere.
     pub(super) fn retry_unstored(&self) -> bool {
         let ledger = &self.0.ledger;

@@ -148,7 +148,7 @@ impl Ledger {
 }
 
 impl Delivery {
-    fn is_declined(&self) -> bool {
+    pub(super) fn is_declined(&self) -> bool {
         self.obstacle == Some(Obstacle::Refused(Refusal::DiskFull))
     }
 

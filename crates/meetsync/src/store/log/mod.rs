@@ -8,6 +8,7 @@ mod format_12;
 mod packing;
 mod record;
 mod records;
+mod remnants;
 mod unpacking;
 
 use std::hash::{BuildHasherDefault, DefaultHasher};

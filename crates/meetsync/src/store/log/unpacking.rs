@@ -35,11 +35,18 @@ impl From<StoreError> for UnpackError {
 
 type Result<T> = std::result::Result<T, UnpackError>;
 
-struct SignerInfo {
+#[derive(Clone)]
+pub struct SignerInfo {
     fact_len: u16,
-    key: Key,
-    id: FactId,
-    scope: Scope,
+    pub key: Key,
+    pub id: FactId,
+    pub scope: Scope,
+}
+
+impl SignerInfo {
+    pub fn of(Card { fact_len, key, id, scope }: Card) -> Option<Self> {
+        Some(Self { fact_len, key: Key(key), id: FactId(id), scope: scope.parse().ok()? })
+    }
 }
 
 pub struct RecordUnpacker<'a> {
@@ -63,14 +70,8 @@ impl RecordUnpacker<'_> {
             PackedRecord::Roster { cards, .. } if cards.len() > MAX_PACKED_MEMBERS => {
                 Err(UnpackError::Garbled)
             }
-            PackedRecord::Subkey { signed, key, consent, terms } => {
-                let signer = self.signer(before(signed.rests_on)?)?;
-                let SubkeyTerms { scope, guardians, label, allowance_mb } =
-                    terms.as_deref().cloned().unwrap_or_else(SubkeyTerms::usual);
-                let (key, role, scope, consent) =
-                    (Key(*key), Role::Subkey, scope.unwrap_or(signer.scope), joined(*consent));
-                let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
-                self.assemble(signer.key, Some(signer.id), signed, Body::Enrollment(body))
+            PackedRecord::Subkey { signed, .. } => {
+                self.subkey_under(&self.signer(before(signed.rests_on)?)?, packed)
             }
             PackedRecord::Roster { signed, team, version, cards, others } => {
                 let signer = self.signer(before(signed.rests_on)?)?;
@@ -96,13 +97,31 @@ impl RecordUnpacker<'_> {
         }
     }
 
+    pub fn subkey_under(&self, signer: &SignerInfo, packed: &PackedRecord) -> Result<Fact> {
+        let PackedRecord::Subkey { signed, key, consent, terms } = packed else {
+            return Err(UnpackError::Garbled);
+        };
+        let SubkeyTerms { scope, guardians, label, allowance_mb } =
+            terms.as_deref().cloned().unwrap_or_else(SubkeyTerms::usual);
+        let (key, role, scope, consent) =
+            (Key(*key), Role::Subkey, scope.unwrap_or_else(|| signer.scope.clone()), joined(*consent));
+        let body = Enrollment { key, role, scope, guardians, label, allowance_mb, consent };
+        self.assemble(signer.key, Some(signer.id), signed, Body::Enrollment(body))
+    }
+
     /// The bytes of the card that belongs at `at`.
     pub fn card(&self, at: Position) -> Result<Vec<u8>> {
         let SignerInfo { fact_len, key, id, scope } = self.signer(at)?;
         Ok(Card { fact_len, key: key.0, id: id.0, scope: scope.as_str() }.to_bytes())
     }
 
-    fn assemble(&self, author: Key, via: Option<FactId>, signed: &SignedPart, body: Body) -> Result<Fact> {
+    pub fn assemble(
+        &self,
+        author: Key,
+        via: Option<FactId>,
+        signed: &SignedPart,
+        body: Body,
+    ) -> Result<Fact> {
         let statement =
             Statement { network_tag: self.log.network.network_tag(), author, via, date: signed.date, body };
         Fact::assemble(statement, &joined(signed.signature)).map_err(|_| UnpackError::Garbled)
@@ -119,7 +138,7 @@ impl RecordUnpacker<'_> {
         }
     }
 
-    fn signer(&self, at: Position) -> Result<SignerInfo> {
+    pub fn signer(&self, at: Position) -> Result<SignerInfo> {
         let mut buffer = [0; Card::MAX_BYTES];
         let card: Option<Card> = postcard::from_bytes(self.log.bytes_at(at, &mut buffer)?).ok();
         if self.source == SignerSource::FactsOrCards
@@ -129,13 +148,7 @@ impl RecordUnpacker<'_> {
             let fact_len = fact.bytes().len() as u16;
             return Ok(SignerInfo { fact_len, key: *key, id: fact.id(), scope: scope.clone() });
         }
-        let Card { fact_len, key, id, scope } = card.ok_or(UnpackError::Garbled)?;
-        Ok(SignerInfo {
-            fact_len,
-            key: Key(key),
-            id: FactId(id),
-            scope: scope.parse().map_err(|_| UnpackError::Garbled)?,
-        })
+        card.and_then(SignerInfo::of).ok_or(UnpackError::Garbled)
     }
 
     /// The intact fact that ends at `end`. Any part of its card may be damaged, so if the card's id does not

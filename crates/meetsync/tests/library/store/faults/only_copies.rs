@@ -314,12 +314,79 @@ fn nor_after_a_kill_or_a_power_loss_at_any_step_of_a_flush_a_merge_or_the_repair
 }
 
 #[test]
-#[should_panic(expected = "once the enrollments are back")] // Known issue: bug 4.
 fn nor_does_the_loss_of_every_copy_of_a_card() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, false);
     lose_sector_with(&tablet, &net.teams[1][0].enrollment());
     let copies = [tablet.files("index-"), tablet.files("cards-")].concat();
+    copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
+}
+
+fn lose_every_copy_of_the_cards_near(tablet: &Tablet, fact: &Fact) {
+    lose_sector_with(tablet, fact);
+    let copies = [tablet.files("index-"), tablet.files("cards-")].concat();
+    copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
+}
+
+#[test]
+fn nor_if_the_enrollments_come_back_one_at_a_time_and_in_any_order() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, true);
+    lose_every_copy_of_the_cards_near(&tablet, &net.teams[1][3].enrollment());
+    let mut tablet = tablet.mended();
+    assert!(count_held(&tablet.device, &facts) < facts.len());
+    for enrollment in net.enrollments().iter().rev() {
+        if count_held(&tablet.device, std::slice::from_ref(enrollment)) == 0 {
+            tablet.device.add_facts(&[enrollment]).unwrap();
+            maintain(&tablet.device);
+            tablet = tablet.restart();
+        }
+    }
+    maintain(&tablet.device);
+    assert_eq!(count_held(&tablet.device, &facts), facts.len());
+    assert!(!tablet.restart().device.ledger().take_back_remnants().unwrap(), "it would search at each start");
+}
+
+/// A roster may list keys of other teams, and leave out some of its own.
+#[test]
+fn nor_if_a_roster_lists_only_some_of_the_lost_keys_and_the_search_is_interrupted() {
+    let net = Network::new();
+    let (tablet, mut facts) = depot(&net, false);
+    let members = [&net.teams[0][..], &net.teams[1][..]].concat();
+    let some = |step| members.iter().step_by(step).cloned().collect::<Vec<_>>();
+    facts.extend((2..5).map(|step| net.roster(&net.teams[1][0], 50 + step as u64, &some(step))));
+    give(&tablet.device, &facts);
+    lose_every_copy_of_the_cards_near(&tablet, &net.teams[1][0].enrollment());
+    let mut tablet = tablet.mended();
+    tablet.device.add_facts(&net.enrollments()).unwrap();
+    let before = tablet.store.image();
+    for step in 0.. {
+        tablet.store.restore(before.clone());
+        tablet = tablet.restart();
+        tablet.store.fail_after(step, DiskFault::PowerLoss);
+        (0..20).for_each(|_| drop(tablet.device.maintain()));
+        let is_done = tablet.store.halted().is_none();
+        tablet.store.stop_failing();
+        tablet.store.recover_from(DiskFault::PowerLoss);
+        tablet = tablet.mended();
+        assert_eq!(count_held(&tablet.device, &facts), facts.len(), "at step {step}");
+        if is_done {
+            break;
+        }
+    }
+}
+
+/// With a whole file gone there are too many enrollments to choose from.
+#[test]
+#[should_panic(expected = "once the enrollments are back")] // Known issue: bug 4.
+fn nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards() {
+    let net = Network::new();
+    let (tablet, mut facts) = depot(&net, true);
+    let from_each_team: Vec<_> = net.teams.iter().map(|team| team[1].clone()).collect();
+    facts.push(net.roster(&net.teams[1][0], 51, &from_each_team));
+    give(&tablet.device, &facts);
+    let copies = [tablet.files("index-"), tablet.files("cards-"), vec![LOG.into()]].concat();
     copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
 }
