@@ -1,5 +1,5 @@
-//! The leader says `Agreed` at once for each empty part, however many there are. The follower hangs up on more than 256
-//! waiting messages. So a stolen admin can shape its subtree to make one honest device hang up on another.
+//! A stolen admin can shape its subtree to have any number of empty parts, and the follower hangs up on more than 256
+//! waiting messages. So the leader must not say `Agreed` for them all at once.
 
 use std::collections::HashMap;
 use std::net::{TcpListener, TcpStream};
@@ -117,13 +117,11 @@ fn and_so_it_does_over_tcp() {
 }
 
 #[test]
-#[should_panic(expected = "it asks faster than it listens")] // Known issue: bug 50.
 fn no_honest_device_hangs_up_on_another_over_a_link_that_takes_no_time() {
     assert_the_news_crosses(true, meet);
 }
 
 #[test]
-#[should_panic(expected = "it asks faster than it listens")] // Known issue: bug 50.
 fn no_honest_device_hangs_up_on_a_faster_one_over_tcp() {
     assert_the_news_crosses(true, meet_over_tcp);
 }

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::{Leader, cut_off_around};
 use crate::meeting::codec::Bound;
 use crate::meeting::estimator::Estimator;
-use crate::meeting::limits::{MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
+use crate::meeting::limits::{MAX_AGREED_UNASKED, MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::reconcile::{self, Action, ExchangeContext};
@@ -71,11 +71,13 @@ impl Leader {
         };
         task.level = task.level.saturating_add(1);
         // Dividing leaves empty stretches around each subtree, and those need no digest.
-        let (empty, tasks): (Vec<Task>, Vec<Task>) =
+        let (mut empty, tasks): (Vec<Task>, Vec<Task>) =
             task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
         if task.level == 1 && tasks.iter().any(|part| part.stands_out && part.size.is_large) {
             self.lookahead.shorten();
         }
+        // Nothing paces these messages, and the follower keeps only so many. So the others are asked about.
+        empty.drain(MAX_AGREED_UNASKED.min(empty.len())..).for_each(|task| self.push(task));
         for task in empty {
             self.agree(context, task.span, [context.vouches_for(&view), peer_vouches])?;
         }
