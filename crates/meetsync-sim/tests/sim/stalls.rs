@@ -30,7 +30,6 @@ fn honest_facts_cross_beside_the_huge_facts_of_one_tablet() {
 }
 
 #[test]
-#[should_panic(expected = "BROKEN not within")] // Known issue: bug 51.
 fn honest_facts_cross_beside_the_huge_facts_of_eight_tablets() {
     assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |all| tablets_with_huge_facts(all, 7));
 }

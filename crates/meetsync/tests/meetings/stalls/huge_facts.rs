@@ -1,4 +1,4 @@
-//! A fact of 33 KB holds up every other fact until it has crossed, and one that is cut off halfway starts again.
+//! A fact of 33 KB can take longer than a meeting, and one that is cut off halfway starts again. Others must pass it.
 
 use meetsync::Outcome;
 use meetsync::fact::Role;
@@ -44,20 +44,17 @@ fn with_no_huge_fact_the_news_crosses_on_every_link() {
 }
 
 #[test]
-#[should_panic(expected = "honest facts, 0 have crossed after 1 meeting")] // Known issue: bug 51.
 fn one_huge_fact_does_not_stall_its_team_on_the_poor_link() {
     assert_the_teams_news_crosses([1, 0], (POOR, 3.0));
 }
 
 #[test]
-#[should_panic(expected = "honest facts, 0 have crossed after 1 meeting")] // Known issue: bug 51.
 fn a_huge_fact_on_each_side_does_not_stall_its_team_on_the_weak_link() {
     assert_the_teams_news_crosses([1, 1], (WEAK, 2.0));
 }
 
-/// The pieces of a fact do not count as movement, so both sides give the meeting up after 30 s.
+/// Unless the pieces of a fact count as movement, both sides give the meeting up after 30 s.
 #[test]
-#[should_panic(expected = "nothing moved for too long")] // Known issue: bug 51.
 fn a_huge_fact_on_each_side_does_not_end_a_slow_meeting_that_has_an_hour() {
     let net = Network::new();
     let (one, other) = net.pair(&[]);
@@ -67,7 +64,6 @@ fn a_huge_fact_on_each_side_does_not_end_a_slow_meeting_that_has_an_hour() {
 }
 
 #[test]
-#[should_panic(expected = "honest facts, 0 have crossed after 1 meeting")] // Known issue: bug 51.
 fn a_huge_fact_on_each_side_does_not_stall_its_team_on_a_slow_link_that_stays_up() {
     assert_the_teams_news_crosses([1, 1], (link(9600, 50), 3600.0));
 }
