@@ -1,6 +1,6 @@
 # Bug 51: one huge fact stalls its team on a slow link
 
-**Open. Not reached yet:** no fix has been tried in the project.
+**Found by:** an independent tester of meetings.
 
 ## How it showed
 
@@ -8,12 +8,21 @@ Beside one fact of 33 KB from a stolen tablet, 0 of its team's 12 facts crossed 
 
 ## Cause
 
-Nothing passes a long message until all of it has gone, and one that is cut off starts again in the next meeting (`meeting/transfer/outbox.rs`). Its pieces do not count as movement.
+Nothing passed a long message until all of it had gone, and one that is cut off starts again in the next meeting (`meeting/transfer/outbox.rs`). Its pieces did not count as movement.
 
 ## Fix
 
-None yet. The known way is to give a long fact a message of its own, to let short facts take turns with its pieces, and to count those as movement.
+- A fact that is over 2 KiB when packed never follows shorter ones in a message, and waits while another goes in pieces.
+- Messages of short facts take turns with those pieces, and the pieces count as movement.
+- The span that holds the fact is divided in the following meetings ([bug 53](bug-53-an-honest-backlog.md)), so other teams are agreed: after three meetings, in the test.
+
+A first form of the fix sent each key's long facts last. An older roster then used up the few facts that go into a full subtree, and `the_highest_of_many_rosters_is_among_the_few_that_are_sent` failed. So one key's facts keep their order.
 
 ## Test
 
-Four in `meetings/stalls/huge_facts.rs`, and `honest_facts_cross_beside_the_huge_facts_of_eight_tablets` in the simulator's `stalls.rs`, are expected to fail.
+The four in `meetings/stalls/huge_facts.rs`, and `honest_facts_cross_beside_the_huge_facts_of_eight_tablets` in the simulator's `stalls.rs`, pass unchanged. New there are facts of 1.8 to 12 KB, a hundred on each side, and the answers about another team.
+
+## What it cost
+
+Each fact of the last tier is read twice, and one of over 2 KiB is packed twice. The wire is the same.
+A fact that takes longer than the meeting still begins again each time, and waits for a longer meeting. Its author's next long fact, and those behind that, wait with it.

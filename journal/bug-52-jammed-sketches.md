@@ -1,6 +1,6 @@
 # Bug 52: two ground ids keep a roster out
 
-**Open. Not reached yet:** no fix has been tried in the project.
+**Found by:** an independent tester of meetings.
 
 ## How it showed
 
@@ -8,12 +8,18 @@ A thief signed two facts whose ids fall in the same cells of a sketch, which too
 
 ## Cause
 
-The cells of an id are the same in every meeting (`store/sums/sketch.rs`), so the pair jams every sketch that holds it. Each level of the tree then costs five round trips, and the next meeting begins the same search again.
+The cells of an id are the same in every meeting (`store/sums/sketch.rs`), so the pair jams every sketch that holds it. Each level of the tree then costs five round trips, and the next meeting began the same search again.
 
 ## Fix
 
-None yet. The known way is to move what can still be read from a jammed sketch, and to search for the rest afterwards. With a draft of that, one saved flood took 2.06 s against a limit of 2 s, so it needs more work.
+The next meeting with that peer goes on where the search was cut ([bug 53](bug-53-an-honest-backlog.md) has the rule). So each meeting that the same device leads gets at least one step further, however many ids were ground.
+
+A draft moved what could still be read from a jammed sketch. It was not taken: it made a saved flood miss its limit, and by reading, a thief could still grind an id that shares the roster's own cells.
 
 ## Test
 
-Three in `meetings/stalls/jammed_sketches.rs` are expected to fail.
+The three in `meetings/stalls/jammed_sketches.rs` pass unchanged. The roster crosses in 3, 3 and 5 meetings, against 1 with ordinary ids.
+
+## What it cost
+
+See bug 53. A jam still costs those meetings. They must be between the same two devices, with no restart of the one that listens; a longer meeting does it at once.

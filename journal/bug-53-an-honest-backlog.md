@@ -1,6 +1,6 @@
 # Bug 53: an honest backlog never crosses the poor link
 
-**Open. Not reached yet:** no fix has been tried in the project.
+**Found by:** an independent tester of meetings.
 
 ## How it showed
 
@@ -8,12 +8,30 @@ With no thief, 0 of 700 differing facts crossed in 100 meetings of 3 s on the po
 
 ## Cause
 
-Up to 1,280 differing items share one sketch (`meeting/limits.rs`), and no fact moves until all of it has come. On that link it takes longer than the meeting.
+Up to 1,280 differing items shared one sketch (`meeting/limits.rs`), and no fact moves until all of it has come. On that link it takes longer than the meeting.
 
 ## Fix
 
-None yet. The known way is to use smaller sketches after an opening that was slow. A draft of that left meetings of 1 s on the weak link stuck. Every meeting must move something.
+- After an opening of 400 ms or more, the follower sketches at most 384 differing items. That is enough for meetings of 3 s.
+- No one size fits every meeting, so **a search that is cut goes on in the next** (`meeting/reconcile/leader/resuming.rs`). For each of its last 64 peers the leader remembers up to 16 spans: those that follow from a failed sketch, or any that differ if no fact has crossed.
+  It asks about them at once, and has the first question divided so that no long sketch comes before their answers. A span that has had a whole meeting in vain is divided. Subtrees share the places in turn.
+- With always 16 spans, meetings of 1.5 s on the poor link stayed at 16 of 700 facts for 3,000 meetings: the questions filled them. So the number is halved after such a meeting.
+
+What is remembered decides only what is asked. The wire is the same.
+
+| 700 differing facts | meetings | of which moved no fact |
+| --- | --- | --- |
+| poor link, 3 s | 26 | 3 |
+| poor link, 2 s | 162 | 110 |
+| poor link, 1.5 s | 704 | 586 |
+| weak link, 0.5 s | 188 | 133 |
+
+So not every meeting moves a fact: some only take the search further.
 
 ## Test
 
-`seven_hundred_differing_facts_cross_on_the_poor_link` in `meetings/stalls/honest_backlog.rs` is expected to fail.
+In `meetings/stalls/honest_backlog.rs`, `seven_hundred_differing_facts_cross_on_the_poor_link` passes unchanged. New are one test for the first meeting and one for very short meetings.
+
+## What it cost
+
+After a slow opening, a difference of over 384 takes a round trip or two more. So does the meeting after one that was cut in vain. Up to about 1 MB of memory, which a restart forgets.

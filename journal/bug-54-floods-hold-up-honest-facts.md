@@ -1,6 +1,8 @@
 # Bug 54: floods hold up honest facts and revocations
 
-**Open. Not reached yet:** no fix has been tried in the project.
+**Found by:** an independent tester of meetings.
+
+**Partly fixed.** No saved flood keeps anything out any more. Honest work in a full subtree still stops.
 
 ## How it showed
 
@@ -13,8 +15,27 @@ There are several, and not all were traced. Huge facts hold up the rest ([bug 51
 
 ## Fix
 
-None yet. The known ways are to mend bug 51, to keep probes for the wider walks and vary where they begin, and to charge each answer to its enrollment's share.
+- The fix of bug 51 lets honest facts pass the huge ones.
+- The first step of each walk no longer counts against a meeting's probes (`meeting/probe.rs`). Ten stolen admins' first steps had used them up, so the walk through the region ended before the target's team. The room for answers has grown to match.
+
+| flood | before | now | limit |
+| --- | --- | --- | --- |
+| `honest-facts` (80 thieves) | not within 12 s | 0.9 s | 2 s |
+| `revocation-below-thief` | 205 round trips at `d65c0dc`, and 97 with the fixes of bugs 50 to 53 | 48 | 60 |
+| the same with six times the junk | 256 and 314 with those fixes | 52 and 50 | |
+| `other-revocation` | 24.7 round trips | 24.5 | 8 |
+| `slowdown-once-revoked` | 6.25 round trips more | 6.2 | 0.5 |
+
+## What is left
+
+- **The last two rows are slow, and no stall.** The revocation is in force after 1.2 s of the first meeting, and beside the revoked thieves all honest facts cross in 0.8 s. They were not traced.
+- **A full subtree.** For a key that a device first hears of after the theft, this is forced: its enrollment and facts are the same bytes as a puppet's, so a bounded disk must decline some. For a key that it knew before, it is not: room could be kept for it. That was not tried. Revoking the thief or raising the allowance cures it.
+- **Not tried:** charging answers to enrollments to their share. Thieves with puppets on several levels can probably still use up the probes. No new search for floods was run.
 
 ## Test
 
-The four `the_worst_flood_…` in the simulator's `floods.rs`, and two in its `stalls.rs`, are expected to fail.
+Two `the_worst_flood_…` in the simulator's `floods.rs`, and the two in its `stalls.rs`, pass unchanged. The other two in `floods.rs` are expected to fail, and so is `a_tablet_that_was_known_before_its_admin_filled_the_subtree_goes_on_working` in `meetings/allowances.rs`.
+
+## What it cost
+
+Beside floods, a meeting asks about up to 6,144 more keys, at 8 bytes each.

@@ -10,7 +10,7 @@ The tests replayed only `crates/meetsync-sim/floods`. The last long search found
 The tests now replay all five, each against the limit that it was found for. In none may a cut-off fact cross, a yes be wrong or an allowance be exceeded.
 
 ## Test
-`sim floods::the_worst_flood_*`. One passes. **Four miss their limits, and are expected failures of bug 54:**
+`sim floods::the_worst_flood_*`. One passed. **Four missed their limits, and became expected failures of [bug 54](bug-54-floods-hold-up-honest-facts.md),** whose entry has the present figures:
 
 | flood | at `d65c0dc` | limit |
 | --- | --- | --- |

@@ -139,7 +139,7 @@ It still fails where it should. With cut-off keys planted in `Revoked`, it count
 
 ## What is still broken
 
-**A search ten times as long has since found worse cases: see [the release check](../results/release-check.md#the-flood-search).** The kept cases are now that search's.
+**A search ten times as long has since found worse cases: see [the release check](../results/release-check.md#the-flood-search).** The kept cases are now that search's. [Bug 54](bug-54-floods-hold-up-honest-facts.md) says which have been mended since.
 
 These are from about 8,800 trials (80 CPU-minutes): 3,600 before the three rules, 4,900 at `0595522` with the first two, and 360 below a thief at `e8edfb1` with all three. The two revocations that miss were replayed at `e8edfb1`.
 The table has the worst from `0595522` on.

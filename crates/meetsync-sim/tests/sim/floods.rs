@@ -158,7 +158,6 @@ fn the_worst_flood_takes_no_more_than_its_allowance() {
 }
 
 #[test]
-#[should_panic(expected = "the worst flood: honest-facts")] // Known issue: bug 54.
 fn the_worst_flood_does_not_hold_up_honest_facts() {
     assert_the_worst_is_within_its_limit("honest-facts", Objective::HonestFacts);
 }
@@ -170,7 +169,6 @@ fn the_worst_flood_does_not_hold_up_a_revocation_beside_it() {
 }
 
 #[test]
-#[should_panic(expected = "the worst flood: revocation-below-thief")] // Known issue: bug 54.
 fn the_worst_flood_does_not_hold_up_a_revocation_below_it() {
     assert_the_worst_is_within_its_limit("revocation-below-thief", Objective::RevocationBelowThief);
 }

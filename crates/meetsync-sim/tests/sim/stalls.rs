@@ -1,4 +1,4 @@
-//! The floods of `results/floods/` that hold honest work up for over ten meetings of 3 s on the standard link.
+//! The floods of `results/floods/` that once held honest work up for over ten meetings of 3 s on the standard link.
 
 use meetsync_sim::search::{Objective, TrialRunner};
 use serde_json::{Value, json};
@@ -35,15 +35,13 @@ fn honest_facts_cross_beside_the_huge_facts_of_eight_tablets() {
 }
 
 #[test]
-#[should_panic(expected = "BROKEN not within")] // Known issue: bug 54.
 fn honest_facts_cross_beside_the_huge_facts_of_eighty_tablets() {
     assert_crosses_in_ten_meetings(Objective::HonestFacts, HUGE_FACTS, |_| {});
 }
 
-/// The stolen admins' keys use up the meeting's probes, so the walk through the target's region ends before its team.
+/// The stolen admins' keys must not use up the meeting's probes, or the walk through the region ends before the target.
 /// Some salts let it cross in the last few meetings, so it is played with either side dialing.
 #[test]
-#[should_panic(expected = "BROKEN not within")] // Known issue: bug 54.
 fn a_revocation_below_a_stolen_coordinator_crosses_beside_ten_stolen_admins() {
     let more_junk = |thieves: &mut Value| {
         thieves[0]["floods"][0]["fan_out"] = json!([6000]);

@@ -22,6 +22,7 @@ pub struct Fixture {
     pub link_key: LinkKey,
     pub share: CountingShare,
     surveys: super::SurveyPlaces,
+    searches: super::CutSearches,
     pub now: Duration,
     pub progress: MeetingProgress,
     pub inbox: Inbox,
@@ -90,6 +91,7 @@ impl Fixture {
             charter,
             share: CountingShare::default(),
             surveys: Default::default(),
+            searches: Default::default(),
             now: Duration::ZERO,
             progress: MeetingProgress::new(caps),
             inbox: Inbox::default(),
@@ -98,12 +100,13 @@ impl Fixture {
     }
 
     pub fn host(&self) -> Host<'_> {
-        let Self { ledger, link_key, share, surveys, now, .. } = self;
+        let Self { ledger, link_key, share, surveys, searches, now, .. } = self;
         Host {
             ledger,
             link_key,
             share,
             surveys,
+            searches,
             idle_timeout: Duration::from_secs(30),
             now: *now,
             generation: None,

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::channel::LinkKey;
-use super::{Failure, Result, SurveyPlaces};
+use super::{CutSearches, Failure, Result, SurveyPlaces};
 use crate::fact::Fact;
 use crate::ingest::{Delivery, Ledger};
 use crate::store::{self, Generation, StoreError, Subtree, View};
@@ -12,6 +12,7 @@ pub struct Host<'a> {
     pub link_key: &'a LinkKey,
     pub share: &'a dyn Share,
     pub surveys: &'a SurveyPlaces,
+    pub searches: &'a CutSearches,
     /// How long a meeting may go without moving a fact.
     pub idle_timeout: Duration,
     pub now: Duration,

@@ -83,8 +83,10 @@ impl Probes {
                 self.has_skipped = true;
                 continue;
             }
+            let is_first_step = walk.keys_seen == 0;
             let seen = walk.step(view, self.seed, &mut keys)?;
-            self.keys_seen += seen;
+            // Else a few stolen admins would use up what a wider walk needs to reach its devices.
+            self.keys_seen += if is_first_step { 0 } else { seen };
             self.has_skipped |=
                 seen >= view.caps().probes_per_sponsor || walk.keys_seen >= PROBES_PER_SUBTREE;
             if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {

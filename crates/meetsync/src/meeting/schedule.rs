@@ -64,6 +64,14 @@ impl<T: Schedulable> FairQueue<T> {
         self.root.len
     }
 
+    /// All the work, in no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        let mut nodes = vec![&self.root];
+        let next_node =
+            move || nodes.pop().inspect(|node| nodes.extend(node.children.values().map(Box::as_ref)));
+        std::iter::from_fn(next_node).flat_map(|node| &node.work)
+    }
+
     /// About how much memory it holds. That depends more on the shape of the tree than on its length.
     pub fn memory_bytes(&self) -> usize {
         self.root.memory_bytes()
@@ -79,8 +87,17 @@ impl<T: Schedulable> FairQueue<T> {
 
     /// The first work that `may_start`, from the least served subtree that has any.
     pub fn pop(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
+        self.pop_by(&|line| line.extract_if(.., &may_start).next())
+    }
+
+    /// The same, but work that may not start holds up the rest of its line.
+    pub fn pop_in_order(&mut self, may_start: impl Fn(&T) -> bool) -> Option<(Flow, T)> {
+        self.pop_by(&|line| if may_start(line.first()?) { line.pop_first() } else { None })
+    }
+
+    fn pop_by(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>) -> Option<(Flow, T)> {
         let mut flow = Vec::new();
-        let work = self.root.pop(&may_start, &mut flow)?;
+        let work = self.root.pop(take, &mut flow)?;
         flow.reverse();
         Some((Flow(flow), work))
     }
@@ -158,8 +175,8 @@ impl<T: Schedulable> FairQueueNode<T> {
         is_new
     }
 
-    fn pop(&mut self, may_start: &impl Fn(&T) -> bool, flow: &mut Vec<u64>) -> Option<T> {
-        let first = self.work.extract_if(.., |work| may_start(work)).next();
+    fn pop(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>, flow: &mut Vec<u64>) -> Option<T> {
+        let first = take(&mut self.work);
         if first.is_some() {
             return first.inspect(|work| self.forget(work));
         }
@@ -168,7 +185,7 @@ impl<T: Schedulable> FairQueueNode<T> {
         let mut turns: BinaryHeap<_> = busy().map(|(id, child)| Reverse((child.turn(), *id))).collect();
         while let Some(Reverse((_, id))) = turns.pop() {
             let child = self.children.get_mut(&id).expect("each turn is a child's");
-            if let Some(work) = child.pop(may_start, flow) {
+            if let Some(work) = child.pop(take, flow) {
                 self.clock = self.clock.max(least);
                 self.forget(&work);
                 flow.push(id);

@@ -129,6 +129,23 @@ fn a_full_subtree_keeps_out_no_revocation_of_a_key_that_was_trusted() {
 }
 
 #[test]
+#[should_panic(expected = "the honest subkey has not crossed")] // Known issue: bug 54.
+fn a_tablet_that_was_known_before_its_admin_filled_the_subtree_goes_on_working() {
+    let net = Network::new();
+    let team = &net.teams[0];
+    let holder = net.device(&net.teams[20][4], &sybils(&net, &team[0], 2000));
+    let victim = net.device_with(&net.teams[21][4], &[], small());
+    net.meet(&holder, &victim, 30.0).assert_both(Outcome::Partial);
+
+    let news = [(); 3].map(|()| net.enroll(&team[4], Role::Subkey).enrollment());
+    give(&holder, &news);
+    for [dialer, listener] in [[&holder, &victim], [&victim, &holder]] {
+        net.meet(dialer, listener, 30.0);
+    }
+    assert!(count_held(&victim, &news) == news.len(), "the honest subkey has not crossed");
+}
+
+#[test]
 fn a_thief_cannot_keep_out_its_guardians_by_filling_the_subtree_first() {
     let net = Network::new();
     let thief = &net.teams[0][0];

@@ -20,6 +20,7 @@ mod task;
 pub use difference::Difference;
 use follower::Follower;
 use itertools::Itertools;
+pub use leader::CutSearches;
 use leader::Leader;
 
 use super::codec::ShortId;
@@ -127,6 +128,13 @@ impl Reconciler {
         match self {
             Self::Leader(leader) => leader.advance(context),
             Self::Follower(follower) => Ok(follower.advance(context)),
+        }
+    }
+
+    /// Leaves what the next meeting with this peer needs to go on with the search.
+    pub fn note_cut(&self, host: &Host, parameters: &Parameters, has_moved: bool) {
+        if let Self::Leader(leader) = self {
+            leader.note_cut(host, parameters, has_moved);
         }
     }
 

@@ -26,6 +26,8 @@ pub struct Task {
     pub is_probed: bool,
     /// It is one of the first questions, asked for the second time.
     pub is_repeated: bool,
+    /// The level at which it, or the span that it was part of, was taken over from an earlier meeting.
+    pub resumed_at: Option<u8>,
 }
 
 /// What is known of the two sides' items in a span.
@@ -43,6 +45,8 @@ pub struct SpanSize {
 impl Task {
     /// A first failure is usually a race with another meeting. A second is assumed to come from chosen ids.
     pub const FAILURES_TO_DIVIDE: u8 = 2;
+    /// The parts of a span that has failed have at least this level, so that none is taken for a whole tier.
+    pub const FIRST_LEVEL_OF_PARTS: u8 = 2;
 
     pub fn new(span: Span, step: Step) -> Self {
         Self {
@@ -54,6 +58,7 @@ impl Task {
             stands_out: false,
             is_probed: false,
             is_repeated: false,
+            resumed_at: None,
         }
     }
 
@@ -73,6 +78,11 @@ impl Task {
 
     pub fn must_divide(&self) -> bool {
         self.failures >= Self::FAILURES_TO_DIVIDE
+    }
+
+    /// Whether it has been taken over from an earlier meeting as it is.
+    pub fn is_resumed(&self) -> bool {
+        self.resumed_at == Some(self.level)
     }
 
     /// About how long the follower's answer will be.

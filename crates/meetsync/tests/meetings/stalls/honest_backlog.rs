@@ -1,22 +1,27 @@
-//! No thief. Up to 1,280 differing items share one sketch, and no fact moves until all of that has come. On the poor link
-//! it takes longer than the usual meeting, so a larger backlog makes progress where a smaller one makes none.
+//! No thief. No fact moves until a whole sketch has come, and on a slow link a large one takes longer than a meeting.
 
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{count_held, give};
 
-use super::links::{POOR, meet};
+use meetsync_testkit::radio::Speed;
+
+use super::links::{POOR, STANDARD, WEAK, meet};
 
 const MEETINGS: usize = 100;
 
 /// How many facts cross in so many meetings of 3 s, if each side has `each` that the other lacks.
 fn crossed(each: usize, meetings: usize) -> (usize, usize) {
+    crossed_on((POOR, 3.0), each, meetings)
+}
+
+fn crossed_on((speed, seconds): (Speed, f64), each: usize, meetings: usize) -> (usize, usize) {
     let net = Network::new();
     let (one, other) = net.pair(&net.filler(500));
     let (ones, others, later) = (net.filler(each), net.filler(each), net.filler(100));
     give(&one, &[&ones[..], &later].concat());
     give(&other, &[&others[..], &later].concat());
     for number in 0..meetings {
-        meet(&net, if number % 2 == 0 { [&one, &other] } else { [&other, &one] }, POOR, 3.0);
+        meet(&net, if number % 2 == 0 { [&one, &other] } else { [&other, &one] }, speed, seconds);
     }
     (count_held(&other, &ones) + count_held(&one, &others), ones.len() + others.len())
 }
@@ -27,8 +32,25 @@ fn a_smaller_and_a_larger_difference_both_make_progress() {
 }
 
 #[test]
-#[should_panic(expected = "of 700 facts have crossed")] // Known issue: bug 53.
 fn seven_hundred_differing_facts_cross_on_the_poor_link() {
     let (crossed, all) = crossed(350, MEETINGS);
     assert!(crossed == all, "{crossed} of {all} facts have crossed after {MEETINGS} meetings");
+}
+
+#[test]
+fn the_first_meeting_on_the_poor_link_moves_facts_whatever_the_difference() {
+    for each in [200, 250, 350, 600] {
+        assert!(crossed(each, 1).0 > 0, "with {each} on each side");
+    }
+}
+
+/// These meetings are too short for the first sketch, and the slowest for the next as well.
+#[test]
+fn a_search_that_no_meeting_has_time_for_goes_on_in_the_next() {
+    for (link, each, meetings) in
+        [((STANDARD, 0.25), 600, 100), ((WEAK, 0.5), 350, 400), ((POOR, 1.5), 350, 1500)]
+    {
+        let (crossed, all) = crossed_on(link, each, meetings);
+        assert_eq!(crossed, all, "in meetings of {} s", link.1);
+    }
 }

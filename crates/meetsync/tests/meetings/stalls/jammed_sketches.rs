@@ -1,5 +1,5 @@
 //! Two ids that fall in the same cells jam every sketch that holds them. Each level of the tree then costs five round
-//! trips, and the next meeting begins the same search again.
+//! trips, so the next meeting must go on with the search.
 
 use meetsync::fact::Fact;
 use meetsync::store::sums::{Sketch, Sum};
@@ -49,19 +49,16 @@ fn beside_as_much_junk_with_ordinary_ids_the_roster_crosses() {
 }
 
 #[test]
-#[should_panic(expected = "the roster has not crossed")] // Known issue: bug 52.
 fn a_jamming_pair_does_not_stall_its_teams_roster_on_the_weak_link() {
     assert_the_roster_crosses(JAMMING, 150, (WEAK, 3.0));
 }
 
 #[test]
-#[should_panic(expected = "the roster has not crossed")] // Known issue: bug 52.
 fn a_jamming_pair_does_not_stall_its_teams_roster_in_short_meetings_on_the_standard_link() {
     assert_the_roster_crosses(JAMMING, 150, (STANDARD, 1.0));
 }
 
 #[test]
-#[should_panic(expected = "the roster has not crossed")] // Known issue: bug 52.
 fn a_jamming_pair_alone_does_not_stall_its_teams_roster_on_the_poor_link() {
     assert_the_roster_crosses(JAMMING, 0, (POOR, 3.0));
 }

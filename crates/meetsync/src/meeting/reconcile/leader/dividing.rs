@@ -69,7 +69,8 @@ impl Leader {
             true => size.difference == 0 && count <= quarter,
             false => size.difference <= slice && count <= half,
         };
-        task.level = task.level.saturating_add(1);
+        task.level =
+            task.level.saturating_add(1).max(if is_suspect { Task::FIRST_LEVEL_OF_PARTS } else { 0 });
         // Dividing leaves empty stretches around each subtree, and those need no digest.
         let (mut empty, tasks): (Vec<Task>, Vec<Task>) =
             task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);

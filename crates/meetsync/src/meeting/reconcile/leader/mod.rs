@@ -1,10 +1,12 @@
 //! The leader, which is the listener: it keeps the queue of spans, and decides which to ask about when.
 
 mod dividing;
+mod resuming;
 
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
+pub use resuming::CutSearches;
 
 use super::concurrent_changes::ConcurrentChanges;
 use super::lookahead::Lookahead;
@@ -40,6 +42,9 @@ pub struct Leader {
     lookahead: Lookahead,
     divided_alone: usize,
     sweeps: Sweeps,
+    has_had_answer: bool,
+    /// Those of the search that was resumed.
+    halvings: u32,
     pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     pub is_same: bool,
@@ -60,6 +65,8 @@ impl Leader {
             lookahead: Lookahead::default(),
             divided_alone: 0,
             sweeps: Sweeps::default(),
+            has_had_answer: false,
+            halvings: 0,
             has_finished: false,
             is_same: false,
             peer: PeerState::default(),
@@ -74,13 +81,17 @@ impl Leader {
         self.if_same = (answer, view.sum(&everything, &Counts::default())?.count);
         self.say(Message::Everything { fingerprint, vouches: context.vouches_for(&view) });
         let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;
-        for span in [Tier::RevokedMembers.span(), Tier::Members.span(), rest] {
-            self.ask(context, Task::new(span, Step::Rest))?;
+        let mut first =
+            [Tier::RevokedMembers.span(), Tier::Members.span(), rest].map(|span| Task::new(span, Step::Rest));
+        self.resume(context, &mut first);
+        for task in first {
+            self.ask(context, task)?;
         }
         Ok(std::mem::take(&mut self.actions))
     }
 
     pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
+        self.has_had_answer = true;
         if let Message::Contents(Contents { id, cells_to_come, .. }) = message {
             *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
         }

@@ -1,0 +1,116 @@
+//! Lets a search that was cut go on in the next meeting with that peer.
+//!
+//! A search can take longer than any meeting that two devices have: a sketch may be too long for the link, and a jammed
+//! one costs several round trips on each level of the tree. Begun anew each time, it would never get anywhere. What is
+//! remembered only decides what is asked first, and never what is agreed.
+
+use std::collections::VecDeque;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::Leader;
+use crate::fact::Key;
+use crate::meeting::Host;
+use crate::meeting::limits::{RESUMED_SPANS, SEARCHES_REMEMBERED};
+use crate::meeting::parameters::Parameters;
+use crate::meeting::reconcile::ExchangeContext;
+use crate::meeting::reconcile::open::{OpenSpan, SpanState};
+use crate::meeting::reconcile::task::Task;
+use crate::meeting::schedule::FairQueue;
+use crate::store::address;
+
+/// The searches with the latest peers that were cut.
+#[derive(Default)]
+pub struct CutSearches(Mutex<VecDeque<(Key, CutSearch)>>);
+
+#[derive(Default)]
+struct CutSearch {
+    tasks: Vec<Task>,
+    /// How often the number of tasks has been halved, since their questions and answers filled a meeting.
+    halvings: u32,
+}
+
+impl CutSearches {
+    fn take(&self, peer: &Key) -> Option<CutSearch> {
+        let mut searches = self.0.lock();
+        let place = searches.iter().position(|(key, _)| key == peer)?;
+        searches.remove(place).map(|(_, search)| search)
+    }
+
+    fn keep(&self, peer: Key, search: CutSearch) {
+        let mut searches = self.0.lock();
+        searches.retain(|(key, _)| *key != peer);
+        searches.truncate(SEARCHES_REMEMBERED - 1);
+        searches.push_front((peer, search));
+    }
+}
+
+impl Leader {
+    /// Queues the tasks at which the last search with this peer was cut, and adapts the `first` questions to them.
+    pub(super) fn resume(&mut self, context: &ExchangeContext, first: &mut [Task]) {
+        let search = context.parameters.peer.last().and_then(|peer| context.host.searches.take(peer));
+        let CutSearch { tasks, halvings } = search.unwrap_or_default();
+        self.halvings = halvings;
+        for task in tasks {
+            let Some(first) = first.iter_mut().find(|first| first.span.contains(&task.span.start)) else {
+                continue;
+            };
+            // Its sketch would fail or fill the meeting again, and the other answers would wait behind it.
+            first.failures = Task::FAILURES_TO_DIVIDE;
+            if task.span == first.span {
+                first.resumed_at = Some(first.level);
+            } else {
+                let level = task.level.max(Task::FIRST_LEVEL_OF_PARTS);
+                self.push(Task { level, resumed_at: Some(level), ..task });
+            }
+        }
+    }
+
+    /// Remembers the tasks to go on with: those that follow from a failure, or all that differ if no fact `has_moved`.
+    pub fn note_cut(&self, host: &Host, parameters: &Parameters, has_moved: bool) {
+        let is_stuck = self.has_had_answer && !has_moved;
+        let open = self.open.values().filter_map(|open| to_resume(open, is_stuck));
+        let mut tasks = open.chain(self.queue.iter().cloned()).collect_vec();
+        tasks.retain(|task| {
+            task.must_divide() || (task.size.difference > 0 && (task.failures > 0 || !has_moved))
+        });
+        // One search goes on to its end before the next begins, or the tops of new ones would crowd it out.
+        if tasks.iter().any(|task| task.resumed_at.is_some()) {
+            tasks.retain(|task| task.resumed_at.is_some());
+        }
+        let lacked_time =
+            |open: &OpenSpan| open.task.is_resumed() && !matches!(open.state, SpanState::NeedsCells(_));
+        let halvings = match is_stuck && self.open.values().any(lacked_time) {
+            true => RESUMED_SPANS.ilog2().min(self.halvings + 1),
+            false => self.halvings.saturating_sub(has_moved.into()),
+        };
+        let tasks = in_turn(tasks, &parameters.salt).take(RESUMED_SPANS >> halvings).collect_vec();
+        if let Some(peer) = parameters.peer.last().filter(|_| !tasks.is_empty()) {
+            host.searches.keep(*peer, CutSearch { tasks, halvings });
+        }
+    }
+}
+
+/// Subtrees take turns, so that a thief's tasks do not take all the places.
+fn in_turn(tasks: Vec<Task>, salt: &[u8; 32]) -> impl Iterator<Item = Task> {
+    let mut queue = FairQueue::new(salt);
+    tasks.into_iter().for_each(|task| queue.push(task.step, &address::subtree_around(&task.span), task));
+    let next = move || queue.pop(|_| true).inspect(|(flow, _)| queue.charge(flow, 1));
+    std::iter::from_fn(next).map(|(_, task)| task)
+}
+
+/// The task with which to go on from an open span. It is one step further if the span has had a whole meeting, so that
+/// every search ends.
+fn to_resume(open: &OpenSpan, is_stuck: bool) -> Option<Task> {
+    let task = &open.task;
+    let has_had_meeting = task.level == 0 || task.is_resumed();
+    let is_found = matches!(open.state, SpanState::Found(..) | SpanState::Moving(_));
+    if has_had_meeting && is_found && (task.must_divide() || !is_stuck) {
+        None
+    } else if matches!(open.state, SpanState::NeedsCells(_)) || (has_had_meeting && is_stuck) {
+        Some(Task { failures: Task::FAILURES_TO_DIVIDE, ..task.clone() })
+    } else {
+        Some(task.clone())
+    }
+}
