@@ -21,3 +21,7 @@ An agreement is exhaustive only once a round of orphans has ended, or has been f
 ## What it cost
 
 A device catches up one round trip later if the witness holds orphans, and one more for each 128 that it lacks. A flood makes that at most 4,096, or about 1 MB, once. A cut meeting keeps those that crossed.
+
+## The independent check
+
+It found no way to catch up before the orphans, and by reading a disk that declines one prevents it too. But the wait let a revoked thief's flood keep a device from ever catching up on the poor link: [bug 145](bug-145-a-flood-of-names.md).

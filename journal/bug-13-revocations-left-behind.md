@@ -43,7 +43,7 @@ The simulator and `checker/judge/meetings.py` now demand that a complete meeting
 
 - A feature bit and a message. With an earlier release no orphans are swapped, and all else is as before.
 - A meeting in which orphans differ takes one more round trip for the names, and one for each 128 orphans, at about 230 bytes each. The dialer adds 19 bytes to a flight whenever its revoked keys have changed.
-- A revoked thief's flood now puts up to 512 revocations on the link in one meeting, about one second, until the rooms are full. After that, devices that hold different parts of it still name up to 5 KB of it in each meeting, and never have equal first fingerprints. A live thief can make that 40 KB.
+- A revoked thief's flood now puts up to 512 revocations on the link in one meeting, about one second, until the rooms are full. After that, devices that hold different parts of it still name up to 28 KB of it to each new peer, and never have equal first fingerprints. A live thief can make that 74 KB. [Bug 145](bug-145-a-flood-of-names.md) has what followed from that, and [bug 146](bug-146-a-large-dead-subtree.md) adds to it.
 - A stolen team's admin can put 0.8 MB more on a disk, or 5 MB if it pads its revocations.
 - The first meeting after a start scans the index of revoked keys. The first in which they differ scans the marks too, and reads each orphan. The list of orphans then stays in memory. None of this was timed.
 
@@ -84,3 +84,17 @@ The new salts changed most stories. All saved seeds stay and pass, and each was 
 | 61163054 | `transfer/outbox.rs`, `a_probe_is_answered_although_…` |
 
 Not tried: 7131820, whose fix the spare has replaced; 112000602, for which [bug 74](bug-74-an-answer-lapses-as-unconfirmed.md) has a script; and 61010636 and 61181286.
+
+## The independent check
+
+It found three faults, each on real daemons and with a control: [a flood of names kept devices from catching up](bug-145-a-flood-of-names.md), [honest revocations in a large dead subtree never crossed](bug-146-a-large-dead-subtree.md), and [a thief could fill a disk](bug-148-a-room-that-a-thief-could-empty.md). The mends have had no check of their own.
+By reading, no message can make a peer panic, or ask or send without end. The argument that some bound is forced holds, but covers only how much differs, not how much both hold.
+
+The replaced tests and judges were read against the old ones:
+
+- **As strict as the new rule allows:** the flood contract, the lab's judge, and the tests of floods, accomplices, `attacks.rs`, `shared_keys.rs` and the frozen wire. The contract was wrong, as argued above. Dead facts are still counted from the first.
+- **`late_enrollment.rs`** still shows bug 14. With `late-enrollment-counts-as-agreed` planted, five of its six changed cases fail. The sixth gives the enrollment to both sides during the meeting, and passes with that bug planted.
+- **`a_meeting_that_is_cut_inside_a_flood_ends_partial` was looser than it had to be.** It excused either holder, where only the listener had failed. The dialer must be partial at 60,000 bytes again. The listener's case stays looser than before, since no promise says by which byte a meeting is partial.
+- **Wider than the rule:** the simulator holds no orphan against a room, and excuses any that stays behind once the giver has over 512 in all. The history checker counts a signer's room only between two readings, and the flood search no subtree's room. So none of them could see bugs 146 and 148, and only `thieves/carried/` guards those.
+- **Bug 54's expected failure** panicked on its new case, so its old one no longer ran. That loosens nothing while it is expected to fail.
+- **`the_largest_mark_fits_a_slot`** (`bc02bb7d`) was wrong: it counted the two bytes of each default lineage twice. A mark has two lineages of at most 20 bytes, so the new figure is the true largest size.

@@ -27,9 +27,11 @@ The names add up to 16 KB and a round trip to a refused call. A refused peer lea
 
 **Left:** one call hands over at most 624, and a revocation that 2,048 later ones have pushed out stays behind until the carrier is rescued. A test is expected to fail.
 A call can also return before the refuser has stored all that it was sent: on a very busy machine `cut-off-carrier` asked 0.7 s too early, and got 13 yeses.
-Some bound is forced while a peer that is not admitted may send only so much: it may be the thief, and two different sets of revocations that are larger than that give the same bytes. That a thief's junk can push other subtrees' subkeys out of the 2,048 is not forced, and no fairer list was tried.
+Some bound is forced while a peer that is not admitted may send only so much: it may be the thief, and two different sets of revocations that are larger than that give the same bytes. That a thief's junk can push other subtrees' subkeys out of the 2,048 is not forced: that is [bug 147](bug-147-last-words-behind-a-flood.md).
 
 ## The independent check
 This was of the first 224, before the names were added.
 A carrier of 224 was compared with one of 32, at four speeds and with early cuts. Revocations are taken as they arrive, so a short call is nearly as good as before: 20 against 28 after 0.6 s, and 5 against 13 after 20 s at 500 bytes a second.
 A whole refused call takes 2.4 s of the standard radio where it took 0.6 s. At 125 bytes a second the hearer gives up after 30 of them. The replaced test is as strict, with its new companion.
+
+A second check was of the names. It found bug 147, on real daemons. By reading, a refused peer can have no more verified than is said above. The argument forces a bound on one call, but not that further calls name the same keys.

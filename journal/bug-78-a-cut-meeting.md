@@ -24,3 +24,7 @@ The same holds for two releases with no version in common, once their 224 revoca
 ## What it cost
 
 Nothing. The yes names its witness and its age, and ends with the next meeting with a carrier that lasts a few round trips.
+
+## The independent check
+
+It agrees with the argument, by reading. Signing the sketch would not help, since a thief that is not yet revoked signs as well as any carrier.

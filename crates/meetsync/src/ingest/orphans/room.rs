@@ -66,13 +66,15 @@ impl<'a> Room<'a> {
     }
 
     /// An operator, or a compaction, can leave more than there is room for. Only what fits counts further up, or one
-    /// thief's flood would fill its region's room.
-    fn charge(&mut self, signer: Option<Subtree>, mut count: usize) {
+    /// thief's flood would fill its region's room. The rest counts as by unknown signers, or a thief could empty that
+    /// room again and again by enrolling the signer.
+    fn charge(&mut self, signer: Option<Subtree>, all: usize) {
         let Some((key, subtree)) = signer.as_ref().and_then(|subtree| Some((subtree.last()?, subtree)))
         else {
-            self.by_unknown += count;
+            self.by_unknown += all;
             return;
         };
+        let mut count = all;
         let mut add = |used: &mut usize, most: usize| {
             count = count.min(most - *used);
             *used += count;
@@ -81,5 +83,6 @@ impl<'a> Room<'a> {
         for depth in (1..=subtree.len()).rev() {
             add(self.by_subtree.entry(subtree.up_to(depth)).or_default(), NETWORK >> depth);
         }
+        self.by_unknown += all - count;
     }
 }

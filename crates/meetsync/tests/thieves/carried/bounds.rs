@@ -68,6 +68,21 @@ fn neither_a_restart_nor_a_compaction_gives_more_room() {
     assert_eq!(complete(&carrier, &net.restart(disk, owner, Default::default()))[1].facts_received, 0);
 }
 
+/// Each signer is a stranger while its orphans come, and is enrolled afterwards.
+#[test]
+fn nor_does_enrolling_a_signer_that_was_unknown() {
+    let net = Network::new();
+    let (peer, mut taken) = (holder(&net, 21, &[]), 0);
+    for _ in 0..12 {
+        let signer = net.enroll(&net.teams[0][4], Role::Subkey);
+        let junk = bare(&net, &signer, 1024);
+        complete(&holder(&net, 20, &junk), &peer);
+        complete(&holder(&net, 20, &[signer.enrollment()]), &peer);
+        taken += count_held(&peer, &junk);
+    }
+    assert_eq!(taken, 2048 + 1024, "the tablet's room, and that of unknown signers");
+}
+
 /// Both have had the others for long. The last was on its way when the admin fell.
 #[test]
 fn the_latest_revocation_in_a_large_dead_subtree_crosses() {
