@@ -20,4 +20,8 @@ The new store gets that file before the swap (`carry_over_held_back`). It waits 
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## The independent check
+
+With real processes, this fix turned out to do nothing: its test passed by the second copy of [bug 131](bug-131-provision-drops-a-held-revocation.md). That is [bug 152](bug-152-a-held-revocation-with-one-copy.md).

@@ -25,4 +25,8 @@ The three `test_one_that_…` in `processes/test_earlier_keys.py`, which failed 
 ## What it cost
 
 A notice for each such key, and a byte in a request. `revoke` now also names an old key that is cut off or unknown and that it cannot end. A thief who makes the request can call the old key an admin's, and it is then named and not ended.
-A request of an earlier release says nothing, so the third case remains for it, behind the question that names the key. The fix has had no independent check.
+A request of an earlier release says nothing, so the third case remains for it, behind the question that names the key.
+
+## The independent check
+
+An independent tester of the clients and connectors had found the first case too. That script passes now, and `test_one_that_its_sponsor_has_not_heard_of` covers it. Bundles left such a key out: [bug 150](bug-150-a-code-without-the-earlier-key.md). Reading found no way to have an admin's key ended, beyond [the restored admin](bug-28-a-revoked-tablet-holds-a-trusted-key.md#a-restored-admin).

@@ -27,4 +27,10 @@ In `processes/test_earlier_keys.py`, `test_that_of_an_earlier_request_…`, `tes
 
 Some hundred characters in a request that follows a void one. The sponsor's `before-KEY` now holds the whole request.
 
-What is left: more than four void requests, or a newcomer's more than one; a newcomer that has tried to meet in between, and whose sponsor is no root; `enroll-all` and apps, which keep no request. The fix has had no independent check.
+What is left: more than four void requests, or a newcomer's more than one; a newcomer that has tried to meet in between, and whose sponsor is no root; and apps, which keep no request.
+
+## The independent check
+
+Crafted requests broke it: [bug 156](bug-156-a-crafted-request.md). Reading found no way to have a key in use ended, since a device entrusts only keys that it has put aside. A folder that is copied to a tablet and then joins again does entrust the tablet's key, but it holds that secret too.
+
+`enroll-all` now keeps a newcomer's request as `enroll` does. It takes no rescues. `test_a_newcomer_whose_second_request_was_in_a_batch` failed before. That mend has had no independent check.

@@ -23,4 +23,8 @@ If the copy itself drops a member of the roster in force, it is signed all the s
 
 Such a team has no roster, or an older one, until an admin signs one. That is what the preview said, and how it was before bug 81 was fixed. A leaver's thief can cause it below the leaver, for a device that had not yet followed.
 
-The removal is still lost if the admin never got it, or followed before the revocation. That is [a revoked admin's roster](../docs/promises.md#4-the-highest-roster-wins-and-conflicts-are-flagged) ceasing to count. The fix has had no independent check.
+The removal is still lost if the admin never got it, or followed before the revocation. That is [a revoked admin's roster](../docs/promises.md#4-the-highest-roster-wins-and-conflicts-are-flagged) ceasing to count.
+
+## The independent check
+
+By reading only. It found nothing beyond the limits above.

@@ -20,4 +20,8 @@ Only the verifier inside one of the crate's configurations leaves a question.
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## The independent check
+
+By reading only, and it found nothing. A verifier in an app's own configuration still asks at the peer's signature.

@@ -21,3 +21,7 @@ The command opens the folder once after the swap, before it reports success.
 ## What it cost
 
 `provision` takes as much longer as the first start did.
+
+## The independent check
+
+Its tests and those of a moved device were run with real processes, and it held. By reading: if that last start fails, `provision` reports a failure although the new store is in place, and can be run again.

@@ -21,3 +21,7 @@ The file is kept on both disks, and a start reads both. Copying it in `provision
 ## What it cost
 
 A second small file while a revocation waits. It is still lost if both folders are.
+
+## The independent check
+
+With real processes: one lost copy was never replaced, and `provision` left only one. That is [bug 152](bug-152-a-held-revocation-with-one-copy.md).

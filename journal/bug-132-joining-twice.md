@@ -22,3 +22,7 @@ Taking any key's new store for a fresh one was rejected: a wiped device could th
 ## What it cost
 
 Nothing but a small file. A device that is killed between making the key and marking it still counts as wiped.
+
+## The independent check
+
+With real processes, a device that was wiped between `join` and its next start passed for new: [bug 154](bug-154-wiped-after-a-join.md). With its second copy left, it still refused the thief.

@@ -21,3 +21,7 @@ The path is made absolute when the folder is opened.
 ## What it cost
 
 Nothing. A folder must still not be renamed while its device runs.
+
+## The independent check
+
+By reading only, and it found nothing.

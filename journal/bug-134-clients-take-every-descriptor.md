@@ -21,3 +21,7 @@ The daemon raises its limit to 65,536, or as far as it may, and the API's client
 ## What it cost
 
 The API's guide promised any number of connections, which no process can keep. Beyond half the limit they now wait. A device holds one more descriptor.
+
+## The independent check
+
+A real daemon with a hard limit of 256 got idle connections on the console's port and on the peers' until they were no longer taken. It held 212 descriptors, and a carrier's meeting still brought the revocation.

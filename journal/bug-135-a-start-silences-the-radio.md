@@ -21,3 +21,7 @@ Each is sent once after a start, one in a turn and the latest first. Only the re
 ## What it cost
 
 After each start, up to 256 datagrams go in the first 256 turns, where they used to be spread over 2,000.
+
+## The independent check
+
+By reading only, and it found nothing. The repeats of earlier sendings share those first turns, so the oldest of 256 can go later than turn 256.

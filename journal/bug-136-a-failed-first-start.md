@@ -21,3 +21,7 @@ The store's first manifest says so. Until that is written, `join` takes what an 
 ## What it cost
 
 Nothing.
+
+## The independent check
+
+Its tests were run with real processes. By reading, a device that has forgotten a revocation cannot pass for new this way: the folder must still have its mark `fresh`, and the log no fact.

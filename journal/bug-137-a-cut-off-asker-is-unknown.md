@@ -21,3 +21,7 @@ An unknown guardian may ask unremarked only while the device knows of no revocat
 ## What it cost
 
 A guardian who lacks the asker's enrollment needs `--even-if unknown`, or a meeting first.
+
+## The independent check
+
+With real processes, it broke where the ward is unknown too: [bug 157](bug-157-an-unknown-asker-and-an-unknown-ward.md).

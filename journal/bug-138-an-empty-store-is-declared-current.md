@@ -21,3 +21,7 @@ Revocations are left out of that count.
 ## What it cost
 
 Nothing.
+
+## The independent check
+
+With real processes it held for a revocation in another branch, two of one key, one below a revoked admin, and a device that had moved.

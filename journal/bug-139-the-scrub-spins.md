@@ -21,3 +21,7 @@ It is done whether or not another job has failed.
 ## What it cost
 
 Nothing.
+
+## The independent check
+
+By reading only, and it found nothing.

@@ -56,7 +56,7 @@ Seed 2179 has lost its mark. `a_removal_by_an_edit_is_flagged_…` is the other 
 Seeds 7437, 13531 and 15794 broke the first form of the rule, in which the word counted only in a version without a conflict. They are a test now. With the mend, seeds 0 to 39,999 all pass.
 With real daemons the fact went through a device of `d65c0dc`, all had one digest, and a device that joined after the revocation showed the flag.
 
-It costs a small fact with such an edit, which a handover does not copy later. `status` reads the notices of each admin whose teams it looks at, up to 16,384, once in a call. This mend has had no independent check.
+It costs a small fact with such an edit, which a handover does not copy later. `status` reads the notices of each admin whose teams it looks at, up to 16,384, once in a call. An independent check dropped all 1,024 members of another admin's roster in one edit, with real daemons. Its facts went through a device of `d65c0dc` in complete meetings. By reading, a thief's fact of kind 7 can add a flag and change no verdict.
 
 ## The independent check
 

@@ -1,6 +1,7 @@
 //! Whoever gets a key's consent can revoke it, so no invitation gets one from an old key unasked.
 
-use meetsync::fact::{Guardians, Key, RescueProof};
+use meetsync::fact::{Guardians, Key, RescueProof, SecretKey, Signer};
+use meetsync::platform::{Clock, SystemClock};
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 
 use crate::harness::*;
@@ -292,4 +293,40 @@ fn what_one_request_entrusts_is_of_no_use_in_another() {
         (ask(&phone, &root), ask(&thief, &root), root.folder().secret().unwrap());
     forged.sealed_others = honest.sealed_others.clone();
     assert_eq!([honest, forged].map(|request| request.entrusted(&sponsor).len()), [2, 1]);
+}
+
+/// The sponsor enrolls a request that its maker has changed, and then revokes that key. Gives how many facts that adds.
+fn facts_after_revoking(change: impl FnOnce(&mut WholeRequest)) -> u64 {
+    let root = Device::founder();
+    let thief = root.member();
+    let old = thief.key();
+    let request = text(&thief.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+    let mut request = WholeRequest::read(&request).unwrap();
+    change(&mut request);
+    std::fs::write(root.path("request"), request.to_text()).unwrap();
+    root.ok(&["enroll", &root.path("request"), "--even-if-stale", "--yes"]);
+    let facts = || root.ok(&["status"])["facts"].as_u64().unwrap();
+    let before = facts();
+    root.ok(&["revoke", &thief.key(), "--yes"]);
+    assert_eq!(standing(&root, &old), "revoked");
+    facts() - before
+}
+
+#[test]
+fn a_request_cannot_have_its_sponsor_sign_for_hundreds_of_made_up_keys() {
+    for count in [10, 300] {
+        let keys: Vec<_> = (0..count)
+            .map(|n: u32| SecretKey::from_seed(std::array::from_fn(|at| n.to_le_bytes()[at % 4])))
+            .collect();
+        let signers: Vec<_> = keys.iter().map(|key| key as &dyn Signer).collect();
+        let added =
+            facts_after_revoking(|request| request.entrust_others(&signers, SystemClock.date()).unwrap());
+        // A revocation and a notice for each of its own two keys, and of four others.
+        assert!(added <= 2 * (2 + 4), "{added} facts for {count} keys");
+    }
+}
+
+#[test]
+fn nor_be_too_long_to_read_again() {
+    facts_after_revoking(|request| request.sealed_others = Some(vec![0; 1 << 20]));
 }

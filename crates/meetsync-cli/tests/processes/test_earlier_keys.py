@@ -1,5 +1,6 @@
 """A tablet asks for a new key, and is stolen before it hears of it. It still holds every key that it has had."""
 
+import shutil
 import unittest
 
 from known_issues import known_issue
@@ -79,6 +80,43 @@ class EarlierKeys(ProcessTest):
         self.sol.ok("revoke", keys[-1], "--yes")
         self.assert_revoked(*keys)
 
+    def test_a_newcomer_whose_second_request_was_in_a_batch(self):
+        self.tablet = self.device("newcomer")
+        first = self.move_to(self.alma)
+        (requests := self.home / "requests").mkdir()
+        (requests / "newcomer").write_text(ask(self.tablet, self.sol))
+        (sheet := self.home / "sheet.csv").write_text("request\nnewcomer\n")
+        self.sol.ok("enroll-all", requests, sheet, "--even-if-stale", "--yes")
+        self.sol.ok("revoke", self.tablet.key, "--yes")
+        self.assert_revoked(first)
+
+    def test_one_whose_new_key_an_app_revokes_through_the_sponsors_api(self):
+        self.gather(self.tablet)
+        new = self.move_to(self.sol.serve())
+        self.gather()
+        self.assertEqual(self.sol.api("POST", "/v1/revocations", {"key": new})[0], 200)
+        self.assert_revoked(self.old)
+
+    def assert_a_bundle_ends_it(self, is_named):
+        self.tablet.meet(self.alma.serve())
+        self.sol.ok("revoke", new := self.move_to(self.sol), "--yes")
+        options = ["--key", new] if is_named else []
+        self.alma.ok("import", self.sol.ok("export", "--urgent", *options)["bundle"])
+        self.assertEqual(self.alma.standing(self.old), "revoked")
+
+    def test_a_bundle_for_the_new_key_ends_it(self):
+        self.assert_a_bundle_ends_it(is_named=True)
+
+    def test_so_does_one_of_the_latest_revocations(self):
+        self.assert_a_bundle_ends_it(is_named=False)
+
+    def test_a_bundle_with_no_room_for_it_says_so_and_is_made_all_the_same(self):
+        self.gather(self.tablet)
+        self.sol.ok("revoke", new := self.move_to(self.sol), "--yes")
+        export = ("export", "--urgent", "--key", new)
+        small = self.sol.ok(*export, "--max-bytes", self.sol.ok(*export)["bytes"] - 1)
+        self.assertEqual((small["revoked"], small["left_out"]), ([new], 1))
+
     def test_revoking_a_superfluous_key_spares_the_later_one(self):
         self.gather(self.tablet)
         first, second = self.move_to(self.alma), self.move_to(self.sol)
@@ -130,6 +168,32 @@ class ProvisionedWhileMoving(ProcessTest):
         for _ in range(2):
             tablet.meet(root)
         self.assertEqual(root.standing(old), "revoked")
+
+    def assert_it_outlasts(self, *steps):
+        root = self.founder().serve()
+        tablet = root.sponsor("tablet")
+        tablet.meet(root)
+        old = tablet.key
+        tablet.ok("accept", enroll(root, ask(tablet, root))["welcome"])
+        root.ok("snapshot", self.home / "stick")
+        for step in steps:
+            if step == "provision":
+                tablet.ok("provision", self.home / "stick")
+            else:
+                shutil.rmtree(tablet.dir / step)
+                tablet.ok("status")
+        for _ in range(3):
+            tablet.meet(root)
+        self.assertEqual(root.standing(old), "revoked")
+
+    def test_and_the_loss_of_the_second_copy_before_that(self):
+        self.assert_it_outlasts("store.revocations", "provision")
+
+    def test_or_after_that(self):
+        self.assert_it_outlasts("provision", "store.revocations")
+
+    def test_and_the_loss_of_each_folder_in_turn(self):
+        self.assert_it_outlasts("store", "store.revocations")
 
 
 if __name__ == "__main__":

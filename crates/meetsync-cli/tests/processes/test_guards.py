@@ -31,6 +31,22 @@ class CutOffAsker(ProcessTest):
     def test_control_without(self):
         self.assert_cosign_refuses(False)
 
+    def test_where_the_ward_is_unknown_too(self):
+        root = self.founder().serve()
+        admin, honest = root.sponsor("admin", "--role", "admin"), root.sponsor("honest")
+        for device in admin, honest:
+            device.meet(root)
+        stolen, ward = admin.sponsor("stolen"), self.device("ward")
+        admin.meet(root)
+        invitation = root.ok("invite", "--guardian", stolen.key, "--guardian", honest.key)["invitation"]
+        root.ok("enroll", ward.ok("join", invitation, "--yes")["request"], "--yes", "--even-if-stale")
+        stolen.meet(root)
+        root.ok("revoke", admin.key, "--yes")
+        honest.ok("import", root.ok("export", "--urgent")["bundle"])
+        petition = json.loads(stolen.run("--json", "revoke", ward.key).stdout)["petition"]
+        self.assertEqual(honest.run("cosign", petition, "--yes").returncode, ERROR)
+        honest.ok("cosign", petition, "--yes", "--even-if", "unknown")
+
 
 class WipedAndDeclared(ProcessTest):
     def assert_an_empty_store_refuses(self, was_any_key_revoked):

@@ -1,5 +1,6 @@
 """A new tablet scans the wrong invitation first, or its first start fails, which needs strace."""
 
+import shutil
 import subprocess
 import unittest
 
@@ -33,6 +34,32 @@ class SecondJoin(ProcessTest):
 
     def test_control_with_the_right_one_twice(self):
         self.assert_a_new_tablet_answers_in_its_team(False)
+
+
+class WipedAfterAJoin(ProcessTest):
+    def assert_it_counts_as_wiped(self, had_caught_up):
+        root = self.founder().serve()
+        thief, tablet = root.sponsor("thief", "--role", "admin").serve(), root.sponsor("tablet")
+        thief.meet(root)
+        root.ok("revoke", thief.key, "--yes")
+        if had_caught_up:
+            tablet.meet(root)
+        else:
+            tablet.ok("import", root.ok("export", "--urgent")["bundle"])
+        request = tablet.ok("join", root.ok("invite")["invitation"], "--yes")["request"]
+        for name in "store", "store.revocations":
+            shutil.rmtree(tablet.dir / name)
+        tablet.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
+        tablet.serve()
+        for _ in range(2):
+            tablet.meet(thief)
+        self.assertFalse(tablet.ok("status")["confirmed"])
+
+    def test_one_that_had_not_caught_up(self):
+        self.assert_it_counts_as_wiped(False)
+
+    def test_control_one_that_had(self):
+        self.assert_it_counts_as_wiped(True)
 
 
 class FirstStart(ProcessTest):

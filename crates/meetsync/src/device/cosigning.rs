@@ -48,10 +48,12 @@ impl Device {
             // A revoked guardian's thief could otherwise ask with a fresh key, and cosign for that itself.
             Standing::Unknown => {
                 // A key that is cut off is unknown after a compaction, and wherever the revocation came first.
-                let may_be_cut_off = !trust.view().revoked_keys(0..trust.view().end(), 1)?.is_empty();
+                if !trust.view().revoked_keys(0..trust.view().end(), 1)?.is_empty() {
+                    return Ok(Some(Standing::Unknown));
+                }
                 let mut doubt = None;
                 for grant in trust.all_grants(&plan.key)? {
-                    if grant?.guardians.keys.contains(&plan.author) && !may_be_cut_off {
+                    if grant?.guardians.keys.contains(&plan.author) {
                         return Ok(None);
                     }
                     doubt = Some(Standing::Unknown);

@@ -28,8 +28,14 @@ struct Held {
 impl HeldBack {
     pub fn read(ledger: &Ledger) -> Self {
         let notes = ledger.disks().filter_map(|disk| read_note::<(NetworkId, Vec<Held>)>(disk, FILE));
-        let held = notes.filter(|(network, _)| *network == ledger.network()).flat_map(|(_, held)| held);
-        Self(Mutex::new(held.unique_by(|one| one.key).collect()))
+        let copies = notes.filter(|(network, _)| *network == ledger.network()).flat_map(|(_, held)| held);
+        let copies = copies.collect_vec();
+        let held = copies.iter().unique_by(|one| one.key).cloned().collect_vec();
+        if copies.len() < held.len() * ledger.disks().count() {
+            // A disk that takes no copy now must not stop the start.
+            let _ = save(ledger, &held);
+        }
+        Self(Mutex::new(held))
     }
 }
 
@@ -99,7 +105,7 @@ impl Device {
     pub fn carry_over_held_back(&self, old: &Device) -> Result<(), Error> {
         let theirs = old.0.held_back.0.lock().clone();
         if !theirs.is_empty() {
-            self.store().write_note(FILE, &theirs)?;
+            save(&self.0.ledger, &theirs)?;
             *self.0.held_back.0.lock() = theirs;
         }
         Ok(())

@@ -9,6 +9,9 @@ use crate::fact::{
     Signature, Signer,
 };
 
+/// Far more than the revocations of [`WholeRequest::MAX_OTHERS`] keys need. The sponsor keeps the request.
+const MAX_SEALED_BYTES: usize = 4096;
+
 /// A request, with all that may follow it.
 #[derive(Serialize, Deserialize)]
 pub struct WholeRequest {
@@ -39,6 +42,9 @@ impl From<Request> for WholeRequest {
 }
 
 impl WholeRequest {
+    /// The most keys of earlier requests that count. It must fit a QR code, and the sponsor signs a notice for each.
+    pub const MAX_OTHERS: usize = 4;
+
     /// Makes it a rescue, in which each key signs for the other.
     pub fn sign_rescue(&mut self, old: &dyn Signer, new: &dyn Signer) -> Result<(), SignError> {
         let network = self.request.network;
@@ -74,32 +80,38 @@ impl WholeRequest {
     /// The revocations that the device has entrusted to the `sponsor`, each signed by the key that it ends.
     pub fn entrusted(&self, sponsor: &dyn Signer) -> Vec<Fact> {
         let of_old = self.succession().and_then(|succession| succession.sealed_revocation.as_ref());
-        let open = |sealed: &Vec<u8>| {
-            let (new, facts): (Key, Vec<Vec<u8>>) = postcard::from_bytes(&sponsor.unseal(sealed)?).ok()?;
-            (new == self.request.consent.key).then_some(facts)
+        let open = |sealed: Option<&Vec<u8>>, most: usize| {
+            let (new, facts): (Key, Vec<Vec<u8>>) = postcard::from_bytes(&sponsor.unseal(sealed?)?).ok()?;
+            (new == self.request.consent.key).then(|| facts.into_iter().take(most))
         };
+        // The store may refuse any other proof, and would do so at every try.
         let is_good = |fact: &Fact| {
-            fact.as_revocation().is_some_and(|revocation| revocation.key == fact.author())
+            fact.as_revocation() == Some(&Revocation { key: fact.author(), proof: Proof::Itself })
                 && fact::verify(self.request.network, std::slice::from_ref(fact)).iter().all(Result::is_ok)
         };
-        let all = of_old.into_iter().chain(&self.sealed_others).filter_map(open).flatten();
-        all.filter_map(|bytes| Fact::decode(&bytes).ok()).filter(is_good).collect()
+        let all = open(of_old, 1).into_iter().chain(open(self.sealed_others.as_ref(), Self::MAX_OTHERS));
+        all.flatten().filter_map(|bytes| Fact::decode(&bytes).ok()).filter(is_good).collect()
     }
 
     /// The new key is sealed with them, or a thief could move them into a request of its own, and revoke that key.
     fn seal(&self, keys: &[&dyn Signer], date: Date) -> Result<Option<Vec<u8>>, SignError> {
-        let (Request { network, sponsor, .. }, mut facts) = (&self.request, Vec::new());
+        let (Request { network, .. }, mut facts) = (&self.request, Vec::new());
         for signer in keys.iter().copied() {
             let body = Body::Revocation(Revocation { key: signer.key(), proof: Proof::Itself });
             facts
                 .push(Author { signer, network: *network, via: *network }.sign(date, body)?.bytes().to_vec());
         }
-        Ok(postcard::to_stdvec(&(self.request.consent.key, facts)).ok().and_then(|plain| {
+        Ok(self.seal_facts(facts))
+    }
+
+    fn seal_facts(&self, facts: Vec<Vec<u8>>) -> Option<Vec<u8>> {
+        let sponsor = &self.request.sponsor;
+        postcard::to_stdvec(&(self.request.consent.key, facts)).ok().and_then(|plain| {
             // Only those who have the revocations can work this out.
             let seed =
                 blake3::derive_key("meetsync 3 entrusted revocation", &[&sponsor.0, &plain[..]].concat());
             Recipient::of_signing_key(sponsor)?.seal(&plain, seed)
-        }))
+        })
     }
 
     /// `None` unless the new key has signed for the old one that [`Request::check`] gives. The new key then inherits
@@ -114,8 +126,17 @@ impl WholeRequest {
     pub fn read(text: &str) -> Result<Self, TicketError> {
         let labelled = |Labelled(request, label)| Self { label, ..request.into() };
         Self::parse(text)
+            .map(Self::without_oversized)
             .or_else(|_| Labelled::parse(text).map(labelled))
             .or_else(|_| Request::parse(text).map(Self::from))
+    }
+
+    fn without_oversized(mut self) -> Self {
+        let of_old = self.succession.as_mut().map(|succession| &mut succession.sealed_revocation);
+        for sealed in of_old.into_iter().chain([&mut self.sealed_others]) {
+            sealed.take_if(|bytes| bytes.len() > MAX_SEALED_BYTES);
+        }
+        self
     }
 }
 
@@ -128,4 +149,30 @@ impl Ticket for Labelled {
 
 impl Ticket for WholeRequest {
     const KIND: &'static str = Request::KIND;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::{Consent, FactId, Guardians, SecretKey};
+
+    #[test]
+    fn only_a_revocation_that_no_store_refuses_counts_as_entrusted() {
+        let [sponsor, new, other] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let network = FactId([4; 32]);
+        let consent = Consent::sign(&new, network, sponsor.key(), Guardians::default()).unwrap();
+        let mut whole = WholeRequest::from(Request {
+            network,
+            sponsor: sponsor.key(),
+            consent,
+            name: None,
+            rescue: None,
+        });
+        for (proof, count) in [(Proof::Itself, 1), (Proof::Roots { cosignatures: Vec::new() }, 0)] {
+            let body = Body::Revocation(Revocation { key: other.key(), proof });
+            let fact = Author { signer: &other, network, via: network }.sign(Date::default(), body).unwrap();
+            whole.sealed_others = whole.seal_facts(vec![fact.bytes().to_vec()]);
+            assert_eq!(whole.entrusted(&sponsor).len(), count);
+        }
+    }
 }

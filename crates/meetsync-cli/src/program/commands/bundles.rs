@@ -99,7 +99,8 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
     let max_bytes = args.max_bytes.unwrap_or(default_bytes);
     let choice = UrgentChoice { keys: context.keys(&args.keys)?, max_bytes };
     let export = context.client()?.export_urgent(&choice)?;
-    if export.left_out > 0 && (export.facts.is_empty() || !choice.keys.is_empty()) {
+    let lacks_a_named_key = choice.keys.iter().any(|key| !export.revoked.contains(key));
+    if export.left_out > 0 && (export.facts.is_empty() || lacks_a_named_key) {
         return Err(Failure::Usage(format!(
             "that does not fit in {max_bytes} bytes; raise --max-bytes, or write to a file"
         )));

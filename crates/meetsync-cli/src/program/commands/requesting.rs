@@ -20,9 +20,6 @@ use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
-/// Of the keys of earlier requests. The request must still fit a QR code.
-const MAX_OTHERS_ENTRUSTED: usize = 4;
-
 pub fn join(context: &Context, args: &Join) -> Result<Exit> {
     let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
     let charter = invitation.charter()?;
@@ -163,7 +160,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         context.folder.replace_secret(&new)?;
         // Or a new device that had first scanned the wrong invitation would count as wiped.
         if !status.caught_up {
-            context.folder.mark_fresh()?;
+            context.folder.mark_newer_than_store(&new.key())?;
         }
         tell_of_new_key(context, current.key());
         signer = Arc::new(new);
@@ -203,7 +200,7 @@ fn entrust_others(context: &Context, made: &mut WholeRequest, old: Key) -> Resul
             others.extend(context.folder.retired_signer_without_asking(&key));
         }
     }
-    let others: Vec<_> = others.iter().take(MAX_OTHERS_ENTRUSTED).map(|signer| &**signer).collect();
+    let others: Vec<_> = others.iter().take(WholeRequest::MAX_OTHERS).map(|signer| &**signer).collect();
     Ok(made.entrust_others(&others, SystemClock.date())?)
 }
 

@@ -10,9 +10,9 @@ use meetsync_cli::FolderError;
 
 use super::Node;
 
-/// One that is not revoked.
 pub struct EarlierKey {
     pub key: Key,
+    is_revoked: bool,
     /// Its device may have erased it long ago, and its team would fall. So a person must name it.
     pub is_admin: bool,
     /// Its revocation of itself.
@@ -23,10 +23,19 @@ pub struct EarlierKey {
 pub struct Ending {
     /// The revoked keys whose earlier ones have been dealt with.
     done: HashSet<Key>,
-    pub is_put_off: bool,
 }
 
 pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
+    // One that is unknown may be enrolled elsewhere, and a handover may bring back one that is cut off.
+    Ok(all_of(node, key)?.into_iter().filter(|old| !old.is_revoked).collect())
+}
+
+/// The revoked ones, the latest first.
+pub fn revoked_of(node: &Node, key: Key) -> Result<Vec<Key>, FolderError> {
+    Ok(all_of(node, key)?.into_iter().filter(|old| old.is_revoked).map(|old| old.key).collect())
+}
+
+fn all_of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
     let (mut found, mut seen, mut to_read) = (Vec::new(), HashSet::from([key, node.device.key()]), vec![key]);
     while let Some(later) = to_read.pop() {
         let Some(whole) = node.folder.kept_request(later)? else { continue };
@@ -35,10 +44,7 @@ pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
         for key in old.into_iter().chain(entrusted.iter().map(Fact::author)).filter(|key| seen.insert(*key)) {
             to_read.push(key);
             let known = node.device.explain(&key, None)?;
-            // One that is unknown may be enrolled elsewhere, and a handover may bring back one that is cut off.
-            if known.standing == Standing::Revoked {
-                continue;
-            }
+            let is_revoked = known.standing == Standing::Revoked;
             let is_admin = (Some(key) == old && whole.succession().is_some_and(|said| said.was_admin))
                 || known
                     .chains
@@ -46,7 +52,7 @@ pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
                     .filter_map(|chain| chain.links.last())
                     .any(|own| own.role == Role::Admin);
             let entrusted = entrusted.iter().find(|fact| fact.author() == key).cloned();
-            found.push(EarlierKey { key, is_admin, entrusted });
+            found.push(EarlierKey { key, is_revoked, is_admin, entrusted });
         }
     }
     Ok(found)
@@ -55,7 +61,6 @@ pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
 /// Nobody is asked, so it uses only what the device itself has entrusted. It waits while this device is stale, since
 /// a meeting may show that a key was made an admin's.
 pub fn end_those_of_revoked_keys(node: &Node, ending: &mut Ending) -> Result<(), FolderError> {
-    ending.is_put_off = true;
     for key in node.folder.keys_with_kept_requests()? {
         if ending.done.contains(&key) || node.device.inspect()?.standing(&key)? != Standing::Revoked {
             continue;
@@ -71,6 +76,5 @@ pub fn end_those_of_revoked_keys(node: &Node, ending: &mut Ending) -> Result<(),
         }
         ending.done.insert(key);
     }
-    ending.is_put_off = false;
     Ok(())
 }

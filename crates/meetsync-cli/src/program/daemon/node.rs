@@ -122,10 +122,6 @@ impl Node {
         }
     }
 
-    pub fn has_earlier_keys_to_end(&self) -> bool {
-        self.ending.lock().is_put_off
-    }
-
     pub fn has_unkept_secret(&self) -> bool {
         self.credentials.lock().members_secret.is_none() && self.device.members_secret().is_some()
     }

@@ -34,6 +34,8 @@ pub struct PlannedEnrollment {
     pub consent: Consent,
     /// The row's, or else the one in the request.
     pub label: Option<Label>,
+    /// The request, if it entrusts the revocation of an earlier request's key.
+    pub to_keep: Option<WholeRequest>,
 }
 
 #[derive(Serialize)]
@@ -104,10 +106,11 @@ impl Plan {
                 _ => Err(Failure::usage("several files have that name")),
             };
             match read {
-                Ok(WholeRequest { request, label, .. }) => {
+                Ok(whole) => {
                     entries.push(PlannedEnrollment {
-                        consent: request.consent,
-                        label: row.label.clone().or(label),
+                        consent: whole.request.consent.clone(),
+                        label: row.label.clone().or(whole.label.clone()),
+                        to_keep: whole.sealed_others.is_some().then_some(whole),
                         row,
                     });
                 }

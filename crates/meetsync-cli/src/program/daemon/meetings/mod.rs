@@ -223,7 +223,8 @@ fn run_meeting(
     let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
-    } else if report.peer.is_some() && node.has_earlier_keys_to_end() {
+    } else if report.peer.is_some() {
+        // The device may have been stale, or have revoked a key itself.
         node.end_earlier_keys();
     }
     // Without a proved key this was no meeting: anyone can call, or replay a handshake.

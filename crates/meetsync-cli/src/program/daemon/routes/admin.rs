@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use axum::extract::State;
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
 use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync_cli::FolderError;
 use meetsync_cli::api::{
     BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, KeyList, KeysRequest, PrefixQuery, SuccessorQuery,
     Vouched, VoucherBytes,
@@ -12,6 +13,7 @@ use meetsync_cli::api::{
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, respond};
+use crate::daemon::{Node, earlier_keys};
 
 const KEYS_IN_LIST: usize = 20;
 
@@ -92,13 +94,37 @@ pub async fn catch_up_from_bundle(State(node): Shared, Json(end): Json<BundleEnd
     .await
 }
 
-/// Revocations alone, for a small bundle.
+/// Revocations alone, for a small bundle. Those of the devices' earlier keys follow, as far as there is room.
 #[utoipa::path(
     post, path = "/v1/urgent-export", request_body = UrgentChoice,
     responses((status = OK, body = UrgentExport))
 )]
 pub async fn export_urgent(State(node): Shared, Json(choice): Json<UrgentChoice>) -> Reply {
-    answer(node, move |node| Ok(node.device.export_urgent(&choice)?)).await
+    answer(node, move |node| {
+        let export = node.device.export_urgent(&choice)?;
+        // Nothing about earlier keys may hold up the others.
+        Ok(with_earlier_keys(node, &export, choice.max_bytes).unwrap_or_else(|error| {
+            tracing::warn!(%error, "could not add the revocations of earlier keys");
+            export
+        }))
+    })
+    .await
+}
+
+/// A device that is out of reach may know a stolen tablet only by the key that it had before.
+fn with_earlier_keys(
+    node: &Node,
+    export: &UrgentExport,
+    max_bytes: usize,
+) -> Result<UrgentExport, FolderError> {
+    let mut keys = export.revoked.clone();
+    for key in &export.revoked {
+        keys.extend(earlier_keys::revoked_of(node, *key)?);
+    }
+    if keys.len() == export.revoked.len() || export.left_out > 0 {
+        return Ok(export.clone());
+    }
+    Ok(node.device.export_urgent(&UrgentChoice { keys, max_bytes })?)
 }
 
 /// Has the daemon start again, and so read its key and settings anew.

@@ -124,7 +124,9 @@ pub async fn cosign(
 pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> Reply {
     answer(node, move |node| {
         let plan = checked_plan(&node.device, &request)?;
-        node.device.revoke(&plan, request.cosignatures).map(FactView::from).map_err(say_it_may_follow)
+        let revocation = node.device.revoke(&plan, request.cosignatures).map_err(say_it_may_follow)?;
+        node.end_earlier_keys();
+        Ok(FactView::from(revocation))
     })
     .await
 }

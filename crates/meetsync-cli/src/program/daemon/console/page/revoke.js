@@ -108,10 +108,19 @@ const subject = (key) => el("div.subject", who(key), wholeKey(key));
 
 export async function whatFalls(key) {
   const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
-  const self = await get("explain", { key: status.key });
+  const [self, { chains }] = await Promise.all([get("explain", { key: status.key }), get("explain", { key })]);
   if (preview.standing === "revoked") throw new Error("this device is revoked already");
-  const namesakes = preview.standing === "cut_off" && (await namesakesOf(key).catch(() => false));
-  return present([subject(key), warnings(preview, status, self), namesakes, consequences(preview)]);
+  // Any other trusted key revokes itself when its device moves, and a root cannot move.
+  const mayHaveMoved =
+    preview.standing === "trusted" && chains.some(({ links }) => links.length > 1 && links.at(-1).role === "admin");
+  const namesakes = (mayHaveMoved || preview.standing === "cut_off") && (await namesakesOf(key).catch(() => false));
+  return present([
+    subject(key),
+    warnings(preview, status, self),
+    mayHaveMoved && adminMayHaveMoved(),
+    namesakes,
+    consequences(preview),
+  ]);
 }
 
 const inLine = (keys) => keys.map((key, index) => [index > 0 && ", ", who(key)]);
@@ -124,7 +133,7 @@ const fallsWith = (revoked, { standing, chains }) =>
 async function namesakesOf(key) {
   const [{ label }] = await summaries([key]);
   const found = label ? (await get("search", { text: label })).keys : [];
-  const namesakes = found.filter((other) => other.label === label && other.standing === "trusted");
+  const namesakes = found.filter((other) => other.key !== key && other.label === label && other.standing === "trusted");
   return namesakes.length > 0 && [el("h3", "Trusted, with the same name"), rows(namesakes.map(choice))];
 }
 
@@ -133,6 +142,13 @@ const cutOffAlready = () =>
     "bad",
     "This key is cut off already",
     "If its device was rescued since, it has a new key, which stays trusted. To stop the device, revoke that one.",
+  );
+
+const adminMayHaveMoved = () =>
+  banner(
+    "warn",
+    "An admin who has moved has a new key",
+    "If this one has moved or joined again, that key stays trusted. To stop the device, have it revoked too.",
   );
 
 function warnings({ key, standing, facts, exact, stale, demoted }, status, self) {

@@ -1,0 +1,23 @@
+# Bug 157: a guardian who knew neither the asker nor the ward was told nothing
+
+**Found by:** an independent check of the fix of [bug 137](bug-137-a-cut-off-asker-is-unknown.md).
+
+## How it showed
+
+A guardian had taken an admin's revocation from a bundle, and lacked the latest enrollments. It cosigned the petition of a device that had fallen with that admin, with no `--even-if`.
+
+## Cause
+
+The doubt was raised once for each enrollment of the ward, and the guardian held none.
+
+## Fix
+
+Once a device knows of any revocation, every unknown asker needs `--even-if unknown`.
+
+## Test
+
+`test_where_the_ward_is_unknown_too` in `processes/test_guards.py`, which failed before.
+
+## What it cost
+
+Such a guardian needs that option, or a meeting first. The fix has had no independent check.
