@@ -88,7 +88,10 @@ fn check_petition(given: Petition) {
     let doubt = device.untrusted_asker(&plan).expect("a disk in memory never fails");
     let trust = device.trust().expect("a disk in memory never fails");
     let [asker, target] = [plan.author, plan.key].map(|key| trust.standing(&key).expect("nor here"));
-    // An unknown key may ask only as a guardian of the target, or about a target that is unknown too.
+    // An unknown key may ask only as a guardian of the target, or about a target that is unknown too, and only
+    // until a key has been revoked.
+    let view = trust.view();
+    let is_none_revoked = view.revoked_keys(0..view.end(), 1).expect("nor here").is_empty();
     let is_guardian = || {
         trust
             .grants(&plan.key)
@@ -97,7 +100,7 @@ fn check_petition(given: Petition) {
             .any(|grant| grant.guardians.keys.contains(&plan.author))
     };
     let may_ask = asker == Standing::Trusted
-        || (asker == Standing::Unknown && (target == Standing::Unknown || is_guardian()));
+        || (asker == Standing::Unknown && is_none_revoked && (target == Standing::Unknown || is_guardian()));
     assert_eq!(doubt, (!may_ask).then_some(asker));
     assert_eq!(device.cosign(&plan).is_ok(), may_ask);
     device.cosign_even_if(&plan, asker).expect("a key in memory always signs");
