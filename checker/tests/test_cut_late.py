@@ -1,0 +1,48 @@
+"""A meeting that is cut while the orphans are compared has agreed on every span. That denies an unknown key, and catches nobody up."""
+import unittest
+
+from ..judge.agreement import UNHEARD
+from ..judge.freshness import CATCH_UP
+from .story import CUT
+from .test_witnesses import violations
+from .witnesses import FIRST, UNTRUSTED, Witnesses, partial
+
+
+class CutLate(Witnesses):
+    def chapters(self):
+        return (self.cut,)
+
+    def cut(self):
+        """a holds the revocation of S, which neither has an enrollment of."""
+        self.start("a", *FIRST, *self.said("the witness has more", ["r1", "rs"]))
+        self.link("a")
+        if is_wiped := self.said("b is wiped", False):
+            self.note("emptied", device="b")
+        self.start("b", *FIRST, caught_up=not is_wiped)
+        if self.said("b is of the old release", False):
+            self.events[self.runs["b"]]["is_old"] = True
+        self.call("b", "meetings", {**CUT, "witnessed": True}, "the meeting", address="a")
+        self.follow("b", *self.said("it brings", ["r1"]))
+        self.time += 1
+        self.follow("a")
+        self.ask("b", "trusted", UNTRUSTED, None, key="Z")
+
+
+class CutAmongOrphans(unittest.TestCase):
+    def test_an_unknown_key_may_be_denied(self):
+        self.assertEqual(violations({}, CutLate), {})
+
+    def test_only_if_every_span_can_have_been_agreed_and_orphans_were_to_be_compared(self):
+        for lies in (
+            {"it brings": []},
+            {"the witness has more": ["r1", "rs", "rc"]},
+            {"the witness has more": [], "it brings": []},
+            {"the meeting": CUT},
+            {"the meeting": {**partial("T"), "witnessed": True}},
+            {"b is of the old release": True},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(UNHEARD, violations(lies, CutLate))
+
+    def test_it_still_catches_nobody_up(self):
+        self.assertIn(CATCH_UP, violations({"b is wiped": True}, CutLate))
