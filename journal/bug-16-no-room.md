@@ -81,6 +81,6 @@ A further check read the last mend and found no fault. It ran no attack of its o
 
 Points 4 and 5 broke on real daemons: [bug 105](bug-105-a-thief-uses-up-the-samples.md). A sponsor that is promoted in the middle of a commit leaves its deputy the same room as in single commits (`a_promotion_counts_at_once_…`).
 The halving and points 4 to 6 were each taken out in turn, and their tests failed.
-The argument for the no beyond the list holds, but it forces only some bound, and neither 64 nor eight. The list of awaited facts is still one file: if that is lost, the device is behind until it meets a holder.
+The argument for the no beyond the list holds, but it forces only some bound, and neither 64 nor eight. The list of awaited facts was still one file, which is [bug 180](bug-180-the-awaited-list-was-one-file.md).
 
 The simulator's `Allowance` and `Room` were read, and are as strict. `reasons.py` was too wide: it let a device refuse as `fact_awaited` about a key that was trusted throughout. It no longer does (`test_only_a_no_may_wait_…`).

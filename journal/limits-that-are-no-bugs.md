@@ -20,3 +20,14 @@ No revocation, no known key's fact and no meeting is held up. The junk cannot be
 
 The start fails with the true reason, that the disk is full, and the next one with room goes on and has lost nothing. `frozen/conversion.rs::a_disk_that_fills_up_at_any_write_loses_nothing` shows both, at every write.
 Checking for room before the old index is removed would not help: this release cannot answer from the old index, and removing it is what makes the room. So this is a refusal that ends with its cause.
+
+## Three leads of an independent tester
+
+**An upgrade that never starts, and then a wipe, forgets a subkey's revocation.** It does, with real programs, and the device then says yes for that subkey. `d65c0dc` kept a subkey's revocation only in the store, and this release copies it at its first start that succeeds.
+Until then the device is as the earlier release left it, and the wipe destroys the only copy. So it is a case of the open [bug 69](bug-69-what-was-ever-held.md), and has no number of its own. A failed conversion loses nothing: mend the disk, and do not wipe the store.
+
+**With allowances of zero, a complete meeting can leave `enrolled_since`.** It was seen twice under load, and could not be staged: with three choices of such allowances every meeting was partial, and none left that refusal.
+By the code, no fact of a group that was declined in part counts as shown, since what was declined may be the revocation. That gives a refusal, which the next meeting ends.
+
+**With no inodes left, "could not release memory" is logged every two seconds.** It could not be staged with writes that fail: the daemon stayed under the 14 MiB from which it tries.
+By the code, the warning is true, since the flush that frees the memory needs a new file. It changes no answer, and ends with its cause.

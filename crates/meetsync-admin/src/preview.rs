@@ -89,7 +89,7 @@ pub struct RosterChange {
 pub struct HandoverProgress {
     /// What revoking the leaver would change now.
     pub preview: Preview,
-    /// The admins and devices directly below it that no successor has taken over.
+    /// The admins and devices directly below it that no successor has taken over, or not with all their allowance.
     pub to_take_over: BTreeSet<Key>,
     /// The keys that would outlive it, but of which some enrollment or roster would not.
     pub to_sign_again: BTreeSet<Key>,
@@ -109,6 +109,8 @@ impl HandoverProgress {
         *exact
             && falling.admins + falling.devices + falling.subkeys == self.own_subkeys
             && (*demoted, *teams) == (0, 0)
+            && self.to_take_over.is_empty()
+            && self.to_sign_again.is_empty()
     }
 }
 
@@ -270,6 +272,7 @@ impl Look<'_> {
                 }
                 self.count(enrollment.key, sponsor)?;
                 self.note_if_demoted(enrollment, sponsor)?;
+                self.note_if_raise_falls(enrollment, sponsor)?;
                 let below = chain.child(enrollment.key);
                 match enrollment.role {
                     Role::Admin if queued.insert(below.clone()) => admins.push_back(below),
@@ -294,10 +297,29 @@ impl Look<'_> {
         }
         self.demoted.insert(*key);
         self.found.preview.demoted += 1;
+        self.note_as_not_copied(*key, sponsor)
+    }
+
+    /// An allowance holds for one chain, so a raise that came after the copy would fall.
+    fn note_if_raise_falls(&mut self, falling: &Enrollment, sponsor: &Key) -> Result<()> {
+        let Enrollment { key, role, allowance_mb, .. } = falling;
+        if *allowance_mb == 0 || *role == Role::Subkey || !self.after.looks_trusted(key)? {
+            return Ok(());
+        }
+        for grant in self.after.live_grants(key)? {
+            let is_root = grant.chain.is_empty();
+            if is_root || self.after.view().entitlement(&grant.subtree())?.stated_mb >= *allowance_mb {
+                return Ok(());
+            }
+        }
+        self.note_as_not_copied(*key, sponsor)
+    }
+
+    fn note_as_not_copied(&mut self, key: Key, sponsor: &Key) -> Result<()> {
         if *sponsor != self.found.preview.key {
             return self.note_unless_falling(*sponsor);
         }
-        self.found.to_take_over.insert(*key);
+        self.found.to_take_over.insert(key);
         Ok(())
     }
 

@@ -35,6 +35,11 @@ pub enum ClientError {
     /// The request may or may not have taken effect.
     #[error("the daemon did not finish its answer ({0}); see that it is running, and try again")]
     NoAnswer(#[source] io::Error),
+    /// The request may or may not have taken effect.
+    #[error(
+        "the daemon's answer cannot be read ({0}); if it is of another release, stop it and start `meetsync serve` with this one"
+    )]
+    Unreadable(#[source] serde_json::Error),
     #[error(transparent)]
     Api(#[from] ApiError),
 }
@@ -261,16 +266,15 @@ impl Client {
                 .map_err(ClientError::NoDaemon)?,
         };
         let response = connection.exchange(request).map_err(ClientError::NoAnswer)?;
-        let unreadable = |error: serde_json::Error| ClientError::NoAnswer(error.into());
         if response.status != 200 {
             // The connection is dropped, since the daemon may not have read all of the request.
             return Err(serde_json::from_slice::<ErrorBody>(&response.body)
-                .map_err(unreadable)?
+                .map_err(ClientError::Unreadable)?
                 .error
                 .into());
         }
         self.connection = Some(connection);
-        serde_json::from_slice(&response.body).map_err(unreadable)
+        serde_json::from_slice(&response.body).map_err(ClientError::Unreadable)
     }
 }
 

@@ -7,6 +7,11 @@ pub enum FolderError {
     NoKey(PathBuf),
     #[error("the device in {0} is in no network yet; use `meetsync join` or `meetsync found`")]
     NotJoined(PathBuf),
+    #[error(
+        "the device in {0} has a store, but no `credentials`; put a copy back, or `meetsync accept` what `meetsync welcome KEY` \
+         gives on another device, with the key that `meetsync key` prints here. Only if `meetsync found` was cut short, run that again"
+    )]
+    LostCredentials(PathBuf),
     #[error("{0} holds other files; give the device a new or empty folder")]
     NotEmpty(PathBuf),
     #[error("another meetsync process is using {0}; stop it, or wait until it has finished")]

@@ -3,6 +3,7 @@
 //!
 //! A fact's only copy may be lost, so it is given up when there has been room for it for one period. The list
 //! only shortens the time in which a device is behind without knowing it: losing it splits no verdict for good.
+//! It is kept on both disks, so that it outlasts a wipe and damage to one file.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
-use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
-use crate::store::{Result, Store, Subtree, View, busiest_subtree};
+use crate::fact::{Body, Fact, FactId, Key, NetworkId, Role, Scope};
+use crate::platform::Disk;
+use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
 use crate::trust::validity;
 
 const FILE: &str = "awaited";
@@ -62,11 +64,13 @@ pub(super) struct AwaitedFacts {
 }
 
 impl AwaitedFacts {
-    pub fn read(store: &Store, now: Duration) -> Self {
-        Self {
-            list: Mutex::new(Arc::new(store.read_note(FILE).unwrap_or_default())),
-            started: Some(now).into(),
-        }
+    pub fn read(disk: &dyn Disk, second_disk: Option<&dyn Disk>, network: NetworkId, now: Duration) -> Self {
+        let notes = [disk].into_iter().chain(second_disk).filter_map(|disk| read_note(disk, FILE));
+        let mut lists = notes.filter_map(|(of, list): (NetworkId, List)| (of == network).then_some(list));
+        let mut list = lists.next().unwrap_or_default();
+        // Either write may have failed. Their waiting begins anew, since it was counted up to another time.
+        lists.flat_map(|other| other.facts).for_each(|fact| list.add(Awaited { waited: None, ..fact }));
+        Self { list: Mutex::new(Arc::new(list)), started: Some(now).into() }
     }
 }
 
@@ -184,12 +188,14 @@ impl Ledger {
         Ok(())
     }
 
-    /// If the file cannot be written, the list lasts until the next start.
+    /// If neither file can be written, the list lasts until the next start.
     fn save_awaited(&self, list: List) {
         let list = Arc::new(list);
         *self.awaited.list.lock() = list.clone();
-        if let Err(error) = self.store().write_note(FILE, &*list) {
-            tracing::warn!(%error, "could not save the list of declined rosters");
+        for disk in self.disks() {
+            if let Err(error) = write_note(disk, FILE, &(self.network(), &*list)) {
+                tracing::warn!(%error, "could not save the list of declined rosters");
+            }
         }
     }
 }

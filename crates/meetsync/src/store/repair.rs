@@ -11,6 +11,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::appender::Appender;
+use super::compaction::NOT_UNDONE;
 use super::copies::Copies;
 use super::error::{Result, StoreError, unless_damaged};
 use super::head::Head;
@@ -41,6 +42,11 @@ impl Store {
         let mut appender = self.appender.lock();
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
+        if what == NOT_UNDONE && manifest.damage.is_none() {
+            // The old log is whole, and has taken no commit since. The new one would pass for half of a commit.
+            manifest.write(disk)?;
+            manifest.remove_discarded(disk)?;
+        }
         // Restoring takes long, and a restart must not forget the damage meanwhile.
         manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
         damage_note::remove(disk)?;

@@ -41,6 +41,8 @@ struct Timer {
     doublings: u32,
     /// `None` once it has stopped.
     due: Option<u64>,
+    /// It has stopped because its key has no live enrollment, by which a datagram could name it.
+    awaits_enrollment: bool,
     /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
     overheard: Option<u32>,
 }
@@ -73,14 +75,20 @@ impl Broadcast {
         let recent = view.recently_revoked()?;
         self.follow(&view, &recent, false)?;
         self.turn += 1;
+        // A handover or a second sponsor can bring a key back. Its timer goes on, and so still runs only once.
+        for (key, timer) in self.timers.iter_mut().filter(|(_, timer)| timer.awaits_enrollment) {
+            if view.is_enrolled(key)? {
+                (timer.due, timer.awaits_enrollment) = (Some(self.turn), false);
+            }
+        }
         while let Some(key) = self.next_due(&recent)
             && let Some(timer) = self.timers.get_mut(&key)
         {
             if timer.overheard >= Some(ENOUGH_OVERHEARD) {
                 timer.back_off(self.turn, &mut self.random);
-            } else if view.is_enrolled(&key)?
-                && let Some(datagram) = self.device.datagram(&key, self.max_bytes)?
-            {
+            } else if !view.is_enrolled(&key)? {
+                (timer.due, timer.awaits_enrollment) = (None, true);
+            } else if let Some(datagram) = self.device.datagram(&key, self.max_bytes)? {
                 timer.back_off(self.turn, &mut self.random);
                 self.served.extend(
                     (1..=timer.first_subtree.len())
@@ -125,7 +133,14 @@ impl Broadcast {
             let first_subtree = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
             self.timers.insert(
                 *key,
-                Timer { first_subtree, substitute, doublings, due: Some(due), overheard: None },
+                Timer {
+                    first_subtree,
+                    substitute,
+                    doublings,
+                    due: Some(due),
+                    awaits_enrollment: false,
+                    overheard: None,
+                },
             );
         }
         if self.timers.len() > recent.len() {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use meetsync::WhenStale::{Refuse, SignAnyway};
 use meetsync::fact::{Fact, Key, Role, SignError, Signature, Signer};
 use meetsync::platform::Clock;
-use meetsync::{CallerError, Device, Error, Identity, Platform};
+use meetsync::{CallerError, Device, Error, Identity, Platform, Terms};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, held, open_caught_up, settings};
 use meetsync_testkit::{Member, Network};
@@ -148,6 +148,25 @@ fn no_roster_is_stored_if_the_device_is_cut_off_or_goes_stale_while_the_key_sign
     key.receives(&admin, vec![net.revoke(&net.root, &net.coordinators[0])]);
     let outcome = admin.sign_roster(name.clone(), None, keys(team), SignAnyway);
     assert!(matches!(outcome, Err(Error::Caller(CallerError::NotEntitled))));
+}
+
+#[test]
+fn no_enrollment_is_stored_if_the_device_is_cut_off_while_the_key_signs() {
+    let net = Network::new();
+    let team = &net.teams[0];
+    for call in 0..3 {
+        let (key, admin) = SlowKey::device(&net, &team[0], &[team[1].enrollment()]);
+        let consent = net.enroll(&team[0], Role::Device).enrollment().as_enrollment().unwrap().consent();
+        let before = held(&admin).len();
+        key.receives(&admin, vec![net.revoke(&net.root, &net.coordinators[0])]);
+        let outcome = match call {
+            0 => admin.enroll(consent, Role::Device, None, SignAnyway).map(drop),
+            1 => admin.enroll_all(vec![(consent, Terms::new(Role::Device))], SignAnyway).map(drop),
+            _ => admin.raise_allowance(&team[1].key(), 900, SignAnyway).map(drop),
+        };
+        assert!(matches!(outcome, Err(Error::Caller(CallerError::NotEntitled))), "{call}: {outcome:?}");
+        assert_eq!(held(&admin).len(), before + 1);
+    }
 }
 
 /// The test kit's clock has no date.

@@ -1,0 +1,99 @@
+"""A second fault, or a compaction, on top of a state that a device copes with."""
+
+import re
+import shutil
+import unittest
+
+from known_issues import known_issue
+from support import ERROR, YES, ProcessTest
+
+
+class DeclinedRoster(ProcessTest):
+    def assert_the_dropped_member_stays_out(self, harm):
+        root = self.founder().serve()
+        admin = root.sponsor("admin", "--role", "admin", "--scope", "north/a")
+        tablet, uninformed, member = map(root.sponsor, ["tablet", "uninformed", "member"])
+        admin.meet(root)
+        admin.ok("roster", "sign", "north/a", member.key, "--even-if-stale")
+        admin.meet(root)
+        for device in tablet, uninformed:
+            device.meet(root)
+        config = tablet.dir / "config.toml"
+        usual = config.read_text()
+        config.write_text(re.sub("(?m)^team_allowance_bytes = .*", "team_allowance_bytes = 1", usual))
+        admin.ok("roster", "sign", "north/a", tablet.key, "--even-if-stale")
+        admin.meet(root)
+        tablet.run("meet", root.address)
+        config.write_text(usual)
+
+        harm(tablet.dir / "store")
+        tablet.serve().meet(uninformed.serve())
+        question = f"/v1/allowed?key={member.key}&team=north/a"
+        self.assertEqual(tablet.api("GET", question)[1].get("error", {}).get("stale", {}).get("reason"), "fact_awaited")
+        tablet.meet(root)
+        self.assertEqual(tablet.api("GET", question)[0], 200)
+
+    def test_control_none(self):
+        self.assert_the_dropped_member_stays_out(lambda _: None)
+
+    def test_one_flipped_bit(self):
+        def flip(store):
+            content = bytearray((store / "awaited").read_bytes())
+            content[10] ^= 1
+            (store / "awaited").write_bytes(content)
+
+        self.assert_the_dropped_member_stays_out(flip)
+
+    def test_a_wipe(self):
+        self.assert_the_dropped_member_stays_out(shutil.rmtree)
+
+
+class KnownKey(ProcessTest):
+    def assert_enroll_refuses(self, is_compacted):
+        root = self.founder().serve()
+        admin = root.sponsor("admin", "--role", "admin")
+        admin.meet(root)
+        stolen = admin.sponsor("stolen")
+        admin.meet(root)
+        root.ok("revoke", admin.key, "--yes")
+        if is_compacted:
+            root.ok("compact", "--yes")
+        request = stolen.ok("join", root.ok("invite")["invitation"], "--keep-key", "--even-if-stale", "--yes")["request"]
+        self.assertEqual(root.run("enroll", request, "--yes", "--even-if-stale").returncode, ERROR, "it is enrolled")
+
+    @known_issue(182, "it is enrolled")
+    def test_a_cut_off_key_after_compact(self):
+        self.assert_enroll_refuses(True)
+
+    def test_control_without(self):
+        self.assert_enroll_refuses(False)
+
+
+class OldBackup(ProcessTest):
+    def assert_its_stolen_admin_stays_out(self, has_seals):
+        root = self.founder().serve()
+        admin, _ = root.sponsor("admin", "--role", "admin"), root.sponsor("other")
+        admin.meet(root)
+        tablet = admin.sponsor("tablet")
+        for device in admin, tablet:
+            device.meet(root)
+        left_out = None if has_seals else shutil.ignore_patterns("seal")
+        shutil.copytree(tablet.dir, self.home / "backup", ignore=left_out)
+        root.ok("revoke", admin.key, "--yes")
+        tablet.run("meet", root.address)
+        self.assertEqual(tablet.standing(admin.key), "revoked")
+        shutil.rmtree(tablet.dir)
+        shutil.copytree(self.home / "backup", tablet.dir)
+        tablet.serve().meet(admin.serve())
+        self.assertNotEqual(tablet.run("check", admin.key).returncode, YES, "the thief is trusted")
+
+    @known_issue(181, "the thief is trusted")
+    def test_without_seals_as_from_an_earlier_release(self):
+        self.assert_its_stolen_admin_stays_out(has_seals=False)
+
+    def test_control_with_them(self):
+        self.assert_its_stolen_admin_stays_out(has_seals=True)
+
+
+if __name__ == "__main__":
+    unittest.main()
