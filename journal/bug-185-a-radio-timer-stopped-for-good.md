@@ -8,7 +8,7 @@ A tablet and its admin were revoked. Then an enrollment of the tablet by a secon
 
 ## Cause
 
-A datagram names a key by a live enrollment. A timer that found none stopped for good.
+A hearer takes a datagram only for a key that it trusts. So a timer whose key had no live enrollment stopped, and for good.
 
 ## Fix
 
@@ -20,4 +20,4 @@ Such a timer goes on once the key has one. It keeps its interval, so a thief can
 
 ## What it cost
 
-One lookup in each turn for each timer that waits, 256 at most. The fix has had no independent check.
+One lookup in each turn for each timer that waits, 256 at most. The datagram names the enrollment that the revocation rests on, so a hearer that never held that one still needs a meeting. The fix has had no independent check.

@@ -41,7 +41,7 @@ struct Timer {
     doublings: u32,
     /// `None` once it has stopped.
     due: Option<u64>,
-    /// It has stopped because its key has no live enrollment, by which a datagram could name it.
+    /// It has stopped because its key has no live enrollment, so that no hearer would take the datagram.
     awaits_enrollment: bool,
     /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
     overheard: Option<u32>,

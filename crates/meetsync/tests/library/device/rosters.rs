@@ -156,7 +156,8 @@ fn no_enrollment_is_stored_if_the_device_is_cut_off_while_the_key_signs() {
     let team = &net.teams[0];
     for call in 0..3 {
         let (key, admin) = SlowKey::device(&net, &team[0], &[team[1].enrollment()]);
-        let consent = net.enroll(&team[0], Role::Device).enrollment().as_enrollment().unwrap().consent();
+        let consent =
+            net.enroll(&team[0], Role::Device).enrollment().as_enrollment().unwrap().consent.clone();
         let before = held(&admin).len();
         key.receives(&admin, vec![net.revoke(&net.root, &net.coordinators[0])]);
         let outcome = match call {
