@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use meetsync::WhenStale::{Refuse, SignAnyway};
-use meetsync::fact::{Fact, Key, Role, SignError, Signature, Signer};
+use meetsync::fact::{Consent, Fact, Guardians, Key, Role, SignError, Signature, Signer};
 use meetsync::platform::Clock;
 use meetsync::{CallerError, Device, Error, Identity, Platform, Terms};
 use meetsync_testkit::link::meet;
@@ -156,8 +156,9 @@ fn no_enrollment_is_stored_if_the_device_is_cut_off_while_the_key_signs() {
     let team = &net.teams[0];
     for call in 0..3 {
         let (key, admin) = SlowKey::device(&net, &team[0], &[team[1].enrollment()]);
+        let newcomer = net.enroll(&team[0], Role::Device);
         let consent =
-            net.enroll(&team[0], Role::Device).enrollment().as_enrollment().unwrap().consent.clone();
+            Consent::sign(&newcomer.secret, admin.network(), admin.key(), Guardians::default()).unwrap();
         let before = held(&admin).len();
         key.receives(&admin, vec![net.revoke(&net.root, &net.coordinators[0])]);
         let outcome = match call {
