@@ -48,7 +48,7 @@ An independent check read the search for hidden records and found no fault. The 
 It then staged what had no test, on the library. In a store of format 13, the planned bit put a forged admin in force at the next start, and a rewrite of the log made that permanent.
 
 Verifying every read is not needed: a record has no effect until it is indexed. Records of an earlier format are now verified where the conversion or a start indexes them (`Records::verified`), and where a compaction copies one that the index does not know. A bad one is damage.
-The tests are in `frozen/planned_flip.rs`. Three were seen to fail without the fix, and the fourth is a control. Nobody else has attacked it.
+The tests are in `frozen/planned_flip.rs`. Three were seen to fail without the fix, and the fourth is a control. An independent check put flipped bits into real conversions ([bug 55](bug-55-a-repair-starts-over.md#the-independent-check)) and found no fault, but planted no record of its own.
 
 A conversion now verifies every fact once, which costs about as much as an audit. That was not measured at full size.
 

@@ -21,10 +21,14 @@ A slot that is damaged in both leaves a mark on the whole network. One that is d
 
 ### Tests that were replaced
 
-`thieves/spare.rs::a_damaged_slot_counts_as_a_loss` damaged one file, which now costs nothing. It damages both and asserts the same, and also that witnesses who have not heard bring no yes. Nobody else has checked that yet.
+`thieves/spare.rs::a_damaged_slot_counts_as_a_loss` damaged one file, which now costs nothing. It damages both and asserts the same, and also that witnesses who have not heard bring no yes. An independent check found it as strict for two damaged files. But damage to the only file had lost its test, and is now `so_does_one_in_the_only_file`.
 
 ## What it cost
 
 530 KB more of disk, and one more sync for each change to the spare.
 
 **Left:** the loss of both files is that of [every copy](bug-69-what-was-ever-held.md). There is no twin without a second disk, nor while that has never had room for one.
+
+## The independent check
+
+Broken by two faults in a row, and mended: [a twin that stayed behind](bug-168-a-twin-that-stayed-behind.md).

@@ -22,7 +22,7 @@ The refusal names that, and also the cure for a bare key whose revocation nobody
 
 ### Tests that were replaced
 
-`beyond_its_share_of_keys_…` and the simulator's cure of a crowd make the new call, and assert the same. The simulator no longer takes that cure for a second word. Nobody else has checked that yet.
+`beyond_its_share_of_keys_…` and the simulator's cure of a crowd make the new call, and assert the same. The simulator no longer takes that cure for a second word. An independent check found the test as strict as before, and the simulator stricter. It read the fix and reran its tests, and found no fault.
 
 ## What it cost
 

@@ -26,3 +26,7 @@ When a second carrier brings one that is held, its key gets a place at once, on 
 Each restart can give up to 256 places for keys to junk.
 
 **Left, by reading, with no test:** charges are forgotten at a restart, so over about ten restarts in one repair a thief can fill all the places. A stolen root pays for none, and can at once. What a start found in the slots is then lost, and the device only has to catch up again.
+
+## The independent check
+
+It read the fix and found no new fault. It agrees with the remainder above, and did not stage it. A cure would have to keep the payers of each key and the carrier of each slot in the file.

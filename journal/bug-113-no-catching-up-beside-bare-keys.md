@@ -12,8 +12,11 @@ The device is no witness for a bare key, and catching up needs a witness for eve
 
 ## Fix
 
-None was tried. The peer could catch up and doubt that subtree, as it does a full one. But a doubt covers the whole chain above, and promise 5 says that no device catches up from one that has declined a revocation.
+The peer could catch up and doubt that subtree, as it does a full one. But a doubt covers the whole chain above, and promise 5 says that no device catches up from one that has declined a revocation.
 Revoking the thief ends it, and so does a meeting with any other witness.
+
+An independent check tried that: [the patch](bug-113-attempt.patch). With it the test below passes, and so do the other tests of the spare, of declined revocations and of full disks.
+It is not applied, for want of time to run the simulator and the history checker on it, and to have it attacked. It also holds for every declined revocation, not only for bare keys, so promise 5 would have to change with it.
 
 ## Test
 

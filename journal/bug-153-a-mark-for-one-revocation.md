@@ -16,7 +16,7 @@ The mark now names those keys, if they fit its slot. A start makes bare keys of 
 
 ## Test
 
-`thieves/spare_syncs.rs`, whose first test was seen to fail without the fix. The tester's case, with real daemons and injected errors, passes too. Nobody else has attacked the fix.
+`thieves/spare_syncs.rs`, whose first test was seen to fail without the fix. The tester's case, with real daemons and injected errors, passes too. An independent check broke the fix in a second run: see [bug 167](bug-167-named-keys-were-forgotten.md).
 
 ## What it cost
 

@@ -34,3 +34,8 @@ At full size, `Repair.test_it_ends_though_each_run_lasts_ten_seconds` passes. Wi
 Three more syncs for each flush of these jobs. A store has more tables after them, until maintenance has merged those.
 
 **Left:** a few rare steps still begin again, so each must fit in one run: crossing one unbroken stretch of damage, moving segments that overlap, and rewriting a log whose head and manifest are both lost. So does a compaction.
+
+## The independent check
+
+Not broken. Real daemons with 40,000 facts were killed eight times during a conversion from the earlier release, or a repair, in each of 39 stories. Between two runs came an older note, a flipped bit in a log or a table, a lost table, card file or manifest, or a run of the earlier release.
+In 38 the audit was sound and the export had every fact. One lost a fact and knew it, after two flipped bits and a lost manifest during a conversion. By reading, the cause is not the note: without a manifest, no bit is corrected in a record of an earlier format. That was not traced or mended.

@@ -24,3 +24,7 @@ In `library/store/faults/maintenance.rs`, the two that were expected to fail pas
 ## What it cost
 
 Narrow merges write some entries once more. A single merge still begins again at each start: one that outlasts every run is never done, and wastes the rest of each run. Nothing waits for it.
+
+## The independent check
+
+It read the fix and found no fault. It ran only the tests above, and the merges in the stories of [bug 55](bug-55-a-repair-starts-over.md#the-independent-check).

@@ -34,3 +34,8 @@ A question, and `status`, wait for the release: seconds for a region, and minute
 What is released after a meeting's commit is not passed on in that meeting, and answers about it may need another one.
 
 **Left:** an audit still keeps about 120 bytes for each fact. Moving that to the disk was not tried. `Memory` in `full_size/test_short_runs.py`, outside the test command, is expected to fail.
+
+## The independent check
+
+Broken twice, and mended: a witness, an export and a snapshot [passed on half of a release](bug-165-half-a-release-was-passed-on.md), and [a lost marker](bug-166-a-lost-marker.md) left the rest pending for good.
+Questions and `provision` held, on real daemons. A compaction during a release was only read.

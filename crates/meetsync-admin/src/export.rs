@@ -61,7 +61,8 @@ pub struct UrgentExport {
 }
 
 pub fn export(device: &Device, after: u64) -> Result<ExportPart, Error> {
-    let trust = device.trust()?;
+    // The first call keeps another process from the locks.
+    let trust = device.trust().and_then(|_| device.ledger().once_released(|| device.trust())?)?;
     let view = trust.view();
     let after = view.position_of(after)?.ok_or(CallerError::UnknownCursor)?;
     let (mut part, mut bytes) = (Vec::new(), 0);

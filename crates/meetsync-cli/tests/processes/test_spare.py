@@ -83,6 +83,20 @@ class DamageToTheSpare(Waiting):
     def test_a_lost_file(self):
         self.assert_all_stay_revoked(lambda spare, _: spare.unlink())
 
+    def test_a_lost_file_after_a_write_to_its_twin_has_failed(self):
+        revocations = self.set_up(12)
+        (spare, twin), aside = sorted(self.tablet.dir.rglob("spare-*")), self.home / "aside"
+        twin.rename(aside)
+        twin.mkdir()
+        # With an enrollment among them they are not acknowledged, and so do not go to the second copy.
+        enrollment = self.root.api("GET", "/v1/export?after=0")[1]["facts"][0]
+        self.assertNotEqual(self.tablet.api("POST", "/v1/facts", {"facts": [enrollment, *revocations]})[0], 200)
+        twin.rmdir()
+        aside.rename(twin)
+        comes_to_hold(lambda: all(bytes.fromhex(each) in twin.read_bytes() for each in revocations))
+        self.repair_and_meet(spare.unlink)
+        self.assertEqual(self.yeses(self.keys), [])
+
 
 class MoreThanItCanName(Waiting):
     def test_declaring_a_folder_current_for_another_reason_forgets_none_of_them(self):

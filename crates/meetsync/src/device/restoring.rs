@@ -19,9 +19,9 @@ impl Device {
         if let Err(error) = self.0.ledger.maintain_second_copy() {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
         }
-        // It may have caught up since a repair whose release failed.
-        let may_have_overdue =
-            !self.store().is_caught_up() || self.store().view().is_ok_and(|view| view.was_rebuilt());
+        // A repair leaves no marker for what is overdue, a snapshot has none, and one can be lost.
+        let may_have_overdue = !self.store().is_caught_up()
+            || self.store().view().is_ok_and(|view| view.was_rebuilt() || view.has_waiting().unwrap_or(true));
         // A long release is left to maintenance, so that the device starts.
         if may_have_overdue
             && !self.0.ledger.is_releasing()

@@ -1,6 +1,6 @@
 use serde::{Deserialize, Serialize};
 
-use super::{AllowanceWarning, Device, Error, Staleness};
+use super::{AllowanceWarning, Device, DiskError, Error, Staleness};
 use crate::fact::{Key, NetworkId};
 use crate::store::Position;
 use crate::trust::{Standing, Trust};
@@ -50,11 +50,19 @@ pub struct Status {
 impl Device {
     /// How the device stands. It works when stale, so it is for showing, never for deciding.
     pub fn status(&self) -> Result<Status, Error> {
+        self.check_process()?;
+        // If this fails, so does the context below.
+        drop(self.0.ledger.once_released(|| ()));
         let trust = self.trust()?;
         let view = trust.view();
-        let freshness = self.freshness()?;
+        let mut freshness = self.freshness()?;
         let partly_stale = match self.answer_context() {
             Err(Error::Stale(_)) => None,
+            // There is no room for the pending facts that are due, and no question is answered without them.
+            Err(Error::Disk(DiskError::Full)) => {
+                freshness = Err(Staleness::NoRoom { subtree: None });
+                None
+            }
             context => context?.partial_staleness()?,
         };
         let answers_own_team =

@@ -1,8 +1,8 @@
 //! Puts pending facts in force once their `via` is held, in commits of bounded size.
 //!
 //! Normally the commit that brings the `via` does it all. If too much waited, that commit is **cut short**, and the
-//! rest is **overdue**. A marker on disk says so to the next start. Every answer first finishes the work, so none
-//! sees half of it.
+//! rest is **overdue**. A marker on disk says so to the next start. Every answer, export and snapshot first
+//! finishes the work, so none sees half of it. In a meeting that begins meanwhile the device is no witness.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -56,8 +56,17 @@ impl Ledger {
         self.releasing.finished.load(Ordering::SeqCst) != self.releasing.cut_short.load(Ordering::SeqCst)
     }
 
+    /// It changes whenever a commit leaves facts overdue.
+    pub(crate) fn commits_cut_short(&self) -> u64 {
+        self.releasing.cut_short.load(Ordering::SeqCst)
+    }
+
     /// Called under the commit lock, before a commit that leaves facts overdue.
     pub(super) fn note_cut_short(&self) -> Result<()> {
+        if !self.is_releasing() {
+            // If the marker is lost, the next start must search.
+            drop(self.store().disk().remove(SEARCHED));
+        }
         let marker = self.marker();
         if !marker.needs_another {
             self.write_marker(Marker { needs_another: true, ..marker })?;
@@ -79,7 +88,7 @@ impl Ledger {
     }
 
     /// What `look` sees at a moment when no release is half done.
-    pub(crate) fn once_released<T>(&self, look: impl Fn() -> T) -> Result<T> {
+    pub fn once_released<T>(&self, look: impl Fn() -> T) -> Result<T> {
         loop {
             self.finish_release()?;
             let finished = self.releasing.finished.load(Ordering::SeqCst);

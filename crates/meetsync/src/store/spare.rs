@@ -43,6 +43,8 @@ pub struct SpareFile {
     name: String,
     /// Its failures are none of the spare's, or a disk with room for only one file would keep nothing.
     twin: Option<String>,
+    /// The changes that the twin has yet to take.
+    owed_to_twin: Mutex<BTreeMap<usize, Option<Vec<u8>>>>,
     allocated_slots: usize,
     small_slots: usize,
     /// Held for when the process has no descriptor left, which keeps the second copy from taking a revocation too.
@@ -54,6 +56,7 @@ impl Store {
         let name = format!("spare-{:016x}", network.short());
         SpareFile {
             twin: second_disk.is_some().then(|| format!("{name}-twin")),
+            owed_to_twin: Mutex::default(),
             allocated_slots: if second_disk.is_some() { SPARE_SLOTS } else { SLOTS_IN_STORE },
             small_slots: if second_disk.is_some() { SMALL_SLOTS } else { SMALL_SLOTS_IN_STORE },
             disk: second_disk.unwrap_or_else(|| self.disk.clone()),
@@ -143,8 +146,23 @@ impl SpareFile {
     pub fn write(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
         // One after the other, so that a power loss tears only one.
         self.write_file(&self.name, slots)?;
-        if let Some(Err(error)) = self.twin.as_ref().map(|twin| self.write_file(twin, slots)) {
+        self.owed_to_twin.lock().extend(slots.iter().filter(|_| self.twin.is_some()).cloned());
+        if let Err(error) = self.update_twin() {
             tracing::warn!(%error, "could not write the twin of the spare room for revocations");
+        }
+        Ok(())
+    }
+
+    pub fn is_twin_behind(&self) -> bool {
+        !self.owed_to_twin.lock().is_empty()
+    }
+
+    pub fn update_twin(&self) -> Result<()> {
+        let mut owed = self.owed_to_twin.lock();
+        if let Some(twin) = self.twin.as_ref().filter(|_| !owed.is_empty()) {
+            let slots = owed.clone().into_iter().sorted_by_key(|(slot, _)| *slot == SMALL_SLOTS_HEAD);
+            self.write_file(twin, &slots.collect_vec())?;
+            owed.clear();
         }
         Ok(())
     }

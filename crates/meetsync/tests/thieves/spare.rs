@@ -269,6 +269,21 @@ fn a_damaged_slot_counts_as_a_loss() {
     scene.assert_thief_stays_out(&tablet);
 }
 
+#[test]
+fn so_does_one_in_the_only_file() {
+    let scene = Tablet::new();
+    let (tablet, revocation) = (scene.set_up(&[]), scene.revocation());
+    scene.store.fill_up();
+    assert_eq!(tablet.add_facts(&revocation).unwrap(), [Intake::Refused(Refusal::DiskFull)]);
+    let mut image = scene.copy.image();
+    let ((twin, _), (name, bytes)) = (image.pop_last().unwrap(), image.pop_last().unwrap());
+    let at = bytes.windows(64).position(|window| window == revocation[0].signature().0).unwrap();
+    scene.copy.remove(&twin).unwrap();
+    scene.copy.corrupt(&name, |bytes| bytes[at] ^= 1);
+    scene.store.make_room();
+    assert!(!scene.start().status().unwrap().caught_up);
+}
+
 /// The copy is read and written a megabyte at a time.
 #[test]
 fn thousands_of_subkeys_revocations_that_a_store_held_before_it_had_a_copy_outlast_wipes() {

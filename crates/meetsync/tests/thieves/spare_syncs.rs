@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use itertools::Itertools;
+use meetsync::Side;
 use meetsync::platform::{Disk, File};
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::network::{give, maintain};
 
 use crate::bulk::says_yes;
+use crate::by_hand::{Call, last_words};
 use crate::spare::Tablet;
 use crate::spare_overflow::meet_witnesses;
 
@@ -117,4 +119,65 @@ fn failed_syncs_and_a_restart_leave_no_refusal_once_the_revocations_are_stored()
 #[test]
 fn more_of_them_than_the_mark_can_name_bring_no_key_back() {
     assert!(!answers_again_after(60, true));
+}
+
+/// The mark names 30 of the operator's keys. In the next run the store is damaged too, and a thief calls with junk.
+fn assert_named_keys_outlast(junk_count: usize) {
+    let scene = Tablet::new();
+    let (net, (keys, enrollments, revocations)) = (&scene.net, scene.junk());
+    let enrollments = &enrollments[..30];
+    drop(scene.set_up(&[enrollments, &net.filler(300)].concat()));
+    let is_failing = Arc::new(AtomicBool::new(false));
+    let start = || {
+        let copy = Failing { inner: scene.copy.clone(), is_failing: is_failing.clone(), loses_writes: true };
+        scene.start_on(Arc::new(scene.store.clone()), Arc::new(copy))
+    };
+    let tablet = start();
+    scene.store.fill_up();
+    is_failing.store(true, Ordering::Relaxed);
+    tablet.add_facts(&revocations[..30]).ok();
+    drop(tablet);
+
+    scene.store.make_room();
+    let indexes = scene.store.list().unwrap().into_iter().filter(|name| name.starts_with("index-"));
+    indexes.for_each(|name| scene.store.remove(&name).unwrap());
+    let (tablet, junk) = (start(), &revocations[30..30 + junk_count]);
+    Call::new(&net.teams[0][4], Side::Listener, &tablet).say(junk.iter().map(last_words));
+    drop(tablet);
+
+    let tablet = scene.start();
+    maintain(&tablet);
+    meet_witnesses(&scene, &tablet, enrollments);
+    assert!(keys[..30].iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
+}
+
+#[test]
+fn control_the_named_keys_outlast_a_call_that_the_mark_can_name_too() {
+    assert_named_keys_outlast(2);
+}
+
+#[test]
+fn and_one_that_it_cannot() {
+    assert_named_keys_outlast(20);
+}
+
+#[test]
+fn a_thiefs_junk_in_two_runs_marks_only_its_own_subtree() {
+    let scene = Tablet::new();
+    let (net, (keys, enrollments, revocations)) = (&scene.net, scene.junk());
+    drop(scene.set_up(&enrollments[..50]));
+    let is_failing = Arc::new(AtomicBool::new(true));
+    for junk in revocations[..50].chunks(30) {
+        let copy = Failing { inner: scene.copy.clone(), is_failing: is_failing.clone(), loses_writes: true };
+        let tablet = scene.start_on(Arc::new(scene.store.clone()), Arc::new(copy));
+        scene.store.fill_up();
+        tablet.add_facts(junk).ok();
+        drop(tablet);
+        scene.store.make_room();
+    }
+    let tablet = scene.start();
+    maintain(&tablet);
+    meet_witnesses(&scene, &tablet, &enrollments[..50]);
+    assert!(keys[..50].iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
+    assert!(says_yes(&tablet, &net.teams[5][3]));
 }

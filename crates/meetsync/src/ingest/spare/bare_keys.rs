@@ -22,8 +22,10 @@ pub(super) struct BareKey {
 
 #[derive(Default)]
 pub(super) struct Place {
-    /// Its first subtree, if that is known and it was added in this run.
+    /// Its first subtree, if that is known.
     pub subtree: Option<Subtree>,
+    /// Its revocation was no stranger's junk, so catching up again cannot make up for it.
+    pub is_declined: bool,
     /// `None` stands for all strangers.
     payers: Vec<Option<Key>>,
     pub slot: Option<usize>,
@@ -51,10 +53,17 @@ impl BareKey {
 }
 
 impl BareKeys {
-    pub fn load(&mut self, key: BareKey, slot: Option<usize>) {
+    pub fn load(&mut self, key: BareKey, slot: Option<usize>, is_declined: bool) {
         let place = self.places.entry(key).or_default();
+        place.is_declined |= is_declined;
         place.slot = slot.or(place.slot);
         (place.is_durable, place.is_new) = (place.slot.is_some(), place.slot.is_none());
+    }
+
+    /// Those that are in no slot, and whose subtrees are not known although a mark may have to stand for them.
+    pub fn unplaced(&self) -> Vec<BareKey> {
+        let unwritten = self.places.iter().filter(|(_, place)| place.is_new && place.subtree.is_none());
+        unwritten.map(|(bare, _)| *bare).filter(|bare| !bare.is_unsorted).collect()
     }
 
     pub fn place_of(&self, key: BareKey) -> Option<&Place> {

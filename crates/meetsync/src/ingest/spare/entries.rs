@@ -138,9 +138,14 @@ impl Entry {
     fn leave_key_in(&self, keys: &mut BareKeys, cap: usize) -> bool {
         let payer = self.subtree.as_ref().or(self.carrier.as_ref()).cloned();
         let payer = payer.or((self.content.why() >= Why::Declined).then(Subtree::default));
-        self.bare_key().is_some_and(|key| {
-            keys.insert(key, self.subtree.as_ref(), payer.as_ref(), cap * BARE_KEYS_PER_SLOT)
-        })
+        let Some(key) = self.bare_key() else { return false };
+        let has_place = keys.insert(key, self.subtree.as_ref(), payer.as_ref(), cap * BARE_KEYS_PER_SLOT);
+        keys.places.entry(key).and_modify(|place| place.is_declined |= self.is_declined());
+        has_place
+    }
+
+    fn is_declined(&self) -> bool {
+        self.content.why() >= Why::Declined
     }
 
     /// Has `mark` stand for it.
@@ -189,12 +194,14 @@ impl Entries {
             let loaded = bytes.and_then(|bytes| match slot {
                 MARK_SLOT => postcard::from_bytes::<Mark>(&bytes).ok().map(|mark| {
                     self.may_have_lost_uncopied = mark.uncopied.is_some();
-                    mark.unwritten.iter().for_each(|key| self.bare_keys.load(*key, None));
+                    for (key, is_declined) in &mark.unwritten {
+                        self.bare_keys.load(*key, None, *is_declined);
+                    }
                     self.mark.join(mark);
                 }),
                 SMALL_SLOTS_HEAD => Some(()),
                 _ if slot > SMALL_SLOTS_HEAD => {
-                    BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, place))
+                    BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, place, !key.is_unsorted))
                 }
                 _ => Content::decode(&bytes, &is_sound).map(|content| {
                     // Its carrier is forgotten, and a thief can use up the strangers' share. So nobody pays for it.
@@ -304,6 +311,7 @@ impl Entries {
     pub fn has_work(&self) -> bool {
         !self.is_loaded
             || !self.is_allocated
+            || self.file.is_twin_behind()
             || !self.list.is_empty()
             || self.mark.has_lost
             || self.mark.uncopied.is_some()
@@ -330,6 +338,7 @@ impl Entries {
         if !self.is_loaded {
             return Err(std::io::Error::other("the spare room for revocations cannot be read").into());
         }
+        self.file.update_twin().ok();
         // These go first, since the slot of a dropped entry is about to be used again.
         let has_keys = self.write_bare_keys().is_ok();
         let has_mark = (has_keys && self.mark.is_empty()) || self.write_mark().is_ok();
@@ -408,7 +417,7 @@ impl Entries {
         };
         for entry in self.list.iter().filter(|entry| entry.has_failed && !has_key(entry)) {
             match entry.bare_key().filter(|_| names && entry.content.why() != Why::Uncopied) {
-                Some(key) => mark.unwritten.push(key),
+                Some(key) => mark.unwritten.push((key, entry.is_declined())),
                 None => entry.leave_in(&mut mark, self.lineage),
             }
         }
@@ -416,8 +425,9 @@ impl Entries {
         for (bare, place) in &self.bare_keys.places {
             if place.is_new && !in_list.contains(&bare.key) {
                 match &place.subtree {
-                    _ if names => mark.unwritten.push(*bare),
+                    _ if names => mark.unwritten.push((*bare, place.is_declined)),
                     Some(subtree) => mark.add(subtree, self.lineage),
+                    None if place.is_declined => mark.add(&Subtree::default(), self.lineage),
                     None => mark.has_lost = true,
                 }
             }

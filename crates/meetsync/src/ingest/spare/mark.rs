@@ -20,8 +20,9 @@ pub(super) struct Mark {
     pub uncopied: Option<(Key, Lineage)>,
     /// Something is lost that may have been anybody's junk. The device has to catch up again.
     pub has_lost: bool,
-    /// Only in the file: keys whose own slots could not be written. A start makes bare keys of them.
-    pub unwritten: Vec<BareKey>,
+    /// Only in the file: keys whose own slots could not be written, and whether each `is_declined`. A start makes bare
+    /// keys of them.
+    pub unwritten: Vec<(BareKey, bool)>,
 }
 
 impl Mark {

@@ -310,7 +310,8 @@ impl Ledger {
         if !waits_for_facts && !self.spare.entries.lock().has_work() {
             return false;
         }
-        let stored = self.review_mark().and_then(|()| self.store_spare());
+        let stored =
+            self.review_mark().and_then(|()| self.place_unwritten_keys()).and_then(|()| self.store_spare());
         let has_failed = matches!(stored, Err(StoreError::Full | StoreError::Io(_)));
         self.spare.has_failed.store(has_failed, Ordering::Relaxed);
         // On a tight disk it would take the room that is kept for revocations.
@@ -347,6 +348,22 @@ impl Ledger {
         }
         entries.mark.uncopied.take_if(|_| has_lost_uncopied);
         entries.may_have_lost_uncopied = false;
+        Ok(())
+    }
+
+    /// Finds the subtrees of the keys that an earlier run's mark has named, for when it can no longer name them all.
+    fn place_unwritten_keys(&self) -> Result<()> {
+        let (view, unplaced) = (self.store().view()?, self.spare.entries.lock().bare_keys.unplaced());
+        for bare in unplaced {
+            let subtree = view.first_subtree(&bare.key)?;
+            self.spare
+                .entries
+                .lock()
+                .bare_keys
+                .places
+                .entry(bare)
+                .and_modify(|place| place.subtree = subtree);
+        }
         Ok(())
     }
 

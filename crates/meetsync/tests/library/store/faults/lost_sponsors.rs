@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, DiskError, Error, Settings};
+use meetsync::platform::Disk;
+use meetsync::{Device, DiskError, Error, Provenance, Settings, provision};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, maintain};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use super::support::{BEYOND_CORRECTION, Tablet, dock, find};
 
@@ -85,6 +86,44 @@ fn a_question_between_two_commits_first_puts_the_rest_in_force() {
     tablet.store.make_room();
     drop(question());
     assert_eq!(count_held(&tablet.device, &history), history.len());
+}
+
+/// Hands it a new admin's rosters, and then that admin's enrollment. Returns the rosters, of which some are overdue.
+fn half_release(tablet: &Tablet) -> Vec<Fact> {
+    let (net, admin) = (tablet.net, tablet.net.enroll(&tablet.net.root, Role::Admin));
+    let members: Vec<Member> = (0..600).map(|_| net.enroll(&admin, Role::Subkey)).collect();
+    let rosters: Vec<Fact> = (1..=90).map(|version| net.roster(&admin, version, &members)).collect();
+    tablet.device.add_facts(&rosters).unwrap();
+    tablet.take_from_peer(&[admin.enrollment()]);
+    assert!(count_held(&tablet.device, &rosters) < rosters.len());
+    rosters
+}
+
+#[test]
+fn so_does_a_snapshot() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let history = half_release(&tablet);
+    let snapshot = FaultyDisk::default();
+    tablet.device.snapshot(&snapshot).unwrap();
+    let (platform, settings) = (net.platform(), Settings::default());
+    provision(&platform, Arc::new(snapshot), Provenance::Outside, &settings, &mut |_, _| {}).unwrap();
+    let newcomer = Device::open(platform, net.teams[19][4].identity(), settings).unwrap();
+    assert_eq!(count_held(&newcomer, &history), history.len());
+    assert!(newcomer.status().unwrap().caught_up);
+}
+
+/// The first round leaves the note that nothing is overdue.
+#[test]
+fn the_rest_comes_although_the_marker_is_lost() {
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    for _ in 0..2 {
+        let rosters = half_release(&tablet);
+        tablet.store.remove("releasing").unwrap();
+        tablet = tablet.restart();
+        assert_eq!(count_held(&tablet.device, &rosters), rosters.len());
+    }
 }
 
 /// This store has caught up and was never repaired, so only the marker tells its next start of the work.

@@ -1,0 +1,25 @@
+# Bug 166: one lost file left acknowledged facts pending for good
+
+**Found by:** an independent check of the fix of bug 57.
+
+## How it showed
+
+A daemon was stopped halfway through a release of pending facts, and its file `releasing` was lost. After the start it denied about a quarter of the keys whose enrollments it had acknowledged, and noticed nothing.
+
+## Cause
+
+Only that file told a start to look for overdue facts, unless the store had once been repaired or compacted. Even then, the note `released` of an earlier release could say that there were none.
+
+## Fix
+
+A start looks for them in any store that has ever had a pending fact. That note is removed before a release begins.
+
+## Test
+
+`the_rest_comes_although_the_marker_is_lost`, in `processes/test_releasing.py` and, with the note, in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix. Nobody else has attacked it.
+
+## What it cost
+
+Such a start reads the facts that were once pending, unless the note says that a long search has left nothing. Without its marker, a release is finished before the device starts.
+
+**Left, by reading, with no test:** if the marker is replaced by that of an earlier release in the same store, the pass goes on from the wrong place.
