@@ -24,7 +24,7 @@ The judge was wrong. [The API](../docs/api.md#the-privileged-questions) says tha
 | --- | --- |
 | A roster of one state and the conflicts of a later one, both between the listings around the question | Conflicts of an earlier state, or of one after the next listing. A roster that was outdated before the question, a wrong member, and a conflict that is hidden or made up |
 
-The change has had no independent check.
+With every reply of the real record doctored, the old and the new judge raise as many alarms: 13,748 for hidden conflicts, and 14,943 for a lower version. The change has had no independent check.
 
 ## What it cost
 

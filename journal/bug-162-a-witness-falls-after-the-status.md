@@ -30,3 +30,20 @@ The change has had no independent check.
 ## What it cost
 
 Nothing in the library.
+
+## The soak
+
+On a machine with two to four times as much work as cores. Each mend was put in while the runs went on.
+
+| what ran | runs | failed |
+| --- | --- | --- |
+| `test_real_run.py`, release build of `95311961` | 185 | 2: this bug, both among the first 33 |
+| The same, with a debug build of a few commits later | 57 | 1: [bug 163](bug-163-cut-among-the-orphans.md) |
+| The same release build, with six times the cut links, four times the time limits and three times the wipes, and all the mends | 70 | none |
+| All of `checker/tests`, before bug 163's mend | 12 | 2, since the copy that they ran from lacked the model's cases. Their other tests passed |
+| 60 s with disks that fill, and 60 s mixed with `d65c0dc` | 3 each | none |
+
+The changes to the judges, each for an independent check: `is_roster_of` ([bug 160](bug-160-a-reply-of-two-moments.md)), `notices_whose_via_came_back` ([bug 161](bug-161-a-via-that-came-back-unseen.md)), `may_have_lost_its_witness` (here) and `may_be_cut_among_orphans` (bug 163).
+
+**One more false alarm may be left, by reading only.** Beside a full subtree, a device catches up after the first round of orphans. If the link goes in the second round or in the survey, the report says `cut`, and the judge lets no cut meeting catch its caller up.
+No run showed that, and the same check found [bug 100](bug-100-caught-up-before-the-orphans.md), so it was not loosened.
