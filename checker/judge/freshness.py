@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 
 from .history import DAMAGE, TIGHT_DISK_BYTES, Run
-from .readiness import doubted, lineage
+from .readiness import doubted, lineage, provided_by, sources
 from .rules import within
 from .second_copy import SPARE_REVOCATIONS
 
@@ -139,7 +139,7 @@ def may_concern_first_branch(history, call):
 def may_lack_second_word(history, call):
     """After a boot, the refusal names a key outside the device's own chain, which each witness that it must have agreed with has on its chain."""
     run, key, catalog = call.run, call.staleness["branch"], history.catalog
-    is_of_key = lambda peer: key in lineage(catalog, history.keys[peer.device])
+    is_of_key = lambda peer: key in (sources(history, peer) if provided_by(history, run) else lineage(catalog, history.keys[peer.device]))
     concerns_it = call.op != "trusted" or key in {call.args["key"]}.union(*catalog.lineages(call.args["key"]))
     trust = run.most_trust()
     others = (
@@ -150,13 +150,6 @@ def may_lack_second_word(history, call):
     own = lineage(catalog, history.keys[run.device])
     is_own = key in (own[0], own[-1]) or key in own and key not in provided_by(history, run)
     return may_wait_for_second_word(history, run) and concerns_it and not is_own and any(is_of_key(visit.peer) for visit in run.visits if visit.start <= call.end) and not any(others)
-
-
-def provided_by(history, run):
-    """The keys on the chains of the devices from whose snapshots it was provisioned. Those are no word about themselves."""
-    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] < run.start)
-    sources = (item["source"] for item in events if item["event"] == "provisioned" and item["source"])
-    return {key for source in sources for key in lineage(history.catalog, history.keys[source])}
 
 
 def may_wait_for_second_word(history, run):
@@ -214,7 +207,7 @@ def must_be_confirmed_at(history, run, binding):
     for meeting, witness in binding:
         if meeting.body["outcome"] == "complete" and trust.trusted(history.keys[witness.device]):
             met.append(witness)
-            if not doubted(history, run, met):
+            if not doubted(history, run, met, may_repeat=True):
                 times.append(meeting.end)
     return min(times, default=math.inf)
 

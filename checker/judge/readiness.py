@@ -97,12 +97,24 @@ def branch(history, run, peer):
     return next((key for key in theirs if key not in own), None)
 
 
-def doubted(history, run, peers):
+def doubted(history, run, peers, may_repeat=False):
     """The keys that a device which has lost its past may still doubt, after complete meetings with all of `peers`. Those skip no subtree."""
     own = lineage(history.catalog, history.keys[run.device])
     exempt = own if surely_remembers(history, run) else [own[0], own[-1]]
-    chains = [set(lineage(history.catalog, history.keys[peer.device])) for peer in peers]
+    chains = [sources(history, peer) if may_repeat else set(lineage(history.catalog, history.keys[peer.device])) for peer in peers]
     return set.intersection(*chains) - set(exempt)
+
+
+def provided_by(history, run):
+    """The keys on the chains of the devices from whose snapshots it was provisioned. Those are no word about themselves."""
+    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] < run.start)
+    signers = (item["source"] for item in events if item["event"] == "provisioned")  # None for the founder
+    return {key for signer in signers for key in (lineage(history.catalog, history.keys[signer]) if signer else history.catalog.roots)}
+
+
+def sources(history, peer):
+    """The keys about which the peer may be no second word: its chain, and those whose snapshot it may only repeat."""
+    return provided_by(history, peer).union(lineage(history.catalog, history.keys[peer.device]))
 
 
 def may_remember(history, run):

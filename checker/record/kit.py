@@ -78,7 +78,7 @@ def prepare(program, machines, kit):
                 facts.append(enrolled["enrollment"])
                 keys[name], invitations[name] = joined["key"], run(name, "invite")["invitation"]
                 run(name, "provision", str(kit / FOUNDERS_SNAPSHOT))  # or nobody in the fleet would have caught up
-                shutil.copytree(Path(scratch, name, "store"), kit / name / "store", ignore=shutil.ignore_patterns("seal"))  # or it would count as a backup
+                shutil.copytree(Path(scratch, name, "store"), kit / name / "store", ignore=shutil.ignore_patterns("seal", "sources"))  # or it would count as a backup, or as new
                 for file in ("secret.key", "credentials"):
                     shutil.copy(Path(scratch, name, file), kit / name)
         run("stranger", "found")

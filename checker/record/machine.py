@@ -122,10 +122,11 @@ class Machine:
 
     def get_confirmed(self, hub, hubs):
         """Each unconfirmed device meets every confirmed one. Only if a round of that helps none is one of them provisioned.
+        If the next helps none either, that one is declared current: it only repeats the snapshot's signer.
 
         The machines go in step, so that nobody is being confirmed while that is decided. The judge checks the decision.
         """
-        names, before, provisioned = self.kit["keys"], None, set()
+        names, before, provisioned, undeclared = self.kit["keys"], None, set(), None
         trusted = [name for name, key in names.items() if hub.api().get("explain", key=key)["standing"] == "trusted"]
         own = [device for device in self.devices if device.name in trusted]
         for number in itertools.count():
@@ -137,8 +138,13 @@ class Machine:
             witnesses = [name for name in trusted if names[name] not in unconfirmed]
             if not (waiting := [name for name, key in names.items() if key in unconfirmed and name not in provisioned]):
                 return
-            if waiting == before:
-                provisioned.add(waiting[0])
+            if waiting == before and undeclared:
+                for device in (device for device in own if device.name == undeclared):
+                    kit.command(self.program, device.folder, "declare-current", "--yes")
+                undeclared = waiting = None
+                self.barrier(hub, hubs, f"declared-{number}")
+            elif waiting == before:
+                provisioned.add(undeclared := waiting[0])
                 for device in (device for device in own if device.name == waiting[0]):
                     device.provision(next((device for device in own if device.name in witnesses), None))
                 self.barrier(hub, hubs, f"provisioned-{number}")

@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from test_comeback import Fleet
 
 
@@ -64,28 +63,23 @@ class OneThiefsWord(unittest.TestCase):
     def test_control_a_wiped_device_that_met_the_thief(self):
         self.assertEqual(story(False, by_meeting), "stale")
 
-    @known_issue(103, "'trusted' == 'trusted'")
     def test_a_fresh_key_from_the_thiefs_snapshot(self):
         self.assertNotEqual(story(True, by_snapshot), "trusted")
 
-    @known_issue(103, "'trusted' == 'trusted'")
     def test_a_fresh_key_from_the_thiefs_bundle(self):
         self.assertNotEqual(story(True, by_bundle), "trusted")
 
-    @known_issue(103, "'trusted' == 'trusted'")
     def test_a_wiped_device_from_the_thiefs_snapshot(self):
         self.assertNotEqual(story(False, by_snapshot), "trusted")
 
-    @known_issue(103, "'trusted' == 'trusted'")
     def test_a_wiped_device_from_the_thiefs_bundle(self):
         self.assertNotEqual(story(False, by_bundle), "trusted")
 
-    @known_issue(103, "'trusted' == 'trusted'")
     def test_a_fresh_key_that_met_the_thief_and_lost_its_seal(self):
         self.assertNotEqual(story(True, by_meeting_and_a_lost_seal), "trusted")
 
 
-def from_an_old_stick(second_peer):
+def from_an_old_stick(*peers):
     """The depot takes the refusal's advice, and is provisioned from the root's snapshot of before the theft."""
     with Fleet("thief", "depot") as fleet:
         fleet.ok("root", "snapshot", f"{fleet.scratch.name}/old")
@@ -97,17 +91,22 @@ def from_an_old_stick(second_peer):
         fleet.ok("depot", "provision", f"{fleet.scratch.name}/old")
         by_meeting(fleet, "new")
         fleet.serve("depot")
-        fleet.meet("thief", "depot")
-        fleet.meet(second_peer, "depot")
+        for peer in peers:
+            fleet.meet(peer, "depot")
         return fleet.check("depot", "thief")
 
 
 class Suspects(unittest.TestCase):
     def test_control_the_thief_twice(self):
-        self.assertEqual(from_an_old_stick("thief"), "stale")
+        self.assertEqual(from_an_old_stick("thief", "thief"), "stale")
 
-    @known_issue(103, "'trusted' == 'trusted'")
     def test_a_fresh_key_that_says_that_it_only_repeats_the_thief(self):
+        self.assertNotEqual(from_an_old_stick("thief", "new"), "trusted")
+
+    def test_nor_does_the_depot_get_its_own_word_back_from_that_key(self):
+        self.assertNotEqual(from_an_old_stick("thief", "new", "new", "new"), "trusted")
+
+    def test_nor_does_that_key_do_without_the_thief(self):
         self.assertNotEqual(from_an_old_stick("new"), "trusted")
 
 

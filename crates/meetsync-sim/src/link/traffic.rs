@@ -77,6 +77,9 @@ impl Link {
             end.traffic.hearsay = Some(hearsay.clone());
             let observer = &mut nodes[end.node].observer;
             observer.may_doubt_hearsay |= !hearsay.is_in_doubt() && !observer.is_confirmed();
+            if let Some(contact) = end.contact.as_ref().filter(|_| !hearsay.is_in_doubt()) {
+                observer.repeated_by.insert(contact.peer, hearsay.keys.to_vec());
+            }
         }
         let traffic = &mut end.traffic;
         match message {

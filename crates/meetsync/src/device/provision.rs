@@ -92,10 +92,11 @@ fn fill(
             Some(key) if chain_of(key)?.is_some_and(|own| own.contains(&attestation.signer)) => {
                 ledger.mark_vouched_for()
             }
+            Some(_) => ledger.set_repeats(attestation.keys_above_signer(&trust)?)?,
             None if provenance == Provenance::Outside => {
-                ledger.set_provided_by(attestation.keys_above_signer(&trust)?)
+                ledger.set_provided_by(attestation.keys_above_signer(&trust)?)?
             }
-            _ => {}
+            None => {}
         }
         ledger.store().mark_caught_up(trust.view())?;
     }

@@ -7,7 +7,6 @@ use itertools::Itertools;
 
 use super::answers::{AnswerContext, Support};
 use super::{Device, Error, Staleness};
-use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Key, Role, Scope};
 use crate::meeting::{Agreement, Hearsay, Past};
 use crate::store::address::Tier;
@@ -34,6 +33,8 @@ impl Device {
         }
         self.0.ledger.release_overdue()?;
         self.store().mark_caught_up(trust.view())?;
+        self.0.ledger.set_repeats(Subtree::default())?;
+        self.0.ledger.set_provided_by(Subtree::default())?;
         self.0.ledger.mark_vouched_for();
         self.store().notify();
         Ok(())
@@ -56,19 +57,13 @@ impl Device {
     pub(super) fn catch_up(&self, trust: &Trust, agreement: &Agreement) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
         let is_new = self.store().is_made_with(&self.key());
-        if is_new {
-            self.note_repeated(trust, &agreement.witness)?;
-        }
+        self.note_repeated(trust, agreement, is_new && !self.store().is_caught_up())?;
         if self.store().is_confirmed() {
             return Ok(());
         }
-        // A fresh key that has had one witness is no second word about that witness.
-        let repeated = agreement.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
-        let repeated = repeated.flat_map(|hearsay| hearsay.keys.iter().take(MAX_CHAIN + 1));
-        // Nor is any witness about a subtree that it has not handed back.
-        let skipped = agreement.skipped.iter();
+        // No witness is a second word about a subtree that it has not handed back.
         let witness: Subtree =
-            skipped.chain(repeated).chain(agreement.witness.iter()).copied().unique().collect();
+            agreement.skipped.iter().chain(agreement.sources()).copied().unique().collect();
         let remembers = self.0.ledger.remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
         let own_root = self.own_root(trust)?;
@@ -89,15 +84,20 @@ impl Device {
     }
 
     /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses
-    /// have had in common, for the peers that have lost their past.
-    fn note_repeated(&self, trust: &Trust, witness: &Subtree) -> Result<(), Error> {
-        let so_far = if self.store().is_caught_up() { self.0.ledger.repeats() } else { witness.clone() };
-        if !so_far.is_empty() {
+    /// have had in common, for the peers that have lost their past. Only what the first repeats counts too, or a fleet
+    /// that starts from one snapshot would repeat its signer for good.
+    fn note_repeated(&self, trust: &Trust, agreement: &Agreement, is_first: bool) -> Result<(), Error> {
+        let so_far: Subtree =
+            if is_first { agreement.sources().copied().unique().collect() } else { self.0.ledger.repeats() };
+        // A peer that has lost its past would get its own word back as the second that it waits for.
+        let has_past = agreement.hearsay.as_ref().is_none_or(|hearsay| hearsay.past == Past::Whole);
+        if !so_far.is_empty() && (is_first || has_past) {
             let (mut exempt, roots) = (self.above_suspicion(trust)?, trust.view().roots());
             // The founder is to a further root what its sponsor is to any other key.
             exempt.extend(roots.iter().filter(|_| roots.contains(&self.key())));
-            let keys = shared_part(&so_far, witness).iter().copied().filter(|key| !exempt.contains(key));
-            self.0.ledger.set_repeats(keys.collect());
+            let keys =
+                shared_part(&so_far, &agreement.witness).iter().copied().filter(|key| !exempt.contains(key));
+            self.0.ledger.set_repeats(keys.collect())?;
         }
         Ok(())
     }
@@ -189,10 +189,25 @@ fn shared_part<'a>(keys: &'a [Key], witness: &[Key]) -> &'a [Key] {
     &keys[..keys.iter().rposition(|key| witness.contains(key)).map_or(0, |last| last + 1)]
 }
 
+impl Agreement {
+    /// The keys whose thief could be the source of all that the witness has said: those that it repeats, and its chain.
+    fn sources(&self) -> impl Iterator<Item = &Key> {
+        let repeated = self.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
+        repeated.flat_map(|hearsay| hearsay.keys.iter()).chain(self.witness.iter())
+    }
+}
+
 impl AnswerContext<'_> {
+    /// The keys about which `agreement` is no second word. What its witness repeats counts only if this device is
+    /// known to have lost its past. Or a team that has heard everything from one visitor would refuse after each boot.
+    fn unvouched_by<'s>(&self, agreement: &'s Agreement) -> impl Iterator<Item = &'s Key> + use<'s> {
+        let has_lost_past = self.has_lost_past;
+        agreement.sources().filter(move |key| has_lost_past || agreement.witness.contains(key))
+    }
+
     /// The trusted keys on its witnesses' chains for which no complete meeting with another witness has vouched.
     pub(super) fn find_suspects(&self, exempt: &[Key]) -> Result<Vec<Key>, Error> {
-        let keys = self.agreements.iter().flat_map(|agreement| agreement.witness.iter().copied());
+        let keys = self.agreements.iter().flat_map(|agreement| self.unvouched_by(agreement).copied());
         let mut suspects = Vec::new();
         'keys: for key in keys.unique().filter(|key| !exempt.contains(key)) {
             for other in self.others_than(&key).filter(|other| other.is_complete()) {
@@ -291,7 +306,7 @@ impl AnswerContext<'_> {
         self.agreements
             .iter()
             .map(|agreement| &**agreement)
-            .filter(|agreement| !agreement.witness.contains(key))
+            .filter(|agreement| !self.unvouched_by(agreement).contains(key))
     }
 
     fn has_shown_key(&self, agreement: &Agreement, key: &Key) -> Result<bool, Error> {

@@ -29,13 +29,19 @@ pub enum Past {
     Lost,
     /// The same, but its second copy of the revocations is whole and sealed.
     Revocations,
+    /// It has lost its past, and caught up from a snapshot or a bundle of any age. It vouches as usual, but waits for
+    /// a second word. The keys are the signer's chain.
+    Provided,
 }
 
 impl Hearsay {
     /// `None` if this device has not caught up, or has had a second word on every key.
     pub(super) fn of(host: &Host) -> Option<Self> {
-        let (past, keys) = match host.ledger.store().catching_up() {
+        // In this order, since the signer is noted before the store catches up.
+        let (catching_up, signer) = (host.ledger.store().catching_up(), host.ledger.provided_by());
+        let (past, keys) = match catching_up {
             (false, _) => return None,
+            (true, None) if !signer.is_empty() => (Past::Provided, signer),
             (true, None) => (Past::Whole, host.ledger.repeats()),
             (true, Some(keys)) if host.ledger.remembers_revocations() => (Past::Revocations, keys),
             (true, Some(keys)) => (Past::Lost, keys),
@@ -46,6 +52,6 @@ impl Hearsay {
 
     /// Whether the sender is no witness, so that only the receiving device can say what agreeing with it is worth.
     pub fn is_in_doubt(&self) -> bool {
-        self.past != Past::Whole
+        matches!(self.past, Past::Lost | Past::Revocations)
     }
 }

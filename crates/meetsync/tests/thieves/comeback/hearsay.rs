@@ -1,8 +1,11 @@
 //! A device with a fresh key knows only what its witnesses have told it.
 
-use meetsync::Device;
-use meetsync_testkit::Network;
+use std::sync::Arc;
+
+use meetsync::platform::MemoryDisk;
+use meetsync::{Device, Platform, Provenance, provision, provision_fresh_key};
 use meetsync_testkit::network::settings;
+use meetsync_testkit::{Member, Network};
 
 use super::support::{assert_no_yes, meet, meet_thief};
 
@@ -29,4 +32,98 @@ fn it_is_no_second_word_about_the_thief_after_a_restart_either_until_it_has_had_
     meet(&net, &new, &net.device(&net.teams[21][3], &[]));
     meet(&net, &wiped, &new);
     assert!(wiped.status().unwrap().confirmed);
+}
+
+#[test]
+fn nor_is_a_fresh_key_that_has_caught_up_from_that_one() {
+    let net = Network::new();
+    let (stolen, wiped) = (&net.teams[2][5], net.new_device(&net.teams[10][4]));
+    let [first, second] =
+        [21, 31].map(|team| Device::join(net.platform(), net.teams[team][4].identity(), settings()).unwrap());
+    meet_thief(&net, &first, stolen, &[]);
+    meet(&net, &second, &first);
+    meet_thief(&net, &wiped, stolen, &[]);
+    meet(&net, &wiped, &second);
+    assert_no_yes(&wiped, stolen);
+}
+
+fn provisioned(net: &Network, signer: &Device, member: &Member, is_fresh: bool) -> Platform {
+    let (snapshot, platform) = (Arc::new(MemoryDisk::default()), net.platform());
+    signer.snapshot(&*snapshot).unwrap();
+    match is_fresh {
+        true => provision_fresh_key(&platform, snapshot, member.key(), &settings(), &mut |_, _| {}),
+        false => provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}),
+    }
+    .unwrap();
+    platform
+}
+
+fn from_snapshot(net: &Network, signer: &Device, member: &Member, is_fresh: bool) -> Device {
+    Device::open(provisioned(net, signer, member, is_fresh), member.identity(), settings()).unwrap()
+}
+
+#[test]
+fn nor_is_a_device_from_the_thiefs_snapshot_whichever_one_file_it_loses() {
+    let net = Network::new();
+    let (stolen, relay) = (&net.teams[2][5], &net.teams[21][4]);
+    for (is_fresh, lost) in itertools::iproduct!([true, false], ["seal", "sources"]) {
+        let platform = provisioned(&net, &net.device(stolen, &[]), relay, is_fresh);
+        platform.disk.remove(lost).unwrap();
+        let wiped = net.new_device(&net.teams[10][4]);
+        meet_thief(&net, &wiped, stolen, &[]);
+        meet(&net, &wiped, &Device::open(platform, relay.identity(), settings()).unwrap());
+        assert_no_yes(&wiped, stolen);
+    }
+}
+
+#[test]
+fn wiped_devices_from_one_snapshot_need_the_operators_word_on_one_of_them() {
+    let net = Network::new();
+    let (signer, stick) = (&net.teams[2][5], net.device(&net.teams[2][5], &[]));
+    let [a, b, c] = [10, 21, 31].map(|team| from_snapshot(&net, &stick, &net.teams[team][4], false));
+    for (one, other) in [(&a, &b), (&a, &c), (&b, &c), (&a, &b)] {
+        meet(&net, one, other);
+        assert_no_yes(one, signer);
+    }
+    c.declare_current().unwrap();
+    meet(&net, &a, &c);
+    meet(&net, &b, &a);
+    assert!([a, b].iter().all(|device| device.is_trusted(&signer.key()).unwrap()));
+}
+
+/// Fresh keys from one snapshot meet each other, and then a wiped device meets two of them.
+fn wiped_among_fresh_keys(net: &Network, signer: &Member) -> Device {
+    let stick = net.device(signer, &[]);
+    let [a, b] = [21, 31].map(|team| from_snapshot(net, &stick, &net.teams[team][4], true));
+    let wiped = net.new_device(&net.teams[10][4]);
+    for (one, other) in [(&a, &b), (&wiped, &a), (&wiped, &b)] {
+        meet(net, one, other);
+    }
+    wiped
+}
+
+#[test]
+fn a_fleet_from_one_snapshot_brings_a_wiped_device_back() {
+    let net = Network::new();
+    assert!(wiped_among_fresh_keys(&net, &net.teams[2][5]).status().unwrap().confirmed);
+}
+
+/// The twin of that fleet.
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
+fn two_fresh_keys_from_the_thiefs_snapshot_that_have_met() {
+    let net = Network::new();
+    assert_no_yes(&wiped_among_fresh_keys(&net, &net.teams[2][5]), &net.teams[2][5]);
+}
+
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 170.
+fn a_snapshot_by_a_fresh_key_that_only_repeats_the_thief() {
+    let net = Network::new();
+    let stolen = &net.teams[2][5];
+    let new = Device::join(net.platform(), net.teams[21][4].identity(), settings()).unwrap();
+    meet_thief(&net, &new, stolen, &[]);
+    let wiped = from_snapshot(&net, &new, &net.teams[10][4], false);
+    meet(&net, &wiped, &from_snapshot(&net, &new, &net.teams[31][4], true));
+    assert_no_yes(&wiped, stolen);
 }
