@@ -110,6 +110,33 @@ class Suspects(unittest.TestCase):
         self.assertNotEqual(from_an_old_stick("new"), "trusted")
 
 
+def by_meeting_and_a_bundle(fleet, name):
+    by_meeting(fleet, name)
+    fleet.stop(name)
+    by_bundle(fleet, name)
+
+
+def by_snapshot_and_a_lost_seal(fleet, name):
+    by_snapshot(fleet, name)
+    fleet.stop(name)
+    fleet.shell(f"truncate -s 0 {name}/store/seal")
+    fleet.serve(name)
+
+
+def by_snapshot_twice(fleet, name):
+    by_snapshot(fleet, name)
+    fleet.stop(name)
+    fleet.shell("rm -r stick")
+    by_snapshot(fleet, name)
+
+
+def by_snapshot_and_a_wipe(fleet, name):
+    by_snapshot(fleet, name)
+    fleet.stop(name)
+    fleet.shell(f"rm -r {name}/store")
+    fleet.serve(name)
+
+
 def wiped_root(hears_thief, *known_to_thief):
     """The root has several branches. The thief shows it no other: it has not met anyone since those were enrolled."""
     with Fleet(*known_to_thief, "thief") as fleet:
@@ -135,6 +162,71 @@ class OnlyNeighbour(unittest.TestCase):
 
     def test_a_root_from_the_thiefs_bundle(self):
         self.assertNotEqual(wiped_root(by_bundle), "trusted")
+
+    def test_a_root_that_met_the_thief_before_it_took_the_bundle(self):
+        self.assertNotEqual(wiped_root(by_meeting_and_a_bundle), "trusted")
+
+    def test_a_root_that_then_lost_its_seal(self):
+        self.assertNotEqual(wiped_root(by_snapshot_and_a_lost_seal), "trusted")
+
+    def test_a_root_that_took_the_snapshot_twice(self):
+        self.assertNotEqual(wiped_root(by_snapshot_twice), "trusted")
+
+    def test_a_root_that_then_lost_its_store_again(self):
+        self.assertNotEqual(wiped_root(by_snapshot_and_a_wipe), "trusted")
+
+
+class OwnAdmin(unittest.TestCase):
+    def test_a_second_copy_that_was_filled_from_the_thiefs_snapshot_remembers_nothing(self):
+        with Fleet() as fleet:
+            for name, sponsor, role in ("thief", "root", "admin"), ("tablet", "thief", "device"):
+                request = fleet.ok(name, "join", fleet.ok(sponsor, "invite")["invitation"])["request"]
+                enrolled = fleet.ok(sponsor, "enroll", request, "--role", role, "--scope", "north", "--even-if-stale", "--yes")
+                fleet.ok(name, "accept", enrolled["welcome"])
+                fleet.meet(name, "root")
+            fleet.ok("root", "revoke", fleet.key("thief"), "--yes")
+            fleet.meet("tablet", "root")
+            fleet.shell("rm -r tablet/store tablet/store.revocations")
+            by_snapshot_and_a_wipe(fleet, "tablet")
+            fleet.meet("thief", "tablet")
+            self.assertEqual(fleet.check("tablet", "thief"), "stale")
+
+
+def under_another_root(hears_thief):
+    """The tablet once asked the root `thief` to enroll it. It gets a new disk, so that root may have been revoked since."""
+    with Fleet() as fleet:
+        fleet.stop("root")
+        fleet.shell("rm -r root")
+        roots = [word for name in ("thief", "third") for word in ("--root", fleet.ok(name, "key")["key"])]
+        welcome = fleet.ok("root", "found", *roots, "--quorum", "2")["welcome"]
+        fleet.enroll("tablet")
+        fleet.serve("root")
+        for name in "thief", "third":
+            fleet.ok(name, "accept", welcome)
+        fleet.shell("mkdir -m 700 consent && cp tablet/secret.key consent && touch consent/fresh")
+        request = fleet.ok("consent", "join", fleet.ok("thief", "invite")["invitation"])["request"]
+        fleet.ok("thief", "enroll", request, "--even-if-stale", "--yes")
+        fleet.meet("thief", "root")
+        fleet.stop("root")
+        fleet.shell("rm -r tablet/store tablet/store.revocations")
+        hears_thief(fleet, "tablet")
+        fleet.meet("thief", "tablet")
+        first = fleet.check("tablet", "thief")
+        fleet.stop("tablet")
+        fleet.serve("tablet")
+        fleet.meet("thief", "tablet")
+        return first, fleet.check("tablet", "thief")
+
+
+class AnotherRoot(unittest.TestCase):
+    def test_control_by_meeting(self):
+        self.assertEqual(under_another_root(by_meeting), ("stale", "stale"))
+
+    def test_by_its_snapshot(self):
+        self.assertEqual(under_another_root(by_snapshot), ("stale", "stale"))
+
+    def test_by_its_bundle(self):
+        self.assertEqual(under_another_root(by_bundle), ("stale", "stale"))
 
 
 if __name__ == "__main__":

@@ -40,14 +40,16 @@ impl Device {
     /// What a device with `key` needs to start. They hold the members' secret if the key is due it, so hand
     /// them over in private, or as a [`Welcome`](crate::ticket::Welcome).
     ///
-    /// A device that has lost its past keeps its own chain under the root that it was opened with, until it is confirmed.
+    /// A device that has lost its past keeps its own chain under the root that it was opened with, until it is confirmed,
+    /// and by more than the new root's snapshot or bundle.
     pub fn credentials(&self, key: &Key) -> Result<Credentials, Error> {
         let is_due = *key == self.key() || self.is_due_secret(key)?;
         let members_secret = self.members_secret().filter(|_| is_due).cloned();
         let (mut chain, given) = (self.chain(key)?, self.given_chain());
         let root = |chain: &[Fact]| chain.first().map(Fact::author);
         // The next start takes these for the device's own, and would then no longer doubt their root.
-        let may_be_thiefs = !self.store().is_confirmed() && !self.store().is_made_with(key);
+        let may_be_thiefs = (!self.store().is_confirmed() && !self.store().is_made_with(key))
+            || root(&chain).is_some_and(|root| self.0.ledger.provided_by().contains(&root));
         if *key == self.key() && may_be_thiefs && !given.is_empty() && root(given) != root(&chain) {
             chain = given.to_vec();
         }

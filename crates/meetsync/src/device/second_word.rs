@@ -142,7 +142,8 @@ impl Device {
     /// and its root. Nor a root's only neighbour, since its thief can leave the other branches out.
     pub(super) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
         let (own, signer) = (self.own_chain(trust)?, self.0.ledger.provided_by());
-        let is_clear = |key: &Key| *key == self.key() || Some(key) == own.first() || !signer.contains(key);
+        let own_root = if signer.is_empty() { None } else { self.own_root(trust)? };
+        let is_clear = |key: &Key| *key == self.key() || Some(*key) == own_root || !signer.contains(key);
         Ok(own.iter().copied().chain(self.only_neighbour(trust)?).filter(is_clear).collect())
     }
 

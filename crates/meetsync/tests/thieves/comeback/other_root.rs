@@ -8,7 +8,7 @@ use meetsync::{Device, Identity, Provenance, provision};
 use meetsync_testkit::network::{give, open_caught_up, settings};
 use meetsync_testkit::{Member, Network, roots};
 
-use super::support::{assert_no_yes, meet};
+use super::support::{assert_no_yes, from_an_image, meet};
 
 struct Story {
     net: Network,
@@ -81,7 +81,7 @@ fn after_a_true_handover_a_witness_under_a_third_root_ends_the_doubt() {
 }
 
 #[test]
-fn and_so_does_a_snapshot_by_the_new_root() {
+fn a_snapshot_by_the_new_root_needs_the_operators_word_too() {
     let story = Story::new(true);
     let (root, platform) = (story.witness(&story.other_root, &story.news), story.net.platform());
     let snapshot = Arc::new(MemoryDisk::default());
@@ -89,5 +89,32 @@ fn and_so_does_a_snapshot_by_the_new_root() {
     provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
     let device = Device::open(platform, story.tablet.identity(), settings()).unwrap();
     meet(&story.net, &device, &root);
+    let saved_root = || device.credentials(&story.tablet.key()).unwrap().chain[0].author();
+    assert_no_yes(&device, &story.other_root);
+    assert_ne!(saved_root(), story.other_root.key());
+    device.declare_current().unwrap();
     assert!(device.is_trusted(&story.other_root.key()).unwrap());
+    assert_eq!(saved_root(), story.other_root.key());
+}
+
+/// Its twin is a wiped tablet of that root, which never got a welcome.
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
+fn a_device_that_is_opened_with_no_chain_takes_the_thiefs_root_for_its_own() {
+    let story = Story::new(false);
+    let identity = Identity { chain: Vec::new(), ..story.tablet.identity() };
+    let wiped = Device::open(story.net.platform(), identity, settings()).unwrap();
+    let enrollment = story.other_root.enroll("tablet", Role::Device, "north").chain;
+    meet(&story.net, &wiped, &story.witness(&story.other_root, &enrollment));
+    assert_no_yes(&wiped, &story.other_root);
+}
+
+/// Its twin is a tablet that boots, and is handed over to a root with which it is alone.
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
+fn and_so_does_one_from_an_image() {
+    let (story, [first, _, third]) = (Story::new(false), roots());
+    let restored = from_an_image(&story.net, &story.tablet, &third.revoke_with(&story.other_root, &[&first]));
+    meet(&story.net, &restored, &story.witness(&story.other_root, &story.news));
+    assert_no_yes(&restored, &story.other_root);
 }
