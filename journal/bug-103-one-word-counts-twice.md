@@ -1,6 +1,6 @@
 # Bug 103: one thief's word still counts twice
 
-**Partly fixed.** **Found by:** an independent check of the fix of bug 17, with real processes.
+**Found by:** an independent check of the fix of bug 17, with real processes.
 
 ## How it showed
 
@@ -8,25 +8,50 @@ A device that had held a thief's revocation lost both its copies. All that it he
 
 | | how | cause | |
 | --- | --- | --- | --- |
-| a | It met the thief, and a relay that had started from the thief's snapshot or bundle | `Hearsay` names only the witnesses that were met, and not a signer | open |
-| b | It took an old snapshot, and met the thief and a fresh key that said that it only repeats the thief | Only catching up reads `Hearsay`. The wait for a second word does not | open |
+| a | It met the thief, and a relay that had started from the thief's snapshot or bundle | `Hearsay` names only the witnesses that were met, and not a signer | fixed |
+| b | It took an old snapshot, and met the thief and a fresh key that said that it only repeats the thief | Only catching up reads `Hearsay`. The wait for a second word does not | fixed |
 | c | A wiped root took the thief's snapshot or bundle, which showed no other branch, and met the thief | A root's only neighbour was above suspicion, whoever had shown that it is the only one | fixed |
-| d | It met the thief, and a fresh key that had met only the thief and then lost its seal, as on a full disk | A blank seal reads as "has had a second word" | open |
+| d | It met the thief, and a fresh key that had met only the thief and then lost its seal, as on a full disk | A blank seal reads as "has had a second word" | fixed |
 
 ## Fix
 
 For c: a snapshot or a bundle clears no key on its signer's chain, and now that holds for a root's only neighbour too (`above_suspicion`).
 
-No fix of the others was tried, for want of time. None is known to be forced. By reasoning only:
+For the others:
 
-- a: a provisioned device could say the signer's chain in its `Hearsay`. But one snapshot is the cure for a fleet whose confirmed devices all lie in one branch, and it would then no longer confirm the others about that branch.
-- b: `others_than` could pass over a witness that repeats the key. That is not enough: the waiting device is a witness itself, so one meeting clears what the fresh key repeats, and the next counts.
-- d: the keys would have to be kept in the store, or a blank seal be read as doubt.
+- a: a fresh key keeps the signer's chain as what it repeats, and takes over what its first witness repeats. A device with no past says the signer's chain in its `Hearsay`, with a new `past`, until its wait ends.
+- b: for a device that has only a snapshot or a bundle in place of its past, the keys that a witness repeats are suspects, and that witness is no second word on them. A fresh key takes no second word from such a device, which would get its own word back at the next meeting.
+- d: the keys are kept in a second file too, `sources`, which is written only when they change. A device that cannot write it does not catch up.
 
 ## Test
 
-`processes/test_one_word.py`. The two tests of c failed without the fix. The six of a, b and d are expected to fail.
+`processes/test_one_word.py`, whose eight tests of a to d failed without the fixes, as did two further ones of b. `comeback/hearsay.rs` has the library's side, and the cures.
+
+## Tests that were replaced
+
+These have had no independent check.
+
+| test | why | now |
+| --- | --- | --- |
+| the recorder's `get_confirmed` | One snapshot had to bring a whole fleet back, which is story a | If a round of meetings after a snapshot helps nobody, it does as the refusal advises, and declares that device current. The numbers of snapshots, and what is demanded of meetings before each, are the same |
+| `checker/judge`: `must_be_confirmed_at`, `may_lack_second_word` | Any provisioned device was a second word about its signer | It need not be |
+| the recorder's kit | It leaves out the seal, so that its devices are a fleet that has been running | It leaves out `sources` too |
+| the simulator's `may_lack_second_word` | It knew only the witnesses' chains | For a device that started from a snapshot, also the keys that each repeated in their last meeting |
 
 ## What it cost
 
-A root that has lost its past, has only one branch, and takes a snapshot or a bundle from there, refuses about that branch until it is declared current.
+- A root that has lost its past, has only one branch, and takes a snapshot or a bundle from there, refuses about that branch until it is declared current.
+- One snapshot no longer brings back a fleet whose confirmed devices all lie in one branch: that device must be declared current too. Wiped devices that all start from one snapshot refuse about its signer's chain, but for their own root, until one meets another witness or is declared current.
+- Fresh keys refuse no more than before. One that has only had a snapshot confirms no wiped device about the signer until it has had a meeting outside the signer's branch.
+- `Hearsay` has a fourth `past`, and is sent in more meetings. The new file takes three syncs whenever the keys change, which is a few times in a device's life.
+
+## What is left
+
+- Two fresh keys from the thief's snapshot that have met are a second word. Their twin is a fleet that starts from one stick, which could otherwise never confirm a wiped device (`two_fresh_keys_from_the_thiefs_snapshot_that_have_met`).
+- A device that has only booted does not read `Hearsay`. Its twin is a team that has heard everything from one visitor, and would refuse after each boot.
+- A snapshot of the same machine drops both lists, and a message has room for 18 keys.
+- [Bug 170](bug-170-a-signer-that-only-repeats.md).
+
+## The independent check of c
+
+With real processes it held against a second snapshot and a second wipe. It broke if the root then lost its seal, which is d, and if it had [met the thief before the bundle](bug-172-a-bundle-after-a-meeting.md).

@@ -20,6 +20,8 @@ The first two seeds failed before, and pass now. None of the four has a test: th
 | the simulator's `mend` | See above | It lets a device whose disk has halted die before it starts it. What it then demands is the same |
 | the simulator's `Freshness` | See above | It looks for that case before each call that sends too. The case is the same |
 
+An independent check read both, and found them as strict. `mend` demands the same after its start, and its further call only lets a halted device die. `Freshness` still needs a confirmed device whose own key is the last that the peer named. That check narrowed it to a peer that is in doubt.
+
 ## What it cost
 
 Nothing in the program.

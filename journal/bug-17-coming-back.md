@@ -121,7 +121,7 @@ Now that device answers again once it has caught another up. And the fleet comes
 **The rest is forced.** Let T be the last confirmed device, and let every device that it can reach have lost both copies. Take the run in which all meet, and the same run in which T had been revoked before the losses, by any key above it.
 No disk that takes part holds a trace of that, and T's thief sends what T would. So every device sees the same bytes in both, and a yes for T in the first is a yes for a thief, on its word alone, in the second. The same goes for each key above T, whose thief can enroll a T.
 `limits.rs` has the first run, as an expected failure, and `mass_loss.rs` the second. With one whole second copy the twin is a copy that has missed the revocation, which `seals/faults.rs` stages.
-So those devices refuse about that one chain, and go stale between their meetings with T. A snapshot or `declare-current` on one of them ends it.
+So those devices refuse about that one chain, and go stale between their meetings with T. `declare-current` on one of them ends it. A snapshot alone [no longer does](bug-103-one-word-counts-twice.md).
 
 Two ways out were thought through and not built:
 

@@ -28,8 +28,13 @@ The daemon keeps those credentials up to date, so a restart would have undone th
 
 ## What it cost
 
-A device that is wiped while it is handed over to another root, and has no whole second copy, refuses about that root's branch until it meets a witness outside it, or takes a snapshot. So does one whose app never saves its new credentials.
+A device that is wiped while it is handed over to another root, and has no whole second copy, refuses about that root's branch until it meets a witness outside it, or takes a snapshot and is declared current. So does one whose app never saves its new credentials.
 
 ## What is left
 
-A device that is opened with no chain of its own key takes the first that it holds, which a thief may have brought. After a boot or a snapshot, the best live chain is still exempt from the wait for a second word: those are [limits of bug 17](bug-17-coming-back.md#what-is-left).
+A device that is opened with no chain of its own key takes the first that it holds, which a thief may have brought. After a boot, the best live chain is still exempt from the wait for a second word: those are [limits of bug 17](bug-17-coming-back.md#what-is-left).
+
+## The independent check
+
+With real processes the fix held against a meeting, a bundle and a restart. It [broke through a snapshot](bug-171-a-snapshot-makes-a-root-its-own.md). In the library, a device with no chain and one from an image do say yes, and `other_root.rs` now has both as expected failures.
+The simulator's two rules were read. With no chain, or one root, they are the old ones. Otherwise they demand of the given root just what they demanded of the live one, and excuse no other root. So they are as strict.

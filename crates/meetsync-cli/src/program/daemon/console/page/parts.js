@@ -108,7 +108,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
 }
 
 export const HOW_TO_CONFIRM =
-  "Let it meet a confirmed device outside that branch. If there is none: after a wipe, damage or a restore, provision it from a snapshot; if it was only booted or moved, run “meetsync declare-current”.";
+  "Let it meet a confirmed device outside that branch. If none helps: after a wipe, damage or a restore, provision it from a snapshot; if it was only booted or moved, run “meetsync declare-current”.";
 
 export const staleNote = ({ stale }) =>
   stale && banner("warn", "This may be out of date", "This device would not answer for it. ", whyStale(stale));
