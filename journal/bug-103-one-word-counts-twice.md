@@ -35,6 +35,7 @@ These have had no independent check.
 | --- | --- | --- |
 | the recorder's `get_confirmed` | One snapshot had to bring a whole fleet back, which is story a | If a round of meetings after a snapshot helps nobody, it does as the refusal advises, and declares that device current. The numbers of snapshots, and what is demanded of meetings before each, are the same |
 | `checker/judge`: `must_be_confirmed_at`, `may_lack_second_word` | Any provisioned device was a second word about its signer | It need not be |
+| `stories.py` | It took the refusal's advice only if all witnesses lay below the doubted key | Also if the others only repeat that key, and refuse about it themselves |
 | the recorder's kit | It leaves out the seal, so that its devices are a fleet that has been running | It leaves out `sources` too |
 | the simulator's `may_lack_second_word` | It knew only the witnesses' chains | For a device that started from a snapshot, also the keys that each repeated in their last meeting |
 
