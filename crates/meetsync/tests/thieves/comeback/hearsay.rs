@@ -39,7 +39,7 @@ fn nor_is_a_fresh_key_that_has_caught_up_from_that_one() {
     let net = Network::new();
     let (stolen, wiped) = (&net.teams[2][5], net.new_device(&net.teams[10][4]));
     let [first, second] =
-        [21, 31].map(|team| Device::join(net.platform(), net.teams[team][4].identity(), settings()).unwrap());
+        [21, 13].map(|team| Device::join(net.platform(), net.teams[team][4].identity(), settings()).unwrap());
     meet_thief(&net, &first, stolen, &[]);
     meet(&net, &second, &first);
     meet_thief(&net, &wiped, stolen, &[]);
@@ -80,7 +80,7 @@ fn nor_is_a_device_from_the_thiefs_snapshot_whichever_one_file_it_loses() {
 fn wiped_devices_from_one_snapshot_need_the_operators_word_on_one_of_them() {
     let net = Network::new();
     let (signer, stick) = (&net.teams[2][5], net.device(&net.teams[2][5], &[]));
-    let [a, b, c] = [10, 21, 31].map(|team| from_snapshot(&net, &stick, &net.teams[team][4], false));
+    let [a, b, c] = [10, 21, 13].map(|team| from_snapshot(&net, &stick, &net.teams[team][4], false));
     for (one, other) in [(&a, &b), (&a, &c), (&b, &c), (&a, &b)] {
         meet(&net, one, other);
         assert_no_yes(one, signer);
@@ -94,7 +94,7 @@ fn wiped_devices_from_one_snapshot_need_the_operators_word_on_one_of_them() {
 /// Fresh keys from one snapshot meet each other, and then a wiped device meets two of them.
 fn wiped_among_fresh_keys(net: &Network, signer: &Member) -> Device {
     let stick = net.device(signer, &[]);
-    let [a, b] = [21, 31].map(|team| from_snapshot(net, &stick, &net.teams[team][4], true));
+    let [a, b] = [21, 13].map(|team| from_snapshot(net, &stick, &net.teams[team][4], true));
     let wiped = net.new_device(&net.teams[10][4]);
     for (one, other) in [(&a, &b), (&wiped, &a), (&wiped, &b)] {
         meet(net, one, other);
@@ -124,6 +124,6 @@ fn a_snapshot_by_a_fresh_key_that_only_repeats_the_thief() {
     let new = Device::join(net.platform(), net.teams[21][4].identity(), settings()).unwrap();
     meet_thief(&net, &new, stolen, &[]);
     let wiped = from_snapshot(&net, &new, &net.teams[10][4], false);
-    meet(&net, &wiped, &from_snapshot(&net, &new, &net.teams[31][4], true));
+    meet(&net, &wiped, &from_snapshot(&net, &new, &net.teams[13][4], true));
     assert_no_yes(&wiped, stolen);
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Identity, Provenance, provision};
+use meetsync::{Device, Identity, Platform, Provenance, provision};
 use meetsync_testkit::network::{give, open_caught_up, settings};
-use meetsync_testkit::{Member, Network, roots};
+use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 
-use super::support::{assert_no_yes, from_an_image, meet};
+use super::support::{assert_no_yes, meet};
 
 struct Story {
     net: Network,
@@ -114,7 +114,14 @@ fn a_device_that_is_opened_with_no_chain_takes_the_thiefs_root_for_its_own() {
 #[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
 fn and_so_does_one_from_an_image() {
     let (story, [first, _, third]) = (Story::new(false), roots());
-    let restored = from_an_image(&story.net, &story.tablet, &third.revoke_with(&story.other_root, &[&first]));
+    let disk = Arc::<FaultyDisk>::default();
+    let platform = Platform { disk: disk.clone(), second_disk: None, ..story.net.platform() };
+    let device = open_caught_up(platform.clone(), &first, story.tablet.identity(), settings());
+    let image = disk.image();
+    give(&device, &[third.revoke_with(&story.other_root, &[&first])]);
+    drop(device);
+    disk.restore(image);
+    let restored = Device::open(platform, story.tablet.identity(), settings()).unwrap();
     meet(&story.net, &restored, &story.witness(&story.other_root, &story.news));
     assert_no_yes(&restored, &story.other_root);
 }
