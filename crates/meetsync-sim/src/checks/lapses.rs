@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Key, Role, Scope};
-use meetsync::{Caps, Standing};
+use meetsync::{Caps, Staleness, Standing};
 use meetsync_testkit::Model;
 
 use super::{Item, Observer, Question, Says, with_crowds};
@@ -66,6 +66,12 @@ impl Observer {
 
     pub fn may_be_excluded(&self) -> bool {
         self.is_excluded_by(&self.maybe_declined)
+    }
+
+    /// Whether `why` names a key on its own chain, for which a mark may stand. It then answers nothing.
+    pub(super) fn may_be_marked_itself(&self, why: &Staleness) -> bool {
+        let Staleness::RevocationDeclined { key } = why else { return false };
+        !self.knows_declined_singly() && self.model.member_chains(self.key).any(|own| own.contains(key))
     }
 
     fn is_excluded_by(&self, declined: &BTreeSet<Key>) -> bool {

@@ -54,3 +54,44 @@ fn a_first_witness_may_confirm_under_a_second_sponsor_once_another_has_vouched_f
     assert!(wiped.observer.is_confirmed());
     Ok(())
 }
+
+/// The second witness shows its chain below the first, and is known by another, below a subtree that the first skipped.
+#[test]
+fn a_witness_with_a_second_sponsor_clears_the_first_while_a_skipped_subtree_stays_doubted() -> Checked {
+    let mut script = Script::new(0);
+    let [north, south, second] = ["north", "south", "phone-b1"].map(|name| GENESIS.member(name));
+    let promoted = south.recruit_on(0, second, Role::Admin);
+    script.env.registry.register(&promoted.chain);
+    let mut wiped = script.node("root-1")?;
+    wiped.wipe();
+    wiped.start(Device::open)?;
+    wiped.add(&script.ballast(south, 4000))?;
+    for (witness, region_bytes) in [(north, 3000), (second, 1 << 20)] {
+        let allowances = Allowances { region_bytes, ..Allowances::default() };
+        let mut nodes = [wiped, script.node_with(&witness.name, allowances)?];
+        nodes[1].add(&[&promoted.chain[..], &second.chain].concat())?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        [wiped, _] = nodes;
+        assert_eq!(wiped.ask(&Question::Trusted(north.key()))?, witness.key() == second.key());
+    }
+    assert!(!wiped.observer.is_confirmed() && !wiped.ask(&Question::Trusted(south.key()))?);
+    Ok(())
+}
+
+/// The mark may stand for the device's own revocation, and a device that is shut out answers nothing.
+#[test]
+fn a_mark_on_its_own_chain_ends_even_the_no_for_a_revoked_key() -> Checked {
+    let mut script = Script::new(0);
+    script.caps.declined_revocations = 1;
+    let (stolen, mut nodes) = (GENESIS.member("phone-a2"), [script.node("standby-a")?, script.node("north")?]);
+    nodes[0].add(&script.revocation("north", stolen))?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!(nodes[0].ask(&Question::Trusted(stolen.key()))?);
+    nodes[0].disk.leave_free(0);
+    let unknown = (0..40).map(|n| unenrolled(&format!("unknown-{n}")));
+    let revocations: Vec<Fact> = unknown.map(|key| key.revoke_on(0, &key, &[])).collect();
+    script.env.registry.register(&revocations);
+    nodes[0].add(&revocations)?;
+    assert!(!nodes[0].ask(&Question::Trusted(stolen.key()))?);
+    Ok(())
+}
