@@ -21,4 +21,8 @@ The list is kept beside the second copy too. A start joins the two, and writes t
 
 ## What it cost
 
-One more small file is written when the list changes. The file's layout has changed, which no release had. The fix has had no independent check.
+One more small file is written when the list changes. The file's layout has changed, which no release had.
+
+## Independent check
+
+On real daemons it found that a provision lost sight of the list: [bug 175](bug-175-a-snapshot-enrolls-a-key-that-waits.md), which is fixed. By reading it found no fault in the joining of the two files or in their shares.

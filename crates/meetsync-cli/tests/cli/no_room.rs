@@ -127,3 +127,53 @@ fn one_lost_or_damaged_file_does_not_lose_a_revocation_that_waits_for_its_key() 
     assert_eq!([verdict_after(|_| ()), verdict_after(lose), verdict_after(damage)], [NO; 3]);
     assert_eq!(verdict_after(lose_each_in_turn), NO);
 }
+
+/// What the phone says of a subkey whose revocation waits, after it is given a snapshot that has only the enrollment.
+fn verdict_after_snapshot(provision: impl Fn(&Device, &str)) -> i32 {
+    let mut stage = Stage::new();
+    let tablet = stage.full(Role::Device, "north/a");
+    let (stolen, snapshot) = (enroll(&tablet, Role::Subkey, "north/a"), stage.root.path("snapshot"));
+    stage.root.client().add_facts(&[stolen.enrollment()]).unwrap();
+    stage.root.ok(&["snapshot", &snapshot]);
+    stage.hear(&[tablet.revoke(&stolen)]);
+    stage.daemons.pop();
+    provision(&stage.phone, &snapshot);
+    stage.daemons.push(stage.phone.serve());
+    stage.raise(&tablet);
+    stage.friend.client().add_facts(&[stolen.enrollment()]).unwrap();
+    stage.ask(&["check", &stolen.key().to_string()])
+}
+
+#[test]
+fn a_snapshot_that_enrolls_its_key_does_not_lose_a_revocation_that_waits() {
+    let verdicts = [
+        verdict_after_snapshot(|_, _| ()),
+        verdict_after_snapshot(|phone, snapshot| _ = phone.ok(&["provision", snapshot])),
+        verdict_after_snapshot(|phone, snapshot| _ = phone.ok(&["provision", snapshot, "--same-machine"])),
+        verdict_after_snapshot(|phone, snapshot| {
+            phone.ok(&["provision", snapshot]);
+            std::fs::remove_dir_all(phone.dir.join("store.revocations")).unwrap();
+        }),
+    ];
+    assert_eq!(verdicts, [NO; 4]);
+}
+
+/// The start could not read it, or the release that was running then did not know it.
+#[test]
+fn nor_does_an_enrollment_that_came_while_the_list_was_out_of_sight() {
+    let mut stage = Stage::new();
+    let tablet = stage.full(Role::Device, "north/a");
+    let stolen = enroll(&tablet, Role::Subkey, "north/a");
+    stage.hear(&[stolen.enrollment(), tablet.revoke(&stolen)]);
+    stage.daemons.pop();
+    let files = ["store", "store.revocations"].map(|folder| stage.phone.dir.join(folder).join("unpaid"));
+    let list = std::fs::read(&files[0]).unwrap();
+    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    stage.daemons.push(stage.phone.serve());
+    stage.give_phones(&[stolen.enrollment()]);
+    stage.daemons.pop();
+    std::fs::write(&files[0], list).unwrap();
+    stage.daemons.push(stage.phone.serve());
+    stage.raise(&tablet);
+    assert_eq!(stage.ask(&["check", &stolen.key().to_string()]), NO);
+}

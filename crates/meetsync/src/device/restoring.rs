@@ -1,6 +1,6 @@
 //! Gives a store back what it may lack after a start, a repair or a disk that took nothing.
 
-use super::{Device, datagram};
+use super::{Device, Error, datagram};
 use crate::fact::Fact;
 use crate::ingest::Packing;
 use crate::meeting;
@@ -11,6 +11,12 @@ impl Device {
     /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
     pub fn is_waiting_for_disk(&self) -> bool {
         self.check_process().is_ok() && (self.0.ledger.is_spare_in_use() || self.0.ledger.lacks_own_chain())
+    }
+
+    /// For a store that is to replace that of `old`: it gets the revocations that wait there for their keys' enrollments.
+    #[doc(hidden)]
+    pub fn carry_over_unpaid(&self, old: &Device) -> Result<(), Error> {
+        Ok(self.0.ledger.carry_over_unpaid(&old.0.ledger)?)
     }
 
     /// Restores what a new or repaired store may lack: the revocations in the second copy and the spare, pending
@@ -30,6 +36,9 @@ impl Device {
             tracing::warn!(%error, "could not release the pending facts that are due");
         }
         self.0.ledger.store_own_chain(&self.0.identity.chain);
+        if let Err(error) = self.0.ledger.store_paid() {
+            tracing::error!(%error, "could not store the revocations whose keys have been enrolled");
+        }
         self.retry_unstored();
         if let Err(error) = self.0.ledger.fill_second_copy() {
             tracing::error!(%error, "could not fill the second copy of the revocations");

@@ -6,10 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Ledger;
 use super::checking::Checked;
+use super::commit_builder::{CommitBuilder, FactSource};
 use crate::fact::{Fact, Key, NetworkId, Verified};
 use crate::platform::Disk;
 use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
@@ -61,6 +63,38 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    /// Stores those whose keys were enrolled out of the list's sight, as by a snapshot. What the store does not take
+    /// waits in the spare.
+    pub(crate) fn store_paid(&self) -> Result<()> {
+        let view = self.store().view()?;
+        let keys = self.unpaid.list.lock().keys().map(|(key, _)| *key).dedup().collect_vec();
+        let mut paid = Vec::new();
+        for key in keys {
+            if !view.is_revoked(&key)? && view.is_enrolled(&key)? {
+                paid.extend(self.unpaid.revocation_of(&key));
+            }
+        }
+        if paid.is_empty() {
+            return Ok(());
+        }
+        let stored = CommitBuilder::begin(self, paid.iter(), None).and_then(|mut commit_builder| {
+            paid.iter().try_for_each(|fact| commit_builder.admit(fact, FactSource::Operator).map(drop))?;
+            commit_builder.commit()
+        });
+        self.note_declined(FactSource::Operator, paid.iter().map(|fact| &**fact));
+        stored
+    }
+
+    /// For a store that is to replace that of `old`.
+    pub(crate) fn carry_over_unpaid(&self, old: &Ledger) -> Result<()> {
+        let theirs = old.unpaid.list.lock().clone();
+        for (place, revocation) in theirs {
+            add(&mut self.unpaid.list.lock(), place, &revocation);
+        }
+        self.write_unpaid();
+        self.store_paid()
     }
 
     /// Drops the revocations of keys that the store knows to be revoked, and saves the rest.
