@@ -37,4 +37,8 @@ A stolen deputy can use up the share of the full subtree that it is in. An admin
 | `thieves/known_full.rs`: `facts_are_held_back_…`, `a_fact_that_failed_…` | They demanded that a few subkeys be held back, which caused the wrong no | The same assertions, about facts of an unknown kind |
 | `thieves/sending.rs`: `it_sends_no_more_of_what_the_peer_has_no_room_for` | The same | Nothing more of such facts, nothing more to a full disk, and exactly eight more subkeys |
 
-Neither the fix nor these replacements have had an independent check.
+## Independent check
+
+On real daemons it found [bug 176](bug-176-one-team-for-each-admin.md) and [bug 177](bug-177-unasked-rosters-hold-up-orphans.md), both in the unasked rosters. Both are fixed.
+
+The three replaced tests are as strict as before for all but the eight enrollments, and count those exactly. All three fail if a peer holds back no fact of an unknown kind, and the last fails if it sends nine subkeys.

@@ -125,6 +125,13 @@ pub(crate) fn all_rosters(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Roster))
 }
 
+/// All the rosters that it signed for the same team as the one at `address`.
+pub(crate) fn rosters_beside(signer: &Subtree, address: &[u8]) -> Span {
+    let class = Tier::Rest.class(signer, Class::Roster);
+    let team = address.iter().skip(class.len()).take_while(|byte| **byte != 0);
+    starting_with(class.iter().chain(team).chain(&[0]).copied().collect())
+}
+
 /// The notices, and the facts of unknown kinds, that the last key of `signer` signed.
 pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Other))

@@ -55,9 +55,13 @@ impl Exchange {
         if self.awaits_revoked && !self.outbox.is_acknowledged() {
             return Ok(false);
         }
+        // A thief's rosters can be large, and would slow every round trip that the orphans need.
         let (unsearched, queued) = &mut self.unsearched;
-        for full in &unsearched[std::mem::replace(queued, unsearched.len())..] {
-            self.outbox.push_unsought(&host.view()?, full)?;
+        if *queued < unsearched.len() && self.orphans.has_had_round() {
+            for full in &unsearched[std::mem::replace(queued, unsearched.len())..] {
+                self.outbox.push_unsought(&host.view()?, full)?;
+            }
+            return Ok(true);
         }
         if !self.probes.is_done() && self.outbox.has_room_for_probe() {
             let mut keys = self.probes.next(&host.view()?)?;

@@ -17,6 +17,8 @@ const MAX_FACTS: usize = 8;
 const MAX_BYTES: usize = 64 << 10;
 /// Of how many admins in a subtree the rosters are looked at.
 const MAX_ADMINS: usize = 256;
+/// And once so many have been found, only those of one team for each.
+const MAX_ROSTERS: usize = 512;
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -51,14 +53,22 @@ impl Samples {
     }
 
     /// The rosters to send unasked once `full` is left out, since the meeting then stops looking for what the peer
-    /// lacks there. They are the highest of each admin, latest first, and then the next, which may be its rival.
+    /// lacks there. They are each admin's highest for each team, latest first, and then the next, which may be its rival.
     pub fn unsought(&mut self, view: &View, full: &Subtree) -> Result<Vec<Item>> {
         let (mut admins, mut seen, mut rosters) = (VecDeque::from([full.clone()]), 1, Vec::new());
         while let Some(admin) = admins.pop_front() {
             if view.first_revoked(&admin)?.is_some() {
                 continue;
             }
-            rosters.extend(view.items(&address::all_rosters(&admin), 2)?.into_iter().enumerate());
+            let mut left = address::all_rosters(&admin);
+            while let Some(highest) = view.items(&left, 1)?.pop() {
+                let of_team = address::rosters_beside(&admin, &highest.address);
+                rosters.extend(view.items(&of_team, 2)?.into_iter().enumerate());
+                left.start = of_team.end;
+                if rosters.len() >= MAX_ROSTERS {
+                    break;
+                }
+            }
             let mut deputies = Vec::new();
             for item in view.items(&Tier::Members.slots(&admin, Role::Admin), MAX_ADMINS - seen)? {
                 deputies.extend(view.read(item.at)?.fact.subject().map(|key| admin.child(key)));

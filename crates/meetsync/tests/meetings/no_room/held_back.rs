@@ -1,8 +1,12 @@
 //! What a peer still sends into a subtree that it has been told is full.
 
-use meetsync::fact::{Fact, Role};
-use meetsync_testkit::link::meet;
+use std::time::Duration;
+
+use meetsync::fact::{Fact, FactId, Key, Role};
+use meetsync::{Device, Outcome};
+use meetsync_testkit::link::{Meeting, both_ways, meet};
 use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
 use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, roster};
@@ -60,6 +64,35 @@ fn a_flood_of_every_kind_costs_a_meeting_only_a_few_facts() {
         let [_, sent] = meet(&west, &carrier);
         assert!(sent.facts_sent <= 24, "{sent:?}");
     }
+}
+
+/// After how many round trips of a slow link an orphan has crossed, if both devices are full of a thief's junk and hold
+/// its rosters of so many members.
+fn orphan_crosses_beside(members: usize, order: fn([&Device; 2]) -> [&Device; 2]) -> f64 {
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[0][0], &net.teams[9][0]);
+    let listed = |version| (0..members).map(move |n| Key(FactId::of(format!("{version}/{n}").as_bytes()).0));
+    let rosters = [1, 2].map(|version| thief.roster_on(0, version, listed(version)));
+    let [west, carrier] = [16, 19].map(|team| Node::new(&net, team, &rosters));
+    for node in [&west, &carrier] {
+        give(node, &(0..3100).flat_map(|_| junk(&net, thief, 1)).collect::<Vec<_>>());
+    }
+    (0..2).for_each(|_| _ = west.meet(&carrier));
+    let orphan = net.enroll(admin, Role::Device);
+    give(&carrier, &[net.revoke(admin, &orphan)]);
+    let (speed, limit) =
+        (Speed { byte: Duration::from_micros(100), ..Speed::STANDARD }, Duration::from_secs(60));
+    let has_crossed = || is_revoked(&west, &orphan);
+    let meeting = Meeting::over_radio(order([&west, &carrier]), speed, limit, &net.clock, has_crossed);
+    meeting.assert_both(Outcome::Partial).reached.unwrap()
+}
+
+#[test]
+fn a_thiefs_unasked_rosters_hold_up_no_orphan() {
+    both_ways(|order| {
+        let [without, with] = [0, 900].map(|members| orphan_crosses_beside(members, order));
+        assert!(with <= without + 1.0, "{with} round trips, not {without}");
+    });
 }
 
 /// The peer cannot tell which it has sent before, so it is the same eight in every meeting.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use meetsync::Outcome;
-use meetsync::fact::{Fact, Role};
+use meetsync::fact::{Body, Fact, Role, Roster};
 use meetsync_testkit::network::{bytes_held, count_held, give};
 use meetsync_testkit::{Member, Network};
 
@@ -257,6 +257,28 @@ fn a_roster_that_was_never_found_among_much_junk_is_awaited_after_a_raise() {
     give(&west, &[raise(&net.coordinators[0], admin)]);
     west.meet(&east);
     assert_eq!(west.version(&admin.scope), None);
+}
+
+#[test]
+fn so_it_is_with_each_team_for_which_one_admin_signs() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let teams = ["a", "b", "c"].map(|name| meetsync_testkit::scope(&format!("{}/{name}", admin.scope)));
+    let rosters =
+        |version| teams.clone().map(|team| net.sign(admin, Body::Roster(Roster::new(team, version, []))));
+    let [ours, theirs] = [(); 2].map(|()| (0..3100).flat_map(|_| junk(&net, admin, 1)).collect::<Vec<_>>());
+    let history = [rosters(6), rosters(7)].concat();
+    let [west, east, carrier] = [(16, &ours), (17, &ours), (19, &theirs)].map(|(team, junk)| {
+        let node = Node::new(&net, team, &history);
+        give(&node, junk);
+        node
+    });
+    west.meet(&carrier);
+    give(&carrier, &rosters(8));
+    west.meet(&carrier);
+    give(&west, &[raise(&net.coordinators[0], admin)]);
+    west.meet(&east);
+    assert_eq!(teams.each_ref().map(|team| west.version(team)), [None; 3]);
 }
 
 /// With more admins than are listed singly, of whom only the last is full.
