@@ -18,7 +18,7 @@ use super::{Failure, Host, Result, Side};
 use crate::fact::{Fact, file};
 use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, Page};
 
-/// One when the leader has stopped asking, and one for what has changed while left-out subtrees were surveyed.
+/// One when the leader has stopped asking, and one for what has changed until all else was done.
 const MAX_ROUNDS: usize = 2;
 
 type Fingerprint = [u8; 16];
@@ -33,6 +33,8 @@ pub struct OrphanSwap {
     /// The leader's and the follower's, when the last round began.
     at_last_round: Option<(Fingerprint, Option<Fingerprint>)>,
     rounds: usize,
+    /// The leader has heard something since it last considered a further round.
+    has_news: bool,
     round: Option<Round>,
     /// This side's, as of the last round, and those of its pages that the peer has yet to ask for.
     offer: Arc<OrphanOffer>,
@@ -73,6 +75,8 @@ pub enum Rest {
     /// It has ended, with some subtrees left out.
     Partial,
     Complete,
+    /// Nothing differed from the start, so the follower may hang up after one round.
+    Same,
 }
 
 impl OrphanSwap {
@@ -84,6 +88,7 @@ impl OrphanSwap {
             followers: None,
             at_last_round: None,
             rounds: 0,
+            has_news: false,
             round: None,
             offer: Arc::default(),
             unserved: Vec::new(),
@@ -112,6 +117,11 @@ impl OrphanSwap {
         self.is_done() || self.rounds > 1
     }
 
+    /// Whether the next [`Self::poll`] may begin a further round.
+    pub fn may_go_on(&self) -> bool {
+        self.has_news && !self.is_needless && self.rounds < MAX_ROUNDS
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let in_round = self.round.as_ref().map_or(0, |round| {
             let in_lots: usize = round.lots.iter().map(|lot| lot.names.len() + lot.unheard.len()).sum();
@@ -123,6 +133,7 @@ impl OrphanSwap {
 
     /// Adds what is due to `outgoing`. Call it after the other messages have been made.
     pub fn poll(&mut self, host: &Host, rest: Rest, outgoing: &mut Vec<Message>) -> Result<()> {
+        self.has_news &= !matches!(rest, Rest::Complete);
         let mut say = |message| outgoing.push(Message::Orphans(message));
         match (self.side, rest) {
             _ if self.is_needless => {}
@@ -136,6 +147,12 @@ impl OrphanSwap {
                 } else if self.rounds == 0 || (matches!(rest, Rest::Partial) && has_changed) {
                     self.at_last_round = Some(both);
                     say(self.begin_round(host)?);
+                } else if matches!(rest, Rest::Complete) && has_changed && Some(both.0) != both.1 {
+                    // A side that has heard of a sponsor's fall drops the revocations below it, which the other may not
+                    // have named yet. This goes ahead of the last agreement, with which the follower would be complete.
+                    let place = outgoing.iter().rposition(|said| matches!(said, Message::Orphans(_)));
+                    let names = Message::Orphans(self.begin_round(host)?);
+                    outgoing.insert(place.map_or(0, |last| last + 1), names);
                 }
             }
             (Side::Dialer, _) if !outgoing.is_empty() => {
@@ -151,6 +168,7 @@ impl OrphanSwap {
 
     /// Returns the messages to send in reply.
     pub fn handle(&mut self, host: &Host, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
+        self.has_news = self.side == Side::Listener;
         let replies = match (message, self.side) {
             (OrphanMessage::Fingerprint(theirs), Side::Listener) => {
                 self.followers = Some(theirs);

@@ -4,6 +4,7 @@ mod attacks;
 mod bounds;
 mod declined;
 mod large_subtrees;
+mod midway;
 mod search;
 
 use meetsync::fact::{Fact, Role};

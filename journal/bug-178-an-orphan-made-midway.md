@@ -1,0 +1,28 @@
+# Bug 178: a revocation that became an orphan while it crossed was left behind by a complete meeting
+
+**Found by:** the simulator, in seed 175012083 at `bae37be`.
+
+## How it showed
+
+A meeting was called complete, and one side still lacked a revocation that the other had held from the start.
+
+## Cause
+
+The holder sent it, since its key was enrolled. The taker had just heard from a third device that the key's sponsor was revoked, and so dropped it, and said why.
+By then the holder had named its [orphans](bug-13-revocations-left-behind.md), without this one. There was a second round only where subtrees were left out.
+
+## Fix
+
+The leader begins a second round too if all is agreed, and the fingerprints of the revoked keys have changed and still differ (`OrphanSwap::poll`). It does not call the meeting complete until it has looked at that.
+
+## Test
+
+`thieves/carried/midway.rs` lets the sponsor fall at each flight of a meeting, and failed without the fix. The seed passes. It was not shown on real daemons, where it needs a race.
+
+## What it cost
+
+One more round in a meeting in which facts differed and a bound keeps some orphan back. No message has changed. The fix has had no independent check.
+
+## What is left
+
+By reading: the follower can take the meeting for complete if the link goes just between the two rounds, and a sponsor that falls during the second round brings no third. The next meeting with a holder brings the revocation.
