@@ -29,3 +29,9 @@ Each time that a disk fills, up to 256 orphans can be stored afterwards beyond t
 ## What is left
 
 A device stops asking after the first 128 of which it could store none, and the meeting is cut. An orphan of which it knows neither the key nor the signer is not kept, since any thief could fill the spare with those, and so make it catch up again. Both come with the next meeting with a holder.
+
+## Independent check
+
+On real daemons, a tight disk declined 100 orphans, signed by an admin or by the root. Then came a restart, alone or with a provision, a compaction or the loss of the store, and a peer that had only the enrollments. Every key that was asked about got a no.
+
+The change to `travel.py` was wider than its reason: it excused an orphan on a device that had never met a peer that swaps them. It now asks for such a meeting, at any earlier time.

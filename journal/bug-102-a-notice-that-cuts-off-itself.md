@@ -21,3 +21,7 @@ The simulator's script `a_notice_that_cuts_off_only_itself_is_forgiven_in_the_sa
 ## What it cost
 
 Nothing.
+
+## Independent check
+
+By reading, such a notice is counted once, since a new measurement replaces the count. On real daemons, an admin with an allowance of 200 KB enrolled 3,000 keys that each signed such a notice. A peer's log stayed below 220 KB through five meetings, and its audit passed.

@@ -17,7 +17,9 @@ In `get_confirmed`, the hubs wait for the end of each other's round, and meet, b
 
 ## Test
 
-The same ending, from the same kits, then passed in 28 of 28 runs. No judge, fault or expected count has changed. The change has had no independent check.
+The same ending, from the same kits, then passed in 28 of 28 runs. No judge, fault or expected count has changed.
+
+An independent check read the change, and found it as strict: a device gets more meetings before it may be provisioned, and the judge still decides whether that was needed.
 
 ## What it cost
 

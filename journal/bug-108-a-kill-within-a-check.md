@@ -17,7 +17,9 @@ The healing took the device for running, saw it dead in its first call, and neve
 
 ## Test
 
-That seed fails without the change, and passes with it. It is not in the suite, since its story changes with the sources. The change has had no independent check.
+That seed fails without the change, and passes with it. It is not in the suite, since its story changes with the sources.
+
+An independent check read the change, and found it as strict: only a halted disk stops a device there, and the same is demanded of it afterwards.
 
 ## What it cost
 

@@ -156,7 +156,9 @@ def check_orphans(history, findings, run, earlier, later, orphans):
     If no enrollment of its key is held, it needs room."""
     peers = (visit.peer for visit in run.contacts if visit.start <= later.time and earlier.time <= visit.end)
     may_swap = not run.is_old and any(not peer.is_old for peer in peers)
-    may_swap |= not run.is_old and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))  # from the spare
+    # One that waited in the spare came in such a meeting too.
+    has_swapped = any(not visit.peer.is_old and visit.start <= later.time for each in history.runs_of[run.device] if not each.is_old for visit in each.contacts)
+    may_swap |= not run.is_old and has_swapped and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
     findings.count("orphans taken from peers", len(orphans))
     findings.require(may_swap or not orphans, TAKEN, run, f"took {orphans[:3]} from a peer, though their keys had no live enrollment")
     enrollments, mask = history.catalog.enrollments, history.numbering.mask
