@@ -13,7 +13,7 @@ By then the holder had named its [orphans](bug-13-revocations-left-behind.md), w
 
 ## Fix
 
-The leader begins a second round too if all is agreed, and the fingerprints of the revoked keys have changed and still differ (`OrphanSwap::poll`). It does not call the meeting complete until it has looked at that.
+The leader begins a second round too if all is agreed, the fingerprints of the revoked keys still differ, and it has learnt of a revocation outside the first round since that began (`OrphanSwap::poll`). It does not call the meeting complete until it has looked at that.
 
 ## Test
 
@@ -21,7 +21,7 @@ The leader begins a second round too if all is agreed, and the fingerprints of t
 
 ## What it cost
 
-One more round in a meeting in which facts differed and a bound keeps some orphan back. No message has changed. The fix has had no independent check.
+One more round in such a meeting. A first version began one wherever a bound kept an orphan back, which `no_piece_of_a_revoked_keys_flood_…` showed to cost too much. No message has changed. The fix has had no independent check.
 
 ## What is left
 

@@ -16,7 +16,7 @@ use super::orphan_pages::{self, Lot, pack, tag, unpack};
 use super::parameters::Parameters;
 use super::{Failure, Host, Result, Side};
 use crate::fact::{Fact, file};
-use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, Page};
+use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page};
 
 /// One when the leader has stopped asking, and one for what has changed until all else was done.
 const MAX_ROUNDS: usize = 2;
@@ -32,6 +32,8 @@ pub struct OrphanSwap {
     followers: Option<Fingerprint>,
     /// The leader's and the follower's, when the last round began.
     at_last_round: Option<(Fingerprint, Option<Fingerprint>)>,
+    /// What the leader's would be if only this meeting's orphans had come since. `None` once others are known to have.
+    expected: Option<Fingerprint>,
     rounds: usize,
     /// The leader has heard something since it last considered a further round.
     has_news: bool,
@@ -87,6 +89,7 @@ impl OrphanSwap {
             is_needless: !parameters.swaps_orphans,
             followers: None,
             at_last_round: None,
+            expected: None,
             rounds: 0,
             has_news: false,
             round: None,
@@ -145,9 +148,12 @@ impl OrphanSwap {
                     self.is_needless = true;
                     say(OrphanMessage::Same);
                 } else if self.rounds == 0 || (matches!(rest, Rest::Partial) && has_changed) {
-                    self.at_last_round = Some(both);
+                    (self.at_last_round, self.expected) = (Some(both), Some(both.0));
                     say(self.begin_round(host)?);
-                } else if matches!(rest, Rest::Complete) && has_changed && Some(both.0) != both.1 {
+                } else if matches!(rest, Rest::Complete)
+                    && has_changed
+                    && ![both.1, self.expected].contains(&Some(both.0))
+                {
                     // A side that has heard of a sponsor's fall drops the revocations below it, which the other may not
                     // have named yet. This goes ahead of the last agreement, with which the follower would be complete.
                     let place = outgoing.iter().rposition(|said| matches!(said, Message::Orphans(_)));
@@ -303,15 +309,23 @@ impl OrphanSwap {
         };
         let facts: Vec<Fact> = file::entries(facts).map(decode).collect::<Option<_>>().ok_or(UNASKED)?;
         round.left = round.left.checked_sub(facts.len().max(1)).ok_or(UNASKED)?;
-        let taken = host.ledger.take_orphans(&facts)?;
+        let taken = self.store(host, &facts)?;
         (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
         self.is_disk_full |= taken.is_disk_full;
         // A request's worth waits in the spare, also if the first names were fewer.
-        if taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE {
+        let stops = taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE;
+        if let Some(round) = self.round.as_mut().filter(|_| stops) {
             round.wanted.clear();
             round.lots.clear();
         }
         is_last.then(|| self.ask_on(host)).into_iter().collect()
+    }
+
+    fn store(&mut self, host: &Host, facts: &[Fact]) -> Result<OrphansTaken> {
+        let is_as_expected = self.expected.is_some() && self.expected == Some(self.fingerprint(host)?);
+        let taken = host.ledger.take_orphans(facts)?;
+        self.expected = is_as_expected.then(|| self.fingerprint(host)).transpose()?;
+        Ok(taken)
     }
 
     /// Asks for the next orphans, or else for the next pages.
