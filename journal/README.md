@@ -114,6 +114,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 ## Bugs
 
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../README.md#known-issues).
+Some numbers were never given out. [Some admitted limits](limits-that-are-no-bugs.md) turned out to be no bugs.
 
 | bug | what happened | state |
 | --- | --- | --- |
@@ -129,7 +130,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [10](bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
 | [11](bug-11-forked-processes.md) | A forked process went on using the device | fixed |
 | [12](bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | fixed |
-| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | **open** |
+| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | fixed up to a bound; some bound is forced |
 | [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
 | [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
 | [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | partly fixed |
@@ -147,7 +148,7 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed |
 | [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
-| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed |
+| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | fixed; the rest is forced |
 | [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
 | [33](bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
 | [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
@@ -166,14 +167,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [47](bug-47-a-stranger-ends-discovery.md) | A stranger ended the finding of peers | fixed |
 | [48](bug-48-a-stranger-takes-memory.md) | A stranger on the Wi-Fi took memory without bound | fixed |
 | [49](bug-49-a-task-dies-unnoticed.md) | A task of the daemon died unnoticed | fixed |
-| [50](bug-50-honest-devices-hang-up.md) | A stolen admin makes honest devices hang up on each other | **open**: not reached |
-| [51](bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | **open**: not reached |
-| [52](bug-52-jammed-sketches.md) | Two ground ids keep a roster out | **open**: not reached |
-| [53](bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | **open**: not reached |
-| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | **open**: not reached |
-| [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | **open**: not reached |
-| [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | **open**: not reached |
-| [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | **open**: not reached |
+| [50](bug-50-honest-devices-hang-up.md) | A stolen admin makes honest devices hang up on each other | fixed |
+| [51](bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
+| [52](bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
+| [53](bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
+| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed |
+| [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
+| [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
+| [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | partly fixed |
 | [58](bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
 | [59](bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
 | [60](bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
@@ -187,13 +188,14 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [67](bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
 | [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
 | [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | fixed; the rest is forced |
-| [70](bug-70-false-statements.md) | False statements in the documents | partly fixed |
+| [70](bug-70-false-statements.md) | False statements in the documents | fixed, as far as bug 1 is |
 | [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
 | [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
 | [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | fixed |
 | [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
 | [75](bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
 | [76](bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
+| [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | **open**: forced |
 | [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
 | [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
 | [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: forced |
@@ -202,8 +204,75 @@ Each file says how the bug showed, what caused it, how it was fixed, which test 
 | [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
 | [88](bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
 | [89](bug-89-the-last-positions.md) | The log could run past its last position | fixed |
-| [90](bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed |
+| [90](bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed; a fix of the rest was tried and undone |
 | [91](bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
 | [95](bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
 | [98](bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
-| [99](bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | **open** |
+| [99](bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | fixed |
+| [100](bug-100-caught-up-before-the-orphans.md) | A device caught up before the orphans had crossed | fixed |
+| [101](bug-101-a-declined-orphan.md) | An orphan that a full disk declined was forgotten | fixed |
+| [102](bug-102-a-notice-that-cuts-off-itself.md) | A notice that cut off only itself was not forgiven within its commit | fixed |
+| [103](bug-103-one-word-counts-twice.md) | One thief's word still counts twice | fixed |
+| [104](bug-104-four-fresh-seeds.md) | Four fresh seeds fail | fixed |
+| [105](bug-105-a-thief-uses-up-the-samples.md) | One thief used up what a meeting sends into all full subtrees | fixed |
+| [106](bug-106-the-list-of-unpaid-revocations.md) | A revocation that waited for its key was lost with one file, or pushed out by its thief | fixed |
+| [107](bug-107-two-hubs-confirm-each-other.md) | The recorder provisioned a device that a meeting could have confirmed | fixed |
+| [108](bug-108-a-kill-within-a-check.md) | The simulator's healing did not start a device that had died unseen | fixed |
+| [110](bug-110-one-fault-of-the-spare.md) | One fault of the spare brought revoked keys back | fixed |
+| [111](bug-111-one-word-for-two-things.md) | Declaring a moved folder current brought revoked keys back | fixed |
+| [112](bug-112-charged-to-the-thief.md) | A thief had a carrier's revocation charged to a share that it had used up | fixed |
+| [113](bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up (open) | **open**: a fix is drafted |
+| [114](bug-114-an-idle-daemon-scrubs-late.md) | An idle daemon read nothing in its first hour | fixed |
+| [115](bug-115-a-provision-loses-a-revocation.md) | `provision` lost the revocation of a device's old key | fixed |
+| [116](bug-116-the-wrong-earlier-keys.md) | `revoke` missed an earlier key, or ended an admin's | fixed |
+| [117](bug-117-the-key-of-an-earlier-request.md) | A stolen tablet kept the key of an earlier request | fixed |
+| [118](bug-118-a-late-copy-undoes-a-removal.md) | A late copy put back a member whom the leaver had dropped | fixed |
+| [119](bug-119-a-question-for-another-connection.md) | A TLS handshake was asked about another's key | fixed |
+| [130](bug-130-provision-keeps-one-copy.md) | The revocations that `provision` brought had one copy | fixed |
+| [131](bug-131-provision-drops-a-held-revocation.md) | `provision` or a wipe threw away the revocation of a moved device's old key | fixed |
+| [132](bug-132-joining-twice.md) | A new tablet that joined twice counted as wiped | fixed |
+| [133](bug-133-a-relative-folder.md) | An app that changed its working directory wrote into the wrong folder | fixed |
+| [134](bug-134-clients-take-every-descriptor.md) | A thousand idle clients of the API shut out every carrier | fixed |
+| [135](bug-135-a-start-silences-the-radio.md) | Revocations from before a start waited hours for the radio | fixed |
+| [136](bug-136-a-failed-first-start.md) | A new tablet whose first start failed counted as wiped | fixed |
+| [137](bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
+| [138](bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
+| [139](bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
+| [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed |
+| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | partly fixed |
+| [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | partly fixed |
+| [148](bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
+| [150](bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
+| [151](bug-151-the-console-and-an-admins-new-key.md) | The console revoked an admin's old key with no word of her new one | fixed |
+| [152](bug-152-a-held-revocation-with-one-copy.md) | The revocation of a moved device's old key was left with one copy | fixed |
+| [153](bug-153-a-mark-for-one-revocation.md) | Failed syncs and a restart left a mark for one revocation | fixed |
+| [154](bug-154-wiped-after-a-join.md) | A device that was wiped just after a `join` passed for new | fixed |
+| [155](bug-155-revoked-through-the-sponsors-api.md) | A revocation through the sponsor's own API left the earlier key | fixed |
+| [156](bug-156-a-crafted-request.md) | A crafted request made its sponsor sign without limit, or kept earlier keys alive | fixed |
+| [157](bug-157-an-unknown-asker-and-an-unknown-ward.md) | A guardian who knew neither the asker nor the ward was told nothing | fixed |
+| [160](bug-160-a-reply-of-two-moments.md) | The strict check asked for one moment for a roster and its conflicts | fixed |
+| [161](bug-161-a-via-that-came-back-unseen.md) | The judge missed notices that waited between a repair and the next listing | fixed |
+| [162](bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed |
+| [163](bug-163-cut-among-the-orphans.md) | The judge took a meeting that was cut among the orphans for one that had left a span open | fixed |
+| [165](bug-165-half-a-release-was-passed-on.md) | Half of a release was passed on as all | fixed |
+| [166](bug-166-a-lost-marker.md) | One lost file left acknowledged facts pending for good | fixed |
+| [167](bug-167-named-keys-were-forgotten.md) | The keys that the mark named were forgotten in the next run | fixed |
+| [168](bug-168-a-twin-that-stayed-behind.md) | A failed write to the spare's twin was not tried again | fixed |
+| [170](bug-170-a-signer-that-only-repeats.md) | A snapshot does not say whose word its signer repeats | **open**: not tried |
+| [171](bug-171-a-snapshot-makes-a-root-its-own.md) | A snapshot made its signer's root the device's own | fixed |
+| [172](bug-172-a-bundle-after-a-meeting.md) | A bundle began no wait if the device had met its signer | fixed |
+| [173](bug-173-a-second-copy-from-a-snapshot.md) | A second copy that was filled from a thief's snapshot counted as whole | fixed |
+| [175](bug-175-a-snapshot-enrolls-a-key-that-waits.md) | A snapshot enrolled a key whose revocation waited, and the device said yes | fixed |
+| [176](bug-176-one-team-for-each-admin.md) | Of an admin that signs for several teams, only one team's rosters were sent unasked | fixed |
+| [177](bug-177-unasked-rosters-hold-up-orphans.md) | A thief's rosters, sent unasked, held up the orphans in every meeting | fixed |
+| [178](bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
+| [180](bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
+| [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | **open**: not tried |
+| [182](bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | **open**: not tried |
+| [183](bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
+| [184](bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
+| [185](bug-185-a-radio-timer-stopped-for-good.md) | The radio never sent the revocation of a key that came back under another sponsor | fixed |
+| [186](bug-186-a-root-was-not-entitled.md) | A root was told that it may not revoke a key | fixed |
+| [187](bug-187-a-raise-after-the-takeover.md) | `handover status` said that revoking costs nothing, though a raised allowance would fall | fixed |
+| [188](bug-188-lost-credentials.md) | A device that had lost `credentials` was told to join or found | fixed |
+| [189](bug-189-a-daemon-of-another-release.md) | A daemon of the earlier release was said not to have finished its answer | fixed |

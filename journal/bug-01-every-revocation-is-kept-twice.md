@@ -1,5 +1,7 @@
 # Bug 1: one fault brought a revoked key back
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A device acknowledged a revocation. After one flipped bit, a wipe or an old copy of the store, and meetings with peers that had not heard, it said yes for that key again.

@@ -1,5 +1,7 @@
 # Bug 2: a declined revocation was forgotten at a restart
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A full disk or one failed write kept a revocation out. After a restart, which the refusal itself advised, the device trusted the thief and vouched for it. If reads failed, it did not remember the revocation at all.

@@ -1,5 +1,7 @@
 # Bug 3: a tight disk passed over a revocation, and a crowd got a thief a meeting
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A disk that was down to its reserve declined a new key's enrollment, dropped the revocation that came with it, and trusted the key once it had room. After 256 declined revocations, a revoked thief got a whole meeting.

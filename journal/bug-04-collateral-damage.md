@@ -1,5 +1,7 @@
 # Bug 4: damage to one enrollment destroyed facts whose own bytes were sound
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 One lost sector cost 100 of 100 revocations of subkeys that lay elsewhere in the log, and the device then trusted all those keys. The same sector took every subkey and roster that referred to an enrollment in it. A lost file took most of the store.

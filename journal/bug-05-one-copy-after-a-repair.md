@@ -1,5 +1,7 @@
 # Bug 5: a repair left an enrollment with one copy
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A bit flipped in a member's enrollment, the repair ran, a peer brought the enrollment back, and the audit was clean. One more flipped bit then destroyed 50 of 50 rosters (scene `flip-after-repair`).

@@ -1,5 +1,7 @@
 # Bug 6: one flipped bit destroyed the only copy of a fact
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 An admin signed a roster, and one bit of its record flipped before any meeting. The roster was gone for good (scene `flip-roster`).

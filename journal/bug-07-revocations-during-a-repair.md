@@ -1,5 +1,7 @@
 # Bug 7: revocations that came during a repair were forgotten
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 While a store was repaired, which takes minutes at full size, the device refused the operator's revocations and hung up on carriers. Afterwards it trusted the stolen tablet.

@@ -1,5 +1,7 @@
 # Bug 8: a thief's fact passed for records of the log
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A thief planted records in its own facts. One flipped bit in one of those then hid 50 of 50 revocations, or put a forged admin in force with no damage reported.

@@ -1,5 +1,7 @@
 # Bug 9: a notice that waits for its chain revoked nothing
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 An operator handed in a notice without its author's enrollment, and without the bare revocation. It was acknowledged as pending, and the device went on saying yes for the revoked key.
 A compaction could make that last for good, and a repair could make a notice wait again.

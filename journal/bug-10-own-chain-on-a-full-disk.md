@@ -1,5 +1,7 @@
 # Bug 10: a device on a nearly full disk lacked its own chain
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 After a wipe or a repair with under 16 MiB free, a device did not know its own admin. It dropped that admin's revocation, which a peer sent with its refusal, and later said yes for the thief.

@@ -1,5 +1,7 @@
 # Bug 11: a forked process went on using the device
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A worker of `multiprocessing`, or of a forking server, said yes for a key whose revocation the parent held, carried out one request three times, and wrote over an acknowledged revocation.
 

@@ -1,5 +1,7 @@
 # Bug 12: a failing merge kept the second copy from being mended
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 While a merge kept failing on a bad sector, a lost second copy was never written again, and a wipe then forgot a revocation. A snapshot's revocations had no second copy until maintenance.

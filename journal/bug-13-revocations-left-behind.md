@@ -1,5 +1,7 @@
 # Bug 13: a revocation stayed behind if its key had no live enrollment
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A device had a complete meeting with a holder of a revocation, and did not get it. Later it got an enrollment of that key, agreed on it with a third device, and said yes. A scanned `export --urgent` was enough, or the fall of the key's admin and a second sponsor.

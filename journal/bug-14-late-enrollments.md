@@ -1,5 +1,7 @@
 # Bug 14: a yes on the word of a witness that held the revocation
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A witness held a stolen tablet's revocation, but not its enrollment. A depot met that witness. The thief then sent the depot a signed request that carried the enrollment, and was let in on that witness's word.

@@ -1,5 +1,7 @@
 # Bug 15: in a full subtree a revocation never crossed
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A subtree was full on two devices, with other facts on each. One held the revocation of a key there, and the other went on saying yes for it after any number of meetings that ran to their end. Honest growth in a region was enough.

@@ -1,5 +1,7 @@
 # Bug 16: a flood and two rosters of version 7 split the verdicts
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A thief filled its team's allowance, and gave two groups different rosters of version 7. Each group declined the other's, renewed its agreements with its own friends, and answered from its own roster with no conflict flagged.

@@ -1,5 +1,7 @@
 # Bug 17: a restored, wiped or new device took the thief's word
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A device was put back from a backup that lacked a revocation, met the thief, and trusted it. Two restored devices vouched for each other. A revoked sponsor confirmed itself to a wiped device, and a new device believed its first witness about that witness.

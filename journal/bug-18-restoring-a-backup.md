@@ -1,5 +1,7 @@
 # Bug 18: restoring a backup deleted the second copy
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A depot was backed up, heard of a theft, and was restored with the field guide's commands. It then met the thief, and trusted it.
 

@@ -1,5 +1,7 @@
 # Bug 19: a device that knew itself to be cut off went on saying yes
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A tablet agreed with a peer. The peer then learnt of eight thefts, and that the tablet's admin was revoked. It refused the tablet's next call, and told it why.
 The tablet went on saying yes for the stolen keys that the announcement had no room for, on that peer's word, for up to a day.

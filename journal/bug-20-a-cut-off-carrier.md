@@ -1,5 +1,7 @@
 # Bug 20: a cut-off carrier handed over only some of its revocations
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 An honest tablet whose admin was revoked was the only carrier of other revocations. Its peer refused it, and got about half of 60. After the stolen admin had revoked 40 puppets, it got 3 of 8.
 

@@ -1,5 +1,7 @@
 # Bug 21: `provision` took a revoked thief's snapshot
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A wiped tablet held a stolen admin's revocation in its second copy. The thief enrolled a new key, and signed a snapshot with that. The tablet was confirmed by it, vouched for another, and said yes for a revoked subkey.
 

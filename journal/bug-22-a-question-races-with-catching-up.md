@@ -1,5 +1,7 @@
 # Bug 22: a question that raced with catching up got a yes
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 Three threads asked a wiped device about its first witness while it met that witness. The answer is a refusal before the meeting and after it, but some threads got a yes in between.
 

@@ -1,5 +1,7 @@
 # Bug 23: a revocation that came before its key's enrollment was not passed on
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A device that started from a bundle, or from its second copy after a wipe, refused the stolen key. But `export --urgent`, `list revocations` and the radio all left that revocation out.

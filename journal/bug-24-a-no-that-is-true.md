@@ -1,5 +1,7 @@
 # Bug 24: a no passed for a yes, in Python and in the shell
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 `if device.verdict(key):` let a revoked key in. An `async` owner who refused had consented. `meetsync check "$key"` and `verify` exited with 0, which means yes, if the word was `-h`.
 

@@ -1,5 +1,7 @@
 # Bug 25: one scope's conflicts hid another's from the status
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A team's stolen admin made up 4,100 teams with settled conflicts. `status` and the metric then showed no conflict, although another region had an open one. Ten open ones hid it as well.
 

@@ -1,5 +1,7 @@
 # Bug 26: agreeing on more made a device refuse
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 In seed 61010636 a device refused a question about a team that it had just answered, although it had only agreed on more.
 

@@ -1,5 +1,7 @@
 # Bug 27: a roster edit undid a confirmed removal
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 Two `roster remove` commands at once both exited 0, and one of the keys stayed allowed (53 times in 80). The same happened if a removal came by a meeting while a rescue asked its question, or while the console sent its request. Two calls of the library could also take one version, and put a device's own rosters in conflict.

@@ -1,5 +1,7 @@
 # Bug 28: a revoked tablet still held a trusted key
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A tablet moved to another team, and was later stolen and revoked. The thief signed with `retired-KEY.key`, and the first team granted the request.

@@ -1,5 +1,7 @@
 # Bug 29: a rescue put a dropped member back, and dropped others
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A member was dropped, his admin was revoked, and his rescue gave him his place again. A leaver's tablet brought its next owner into the leaver's team. And a rescue's roster left out members whom a handover was about to bring back.

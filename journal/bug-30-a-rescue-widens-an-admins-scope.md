@@ -1,5 +1,7 @@
 # Bug 30: a rescue made a team's admin an admin of everything
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A root rescued a team's admin with `enroll --role admin`, after a compaction or before her enrollment had reached it. Her new key was an admin of the whole network.

@@ -1,5 +1,7 @@
 # Bug 32: a leaver's thief had the successor sign what it never saw
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 With the leaver's key, a thief gave a consenting key a wider scope, a promotion or 4 TB of allowance, or signed any roster. The successor copied it, and it outlasted the leaver's revocation. That worked even after the plan had been shown.

@@ -1,5 +1,7 @@
 # Bug 33: a handover copied a subkey's enrollment
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 The thief of a leaver's key enrolled a tablet of its own a second time, as a subkey. After the handover that tablet could act for every team that listed the successor, even outside the leaver's scope.

@@ -1,5 +1,7 @@
 # Bug 34: after two handovers in a row, a device stopped following
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 An admin was handed from Dana to Omar, and from Omar to Nora. Omar was revoked first. Her device then copied nothing to Nora's chain, so Dana's revocation undid her removal of a member.

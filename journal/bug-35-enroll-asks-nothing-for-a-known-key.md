@@ -1,5 +1,7 @@
 # Bug 35: `enroll` asked nothing for a key that was enrolled
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A thief wrapped a teammate's consent in a request for its own rescue. `enroll` moved the nickname without a question, and `revoke tablet` then revoked the teammate. A dropped member's old request put it back on the roster. The console gave a nickname that it had not shown.

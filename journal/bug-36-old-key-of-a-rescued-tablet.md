@@ -1,5 +1,7 @@
 # Bug 36: the console offered a rescued tablet's old key for the tablet
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 After a rescue, "A device was stolen" listed two keys under one name. Revoking the old one reported success, and the stolen tablet stayed allowed.
 

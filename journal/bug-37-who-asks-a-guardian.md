@@ -1,5 +1,7 @@
 # Bug 37: a guardian was not told that the asker is revoked
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 The thief of a revoked guardian showed a petition to another guardian. Neither the console nor `meetsync cosign` said a word, she agreed, and an honest admin fell for good.
 

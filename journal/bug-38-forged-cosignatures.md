@@ -1,5 +1,7 @@
 # Bug 38: a forged cosignature was shown as a guardian's
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 Anyone who saw a petition could write an answer in a guardian's name. The console said that enough had agreed, kept the answer, and then failed to revoke even with a real one.
 

@@ -1,5 +1,7 @@
 # Bug 39: a consent was signed on checks that had gone out of date
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 While the owner was asked, a meeting brought the sponsor's revocation, or the device went stale. It consented all the same, and so gave a thief the right to revoke it.

@@ -1,5 +1,7 @@
 # Bug 40: a thief left a team with no version to sign
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A thief signed version 2^64 − 2. The team's admin edited the roster as usual, and so signed the last version. That outlived the thief's revocation, and no roster could follow it.

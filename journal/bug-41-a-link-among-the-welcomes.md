@@ -1,5 +1,7 @@
 # Bug 41: a link among the welcomes destroyed the admin's key
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A stick held `t1.welcome`, a link to the admin's `secret.key`. `enroll-all --welcomes` wrote the welcome over that key.

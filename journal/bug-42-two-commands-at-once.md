@@ -1,5 +1,7 @@
 # Bug 42: two commands at once lost a key, or nicknames
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 Two `rescue`s printed two requests, and the secret of one was in no file. Eight `enroll`s kept only some of their nicknames, and one that was asking put back a nickname that had been changed meanwhile.

@@ -1,5 +1,7 @@
 # Bug 43: `join` wrote over a wiped root's credentials
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 On a root whose store was deleted, `join` with another network's invitation asked nothing, and replaced the key, the charter and the members' secret.

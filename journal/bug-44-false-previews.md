@@ -1,5 +1,7 @@
 # Bug 44: previews were false
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 A stale root that had never heard of a leaver's team called the handover complete, and the revocation harmless. "Costs nothing" was said though an admin would be left a plain device. A root was listed as having to sign again.

@@ -1,5 +1,7 @@
 # Bug 45: a snapshot that nobody vouched for left a fleet stale for good
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A founder was provisioned from the snapshot of an admin that had met nobody. It was the fleet's only witness, and was no longer caught up. No meeting could cure that.
 

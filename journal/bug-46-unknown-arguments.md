@@ -1,5 +1,7 @@
 # Bug 46: unknown arguments were ignored
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 `POST /v1/compaction {"dry_run": true}` compacted, and `POST /v1/rosters?version=9` signed another version.
 

@@ -1,5 +1,7 @@
 # Bug 47: a stranger ended the finding of peers
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 After 101 packets, a daemon found no peer until it was restarted. And a peer that came into range with its old address was found after 237 s.
 

@@ -1,5 +1,7 @@
 # Bug 48: a stranger on the Wi-Fi took memory without bound
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 Announcements of names that had nothing to do with meetsync stayed in the daemon's memory after the stranger had left.
 

@@ -1,5 +1,7 @@
 # Bug 49: a task of the daemon died unnoticed
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 After a moment in which the system had no thread to spare, the daemon never dialed again, and went on answering.
 

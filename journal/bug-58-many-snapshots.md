@@ -1,5 +1,7 @@
 # Bug 58: the 500th snapshot failed
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 With 1,024 files allowed, the 500th snapshot of a daemon failed with "Too many open files", and so did all after it.

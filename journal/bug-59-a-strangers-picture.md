@@ -1,5 +1,7 @@
 # Bug 59: a stranger's small picture crashed a command, or held it
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 A PNG of 225 corner marks made `enroll-all` panic. One of 3,600 held `verify` for minutes.
 

@@ -1,5 +1,7 @@
 # Bug 60: a command during a restart ended the daemon, and so did SIGHUP
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 With `status` running in a loop, the daemon exited with `in_use` at one of a rescue's restarts. After SIGHUP its service did not start it again.
 

@@ -1,5 +1,7 @@
 # Bug 61: a stranger hung the example transports
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 The documents' `meet_over_tcp` never returned while a stranger kept talking. The Bluetooth app dialed nobody else after a stranger who answered no request for a channel, or gave no credit. Android's listener ended at one failed `accept` (read, not seen).
 

@@ -1,5 +1,7 @@
 # Bug 62, in part: a killed `found` or `join` left a broken folder
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 After a kill, `found` refused the folder for its staged file, or for the store of a network that was never founded. A second `join` worked, but left a device that never looked for peers.

@@ -1,5 +1,7 @@
 # Bug 62, the rest: an interrupted `import`, `provision` or `export`
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 At full size, an import that was ended every 6 s and begun again stopped gaining. An interrupted `provision` left `store.new` behind, and an `export` that ran out of room left half a bundle, so the disk stayed full.

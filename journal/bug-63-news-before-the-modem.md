@@ -1,5 +1,7 @@
 # Bug 63: revocations from before a modem was plugged in waited for hundreds of turns
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 Of 20 tablets that a running daemon had revoked before its modem came, some were not sent once in 200 turns.
 

@@ -1,5 +1,7 @@
 # Bug 65: false reasons
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 1. While one flipped bit was being repaired, requests failed with an error of the disk, although the disk was sound. That could also fail `test_the_promises_hold`.
 2. `provision` failed each time with "the store is damaged", and no other command saw the damage.

@@ -1,5 +1,7 @@
 # Bug 66: a clock set back, a file's name, and a held handshake
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 With the clock set back, the console stayed open. A file's name among the requests of `enroll-all` acted on the terminal. A TLS handshake that was held across a revocation was completed.
 

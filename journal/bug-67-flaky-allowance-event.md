@@ -1,5 +1,7 @@
 # Bug 67: a test raced the event stream
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 `allowances::a_full_subtree_is_named_and_the_command_that_status_gives_ends_the_warning` failed in 1 of 89 runs.
 

@@ -1,5 +1,7 @@
 # Bug 68: five checks were wrong or in doubt
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 Each had raised an alarm that was put down to the check, and left. A sixth turned up in the strict check.
 

@@ -1,5 +1,7 @@
 # Bug 69: the judges look only at what a device holds now (partly)
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 
 The simulator and the history checker held each answer against the facts that the device held then, and excused the admitted limits. A trial check of whether it had *ever* held the key's revocation found a wrong yes in 923 of 82,000 seeds.

@@ -1,5 +1,7 @@
 # Bug 70: false statements in the documents
 
+**Found by:** the search for bugs at `d65c0dc`, before any fix.
+
 ## How it showed
 Three statements were not true: that the tests replay the worst floods, that one damaged file is not enough to forget a revocation, and that a compacted device has always caught up.
 

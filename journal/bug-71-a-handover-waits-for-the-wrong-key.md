@@ -1,5 +1,7 @@
 # Bug 71: a handover's status waited for something that would never come
 
+**Found by:** the random stories of honest use.
+
 ## How it showed
 
 The stories 2037 and 6039 sometimes ended in "never follows". `handover status` said that a key had yet to meet a device that had heard of the handover, and no meeting changed that. In 6039 it did not name the key as one to take over.

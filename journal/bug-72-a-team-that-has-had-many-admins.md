@@ -1,5 +1,7 @@
 # Bug 72: a team that has had many admins was silenced from outside
 
+**Found by:** the history checker, in an independent check.
+
 ## How it showed
 
 The history checker's `only stale devices refuse` failed in each of its four runs at `cca8ac9`. After a complete meeting, a device refused to name a team's roster as soon as a subtree elsewhere was full, or any key at all was enrolled.

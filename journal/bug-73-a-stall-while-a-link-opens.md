@@ -1,5 +1,7 @@
 # Bug 73: the simulator missed a stall while a link opened
 
+**Found by:** the simulator, in a fresh seed.
+
 ## How it showed
 
 Seeds 87002681 and 130003388 failed `Progress`: a meeting that no fault seemed to touch ended in its handshake, with "nothing moved for too long".

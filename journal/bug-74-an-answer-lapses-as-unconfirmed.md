@@ -1,5 +1,7 @@
 # Bug 74: an answer lapses as unconfirmed
 
+**Found by:** the simulator, in a fresh seed.
+
 ## How it showed
 
 Seed 112000602 failed `Lapse`, as one of 3,000 fresh seeds. After a power loss and one complete meeting, a device answered about a team's roster. Once an admin had dialled it, it refused the same question as `unconfirmed`.

@@ -1,5 +1,7 @@
 # Bug 76: the history checker's judges did not count a notice that waits
 
+**Found by:** CI, in a run of the history checker.
+
 ## How it showed
 
 CI failed at `c86000c`, in `test_the_promises_hold`: "an answer names its witness". A device denied a key and named no witness, which is right only for a revoked or cut-off key, and the judge took the key for unknown.

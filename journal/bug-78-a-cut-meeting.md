@@ -1,5 +1,7 @@
 # Bug 78: an older agreement gives a yes after a meeting that was cut
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 **This is open, and forced.**
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Bug 81: what a device had signed was lost if the leaver's revocation came before it followed
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 An admin consented to a successor, and went away. She enrolled a tablet and dropped a member. At her next meeting she heard both that she had been taken over and that the leaver was revoked. She was trusted, but her whole team stayed cut off, and so did her roster.

@@ -1,5 +1,7 @@
 # Bug 82: a leaver's thief kept devices from following a handover
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 The leaver's thief enrolled an admin 300 times, or had an accomplice make up 40 chains above the leaver. Her device then ignored the successor's chain, and the leaver's revocation cut off her team.

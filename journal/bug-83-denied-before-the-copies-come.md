@@ -1,5 +1,7 @@
 # Bug 83: a handed-over key is denied until its copy comes
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 A device got the leaver's revocation before the successor's copies. It denied an honest tablet, which the successor's device trusted.

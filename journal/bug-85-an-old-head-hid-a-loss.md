@@ -1,5 +1,7 @@
 # Bug 85: an old head hid damage to the log
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 With an old copy of the head and one spoilt byte in the first of three later commits, a start dropped all three as a torn write. The device still counted as caught up, and so was a witness.

@@ -1,5 +1,7 @@
 # Bug 86: a cursor from before a wipe, a restore or a repair was taken for good
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 After a wipe, another revocation ended at the same byte of the log, and an app that went on from its cursor was never told of it. The same goes for a restore, and for a revocation that a repair finds before the cursor.

@@ -1,5 +1,7 @@
 # Bug 87: damage that was never read stayed unseen
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 A flipped bit in an old fact or in the index was not found, however long the device ran, unless a question or an audit read it. A second fault could then take the last copy.

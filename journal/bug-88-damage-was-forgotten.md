@@ -1,5 +1,7 @@
 # Bug 88: a restart forgot damage that had been found
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 A device found a damaged fact and lost power before its repair began. After the start it called itself sound, and no repair was due.

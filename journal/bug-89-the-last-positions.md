@@ -1,5 +1,7 @@
 # Bug 89: the log could run past its last position
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 Each compaction moves the log up by its own size and 256 MB, and positions end at 2^39. A compaction could use up the last of them, or failed as if the disk were full. A commit beyond them was acknowledged, although a start refuses such a head.

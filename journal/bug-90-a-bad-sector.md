@@ -1,5 +1,7 @@
 # Bug 90: one unreadable sector stopped a device until a person acted
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 A sector of an index file that stayed unreadable failed every start or question that needed it, although the index can be made again. An existing test pinned that.

@@ -1,5 +1,7 @@
 # Bug 91: one failed read could leave a valid fact pending for good
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 A repair had lost the record with which a pending fact took effect, and a read failed as the next start released it. The device asked for no maintenance. If it caught up and restarted before any ran, no start released the fact again.

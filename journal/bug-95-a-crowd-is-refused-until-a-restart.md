@@ -1,5 +1,7 @@
 # Bug 95: after a crowd of declined revocations, refusals lasted until a restart
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 Past 256 declined revocations, a whole subtree got no yes until a restart, even with room again and with every revocation stored. After a compaction nothing got a yes.

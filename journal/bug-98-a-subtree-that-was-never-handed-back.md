@@ -1,5 +1,7 @@
 # Bug 98: a wiped device vouched for a subtree that it never got back
 
+**Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
+
 ## How it showed
 
 The simulator excused it, in 2 of 8,000 seeds. Staged: a subtree is full at two witnesses, and each of two wiped devices holds one fact there that they decline. Both devices were confirmed without 3,000 revocations of subkeys there. They then met, and one said yes for such a key.
