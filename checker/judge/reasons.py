@@ -133,6 +133,8 @@ def may_have_lost_its_witness(history, status, call):
     """The witness that spoke for an enrollment has fallen since the status, and the meeting with another was before that enrollment."""
     run, visits = call.run, recent_visits(history, call)
     before, after = run.least_trust(status.start), run.most_trust(call.end)
-    peers = {visit.peer.device for visit in visits if visit.start <= status.end}
+    enrollments = history.catalog.enrollments.get(call.staleness["key"])
+    spoke = (visit for visit in visits if not enrollments or any(map(run.most_trust(visit.end).holds, enrollments)))
+    peers = {visit.peer.device for visit in spoke if visit.start <= status.end}
     fallen = {peer for peer in peers if after.finished(history.keys[peer]) and not before.finished(history.keys[peer])}
     return any(fallen - {visit.peer.device} and may_be_enrolled_since(history, run, call.staleness["key"], visit.meeting) for visit in visits)

@@ -71,7 +71,10 @@ def add(history, run, meeting, peer, start, end, outcome):
 
 
 def may_be_cut_among_orphans(history, run, meeting, peer):
-    """They are compared after every span is agreed, unless the two were equal from the start or one is of the old release."""
+    """They are compared after every span is agreed, unless the two were equal from the start or one is of the old release.
+
+    This excuses bug 210, and goes when that is fixed.
+    """
     if not meeting.body.get("witnessed") or run.is_old or peer.is_old:
         return False
     before = {each.acknowledged_before(meeting.start - history.skew).mask for each in (run, peer)}

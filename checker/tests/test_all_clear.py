@@ -19,9 +19,15 @@ class FallenWitness(Limits):
         if self.said("a was met", True):
             self.call("b", "meetings", COMPLETE, address="a")
         self.time += 2
-        self.hand_in("d", "en")
-        self.call("b", "meetings", COMPLETE, address="d")
-        self.follow("b", "en")
+        if self.said("d brought it", True):
+            self.hand_in("d", "en")
+            self.call("b", "meetings", COMPLETE, address="d")
+            self.follow("b", "en")
+        else:
+            self.call("b", "meetings", COMPLETE, address="d")
+            self.follow("b")
+            self.time += 1
+            self.hand_in("b", "en")
         self.time += 2
         if early := self.said("revoked before the status", []):
             self.hand_in("b", *early)
@@ -40,6 +46,7 @@ class AllClear(unittest.TestCase):
             {"revoked after it": ["rc"]},
             {"revoked before the status": ["rd"], "revoked after it": ["rc"]},
             {"a was met": False},
+            {"d brought it": False},
             {"the refusal": stale("enrolled_since", key="A")},
             {"the refusal": stale("just_started")},
         ):
