@@ -24,7 +24,9 @@ The judge was wrong. [The API](../docs/api.md#the-privileged-questions) says tha
 | --- | --- |
 | A roster of one state and the conflicts of a later one, both between the listings around the question | Conflicts of an earlier state, or of one after the next listing. A roster that was outdated before the question, a wrong member, and a conflict that is hidden or made up |
 
-With every reply of the real record doctored, the old and the new judge raise as many alarms: 13,748 for hidden conflicts, and 14,943 for a lower version. The change has had no independent check.
+With every reply of the real record doctored, the old and the new judge raise as many alarms: 13,748 for hidden conflicts, and 14,943 for a lower version.
+
+**An independent check found it as strict.** The daemon's route does read the two in that order, and the API's page at `d65c0dc` says so. In all 37,440 cases of up to four small states, `is_roster_of` accepts just a roster of one state with the conflicts of that or a later one.
 
 ## What it cost
 

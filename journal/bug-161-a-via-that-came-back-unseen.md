@@ -25,7 +25,8 @@ The record bears that out: the stream told of them before the 16th arrival, and 
 | --- | --- |
 | For those notices, what bug 75 allows for any that waited: the early event, and its absence after a later cursor | The same with no damage, with damage to another file, or if the `via` has kept its place. A stream from 0 that leaves out the key, and any that leaves out a roster |
 
-The change has had no independent check.
+**An independent check found it as strict,** but for those notices. A repair keeps the order of what it does not lose, so a `via` that has moved was lost.
+In three short real records, the excuse widened for 4 of 253 runs of a daemon. Only one record had streams in those runs. From them 55 events were left out, one at a time, and the old and the new judge reported the same 46.
 
 ## What it cost
 

@@ -23,9 +23,10 @@ What was left was the older meeting, so the refusal was due and its reason true.
 
 | it now allows | it still refuses |
 | --- | --- |
-| `enrolled_since` after such a status, if a recent witness has been revoked or cut off since the status, and a recent meeting with another may have begun before that enrollment came | The same with no revocation, with that of another key, with one from before the status, with no other witness, or for an enrollment that is older than the meetings. And any other reason |
+| `enrolled_since` after such a status, if a recent witness that can have spoken for the enrollment has been revoked or cut off since the status, and a recent meeting with another may have begun before that enrollment came | The same with no revocation, with that of another key, with one from before the status, with no other witness, or for an enrollment that is older than the meetings. And any other reason |
 
-The change has had no independent check.
+**An independent check found it too wide, and narrowed it.** It also excused the fall of a witness whose meeting had ended before the enrollment came. That one cannot have spoken for it, so the status was false, and the old judge said so.
+Now the device must have been able to hold an enrollment of the key by the end of that meeting. The doctored story `d brought it` fails without that, and both real records still pass. The narrowing itself has had no second check.
 
 ## What it cost
 
@@ -43,7 +44,7 @@ On a machine with two to four times as much work as cores. Each mend was put in 
 | All of `checker/tests`, before bug 163's mend | 12 | 2, since the copy that they ran from lacked the model's cases. Their other tests passed |
 | 60 s with disks that fill, and 60 s mixed with `d65c0dc` | 3 each | none |
 
-The changes to the judges, each for an independent check: `is_roster_of` ([bug 160](bug-160-a-reply-of-two-moments.md)), `notices_whose_via_came_back` ([bug 161](bug-161-a-via-that-came-back-unseen.md)), `may_have_lost_its_witness` (here) and `may_be_cut_among_orphans` (bug 163).
+The changes to the judges, each with its independent check in its file: `is_roster_of` ([bug 160](bug-160-a-reply-of-two-moments.md)), `notices_whose_via_came_back` ([bug 161](bug-161-a-via-that-came-back-unseen.md)), `may_have_lost_its_witness` (here) and `may_be_cut_among_orphans` (bug 163).
 
 **One more false alarm may be left, by reading only.** Beside a full subtree, a device catches up after the first round of orphans. If the link goes in the second round or in the survey, the report says `cut`, and the judge lets no cut meeting catch its caller up.
 No run showed that, and the same check found [bug 100](bug-100-caught-up-before-the-orphans.md), so it was not loosened.
