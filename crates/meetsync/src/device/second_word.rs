@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::answers::{AnswerContext, Support};
 use super::{Device, Error, Staleness};
-use crate::fact::{Key, Role, Scope};
+use crate::fact::{Fact, Key, Role, Scope};
 use crate::meeting::{Agreement, Hearsay, Past};
 use crate::store::address::Tier;
 use crate::store::{EnrollmentFilter, Subtree};
@@ -175,9 +175,18 @@ impl Device {
     }
 
     /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling
-    /// this key again in a higher role.
+    /// this key again in a higher role. If a snapshot has brought a subkey's chain first, it is the one that was given.
     fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
-        match trust.view().first_subtree(&self.key())? {
+        let (view, given) = (trust.view(), self.given_chain());
+        let is_subkeys =
+            view.first_enrollment(&self.key())?.is_some_and(|link| link.enrollment().role == Role::Subkey);
+        let first = match given.first() {
+            Some(top) if is_subkeys => {
+                Some([top.author()].into_iter().chain(given.iter().filter_map(Fact::subject)).collect())
+            }
+            _ => view.first_subtree(&self.key())?,
+        };
+        match first {
             Some(first) if trust.is_live(&first)? => Ok(first),
             _ => Ok(trust.best_grant(&self.key())?.map(|grant| grant.subtree()).unwrap_or_default()),
         }

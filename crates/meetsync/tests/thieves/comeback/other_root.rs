@@ -97,6 +97,36 @@ fn a_snapshot_by_the_new_root_needs_the_operators_word_too() {
     assert_eq!(saved_root(), story.other_root.key());
 }
 
+/// The snapshot lacks the tablet's own enrollment, so the other is the first that it holds.
+#[test]
+fn a_phone_that_once_had_the_key_as_its_subkey_does_not_vouch_for_itself() {
+    let story = Story::new(false);
+    let phone = story.other_root.enroll("phone", Role::Device, "north");
+    let as_subkey = phone.enroll("tablet", Role::Subkey, "north").chain;
+    let (snapshot, platform) = (Arc::new(MemoryDisk::default()), story.net.platform());
+    story.witness(&roots()[2], &as_subkey).snapshot(&*snapshot).unwrap();
+    provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+    let device = Device::open(platform, story.tablet.identity(), settings()).unwrap();
+    meet(&story.net, &device, &story.witness(&phone, &[]));
+    assert_no_yes(&device, &phone);
+    meet(&story.net, &device, &story.witness(&roots()[0], &[]));
+    assert!([&phone, &roots()[0]].iter().all(|member| device.is_trusted(&member.key()).unwrap()));
+}
+
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 179.
+fn nor_does_an_admin_that_once_had_the_key_as_its_device() {
+    let story = Story::new(false);
+    let former = story.other_root.enroll("former", Role::Admin, "north");
+    let as_device = former.enroll("tablet", Role::Device, "north").chain;
+    let (snapshot, platform) = (Arc::new(MemoryDisk::default()), story.net.platform());
+    story.witness(&roots()[2], &as_device).snapshot(&*snapshot).unwrap();
+    provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+    let device = Device::open(platform, story.tablet.identity(), settings()).unwrap();
+    meet(&story.net, &device, &story.witness(&former, &[]));
+    assert_no_yes(&device, &former);
+}
+
 /// Its twin is a wiped tablet of that root, which never got a welcome.
 #[test]
 #[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
