@@ -29,3 +29,11 @@ An independent check read both, and found them as strict. `mend` demands the sam
 ## What it cost
 
 Nothing in the program.
+
+## Later seeds
+
+Of 25,200 more fresh seeds, a third with wide damage, three failed. 12,000 ran at or just before `bae37be`, and the others on the way to the fix of bug 179. Two are [bug 178](bug-178-an-orphan-made-midway.md) and [bug 179](bug-179-a-subkeys-chain-as-its-own.md).
+
+**Seed 175077173, with wide damage, still fails** `Lapse` at `cdeb40f`, and has no test. It shows a refusal, and no wrong answer.
+A provisioned device answered on a peer's word. That peer was then provisioned from the device's own snapshot, and said in their next meeting that it only repeats the device. The device refused again as `unconfirmed`.
+Probably the new agreement replaces the older one with that witness. That was not confirmed, and it is not settled whether the library or the simulator is wrong.
