@@ -8,7 +8,9 @@ use meetsync::fact::{Key, SecretKey, SignError, Signature, Signer};
 use meetsync::{AccessError, Denial, Error, Need, Outcome, Side};
 use meetsync_cli::api::{AccessQuery, Decision};
 use meetsync_tls::{Verifier, peer_key};
-use rustls::{CertificateError, ClientConfig, ClientConnection, ServerConfig, ServerConnection, Stream};
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, ServerConfig, ServerConnection, Stream, quic,
+};
 
 use crate::harness::{Daemon, Device};
 
@@ -244,4 +246,60 @@ fn a_handshake_of_another_configuration_does_not_take_the_place_of_a_held_one() 
     hear(&mut of_thief, sent).unwrap();
     revoked.set(signer(2).key()).unwrap();
     assert!(hear(&mut of_thief, held).is_err(), "the handshake was completed");
+}
+
+/// A thief holds its handshake across its revocation, while the same thread may serve another peer over QUIC.
+fn assert_the_held_handshake_fails(serves_quic: bool) {
+    #[allow(deprecated, reason = "it lacks post-quantum key exchange, which this does not test")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let signer = |seed| Arc::new(SecretKey::from_seed([seed; 32]));
+    let revoked = Arc::new(std::sync::OnceLock::new());
+    let seen = revoked.clone();
+    let verifier =
+        Verifier::new(move |key| if seen.get() == Some(&key) { Err(Denial::Revoked.into()) } else { Ok(()) });
+    let config = Arc::new(verifier.clone().server_config(signer(1), provider.clone()).unwrap());
+    let client_of = |peer| verifier.clone().client_config(signer(peer), provider.clone()).unwrap();
+    let name = || "depot".try_into().unwrap();
+
+    let mut in_pieces = client_of(2);
+    in_pieces.max_fragment_size = Some(32);
+    let mut thief = ClientConnection::new(in_pieces.into(), name()).unwrap();
+    let mut of_thief = ServerConnection::new(config.clone()).unwrap();
+    hear(&mut of_thief, &said(&mut thief)).unwrap();
+    hear(&mut thief, &said(&mut of_thief)).unwrap();
+    let thiefs = said(&mut thief);
+    let (first, rest) = thiefs.split_at(64);
+    hear(&mut of_thief, first).unwrap();
+
+    // To refuse QUIC would do too.
+    if serves_quic
+        && let Ok(server) = quic::ServerConnection::new(config, quic::Version::V1, vec![0])
+        && let Ok(client) =
+            quic::ClientConnection::new(client_of(3).into(), quic::Version::V1, name(), vec![0])
+    {
+        let mut ends = [quic::Connection::from(client), server.into()];
+        for turn in 0..12 {
+            let mut bytes = Vec::new();
+            ends[turn % 2].write_hs(&mut bytes);
+            #[allow(deprecated, reason = "both ends are honest about their spaces")]
+            ends[1 - turn % 2].read_hs(&bytes).unwrap();
+        }
+        assert!(!ends[1].is_handshaking());
+    }
+
+    let (sent, held) = rest.split_at(rest.len() - 1);
+    hear(&mut of_thief, sent).unwrap();
+    revoked.set(signer(2).key()).unwrap();
+    assert!(hear(&mut of_thief, held).is_err(), "the handshake was completed");
+}
+
+#[test]
+#[should_panic(expected = "the handshake was completed")] // Known issue: bug 203.
+fn a_handshake_over_quic_does_not_take_the_place_of_the_thiefs_question() {
+    assert_the_held_handshake_fails(true);
+}
+
+#[test]
+fn control_with_no_handshake_over_quic() {
+    assert_the_held_handshake_fails(false);
 }

@@ -139,6 +139,38 @@ class EarlierKeys(ProcessTest):
         self.assertEqual(self.sol.standing(self.old), "trusted")
         self.assert_revoked(self.old)
 
+    def two_moved_tablets(self):
+        """The old key of each, by its new one."""
+        tablets = [self.tablet, self.alma.sponsor("second")]
+        self.gather(*tablets)
+        old_keys = [tablet.key for tablet in tablets]
+        for tablet in tablets:
+            enroll(self.sol, ask(tablet, self.sol))
+        self.gather()
+        return dict(zip([tablet.key for tablet in tablets], old_keys))
+
+    def make_a_request_unreadable(self):
+        """The first that the daemon comes to, at least where a file keeps its place in the folder's list."""
+        kept = next(self.sol.dir.glob("before-*"))
+        kept.write_bytes(bytes(1 << 20))
+        return kept.name.removeprefix("before-")
+
+    def test_an_unreadable_request_holds_up_no_other_device(self):
+        old_keys = self.two_moved_tablets()
+        for new in old_keys:
+            self.root.ok("revoke", new, "--yes")
+        del old_keys[self.make_a_request_unreadable()]
+        self.sol.serve()
+        self.assert_revoked(*old_keys.values())
+
+    def test_nor_keeps_anothers_earlier_key_out_of_a_bundle(self):
+        old_keys = self.two_moved_tablets()
+        for new in old_keys:
+            self.sol.ok("revoke", new, "--yes")
+        options = [word for new in old_keys for word in ("--key", new)]
+        del old_keys[self.make_a_request_unreadable()]
+        self.assertIn(*old_keys.values(), self.sol.ok("export", "--urgent", *options)["revoked"])
+
     @known_issue(28, "the old key is still trusted")
     def test_one_whose_sponsor_never_hears_of_the_theft(self):
         self.gather(self.tablet)

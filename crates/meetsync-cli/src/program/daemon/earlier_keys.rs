@@ -65,9 +65,13 @@ pub fn end_those_of_revoked_keys(node: &Node, ending: &mut Ending) -> Result<(),
         if ending.done.contains(&key) || node.device.inspect()?.standing(&key)? != Standing::Revoked {
             continue;
         }
-        for revocation in
-            of(node, key)?.into_iter().filter(|old| !old.is_admin).filter_map(|old| old.entrusted)
-        {
+        // One device's unreadable request must not keep the others' keys alive.
+        let Ok(earlier) = of(node, key).inspect_err(|error| {
+            tracing::warn!(%error, "could not look for the earlier keys of {key:.8}, and will try again");
+        }) else {
+            continue;
+        };
+        for revocation in earlier.into_iter().filter(|old| !old.is_admin).filter_map(|old| old.entrusted) {
             if node.device.status()?.stale.is_some() {
                 return Ok(());
             }

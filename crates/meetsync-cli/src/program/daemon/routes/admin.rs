@@ -119,7 +119,10 @@ fn with_earlier_keys(
 ) -> Result<UrgentExport, FolderError> {
     let mut keys = export.revoked.clone();
     for key in &export.revoked {
-        keys.extend(earlier_keys::revoked_of(node, *key)?);
+        match earlier_keys::revoked_of(node, *key) {
+            Ok(earlier) => keys.extend(earlier),
+            Err(error) => tracing::warn!(%error, "could not look for the earlier keys of {key:.8}"),
+        }
     }
     if keys.len() == export.revoked.len() || export.left_out > 0 {
         return Ok(export.clone());
