@@ -33,4 +33,6 @@ What is left: more than four void requests, or a newcomer's more than one; a new
 
 Crafted requests broke it: [bug 156](bug-156-a-crafted-request.md). Reading found no way to have a key in use ended, since a device entrusts only keys that it has put aside. A folder that is copied to a tablet and then joins again does entrust the tablet's key, but it holds that secret too.
 
-`enroll-all` now keeps a newcomer's request as `enroll` does. It takes no rescues. `test_a_newcomer_whose_second_request_was_in_a_batch` failed before. That mend has had no independent check.
+`enroll-all` now keeps a newcomer's request as `enroll` does. It takes no rescues. `test_a_newcomer_whose_second_request_was_in_a_batch` failed before.
+
+A second check ran `enroll-all` dry, and then twice, and revoked the new key at a root. The earlier key stood until then, and was ended afterwards.

@@ -27,4 +27,6 @@ The removal is still lost if the admin never got it, or followed before the revo
 
 ## The independent check
 
-By reading only. It found nothing beyond the limits above.
+The first was by reading only. It found nothing beyond the limits above.
+
+A second check ran real daemons. The member stayed out when the leaver or another admin below her had dropped it, after a further roster, after a restart, and with a compaction before or after the copy. With no removal it stayed in. If the leaver's key lists it again after her own removal, the copy is signed, and her removal is lost as above.

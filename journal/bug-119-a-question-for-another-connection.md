@@ -24,4 +24,6 @@ Nothing.
 
 ## The independent check
 
-By reading only, and it found nothing. A verifier in an app's own configuration still asks at the peer's signature.
+The first was by reading only, and it found nothing. A verifier in an app's own configuration still asks at the peer's signature.
+
+A second check ran the crate with QUIC on the same thread, and broke it: [bug 203](bug-203-a-handshake-over-quic.md).

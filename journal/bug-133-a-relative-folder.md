@@ -24,4 +24,6 @@ Nothing. A folder must still not be renamed while its device runs.
 
 ## The independent check
 
-By reading only, and it found nothing.
+The first was by reading only, and it found nothing.
+
+A second check ran a daemon with a relative `--dir`, and found [bug 201](bug-201-a-removed-working-directory.md). It did not run the bindings.

@@ -24,4 +24,6 @@ After each start, up to 256 datagrams go in the first 256 turns, where they used
 
 ## The independent check
 
-By reading only, and it found nothing. The repeats of earlier sendings share those first turns, so the oldest of 256 can go later than turn 256.
+The first was by reading only, and it found nothing. The repeats of earlier sendings share those first turns, so the oldest of 256 can go later than turn 256.
+
+A second check restarted a daemon that held 65 revocations. All were sent within 68 datagrams, but a thief's went first: [bug 202](bug-202-a-flood-from-before-a-start.md).

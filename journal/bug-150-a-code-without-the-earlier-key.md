@@ -20,4 +20,8 @@ The daemon adds to every urgent export the revoked earlier keys of those in it. 
 
 ## What it cost
 
-About 110 bytes for each earlier key. Only the sponsor of the new key knows them, so a code that is made elsewhere lacks them. So does a paper, which is made before any theft, and a datagram, which has one key. The fix has had no independent check.
+About 110 bytes for each earlier key. Only the sponsor of the new key knows them, so a code that is made elsewhere lacks them. So does a paper, which is made before any theft, and a datagram, which has one key.
+
+## The independent check
+
+Real programs: with twelve moved tablets, a code that had room for eight revocations held both keys of the latest four, and counted the rest. A bundle still had the earlier key after its admin was revoked and compacted away. An unreadable request broke it: [bug 200](bug-200-one-unreadable-request.md).

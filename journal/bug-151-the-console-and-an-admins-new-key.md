@@ -20,4 +20,8 @@ The page gives that warning for a trusted admin who is no root, and offers the o
 
 ## What it cost
 
-The warning is shown for every such admin, since no fact links her keys. It leaves the choice to a person, and finds no new key that has another label. The fix has had no independent check.
+The warning is shown for every such admin, since no fact links her keys. It leaves the choice to a person, and finds no new key that has another label.
+
+## The independent check
+
+By reading only, and it found nothing.

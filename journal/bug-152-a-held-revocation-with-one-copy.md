@@ -20,4 +20,8 @@ Three tests of `ProvisionedWhileMoving` in `processes/test_earlier_keys.py`, whi
 
 ## What it cost
 
-Two small writes at such a start. The fix has had no independent check.
+Two small writes at such a start.
+
+## The independent check
+
+Real programs, with three more orders of lost folders, starts and a provision. The old key was revoked each time.

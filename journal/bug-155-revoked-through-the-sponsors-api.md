@@ -20,4 +20,10 @@ It also looks after it has revoked a key, and after every meeting. That is meant
 
 ## What it cost
 
-A look at each kept request after a meeting that brought nothing. The fix has had no independent check.
+A look at each kept request after a meeting that brought nothing.
+
+## The independent check
+
+Real daemons ended the old key when the sponsor was full, was wiped, was killed before it could, or was meeting meanwhile. One unreadable request broke it: [bug 200](bug-200-one-unreadable-request.md).
+
+Two limits were seen. A stale sponsor waits for a meeting, so a bundle that is made before that lacks the old key and does not say so; `revoke` does not wait. And a sponsor that hears of its own revocation in the same meeting ends nothing, as a lost one in bug 28.

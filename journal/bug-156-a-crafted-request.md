@@ -26,4 +26,8 @@ The sponsor takes one old key and four others, each with the proof of a key that
 
 ## What it cost
 
-Nothing. The maker of a request can always leave its old key out of it. The fix has had no independent check.
+Nothing. The maker of a request can always leave its old key out of it.
+
+## The independent check
+
+No further request was crafted. Reading found no other way to pad one. The stop at the first error was still there: [bug 200](bug-200-one-unreadable-request.md).

@@ -20,4 +20,10 @@ Once a device knows of any revocation, every unknown asker needs `--even-if unkn
 
 ## What it cost
 
-Such a guardian needs that option, or a meeting first. The fix has had no independent check.
+Such a guardian needs that option, or a meeting first.
+
+## The independent check
+
+Real programs: an unknown guardian's petition needed no option while nothing was revoked, needed it afterwards, and needed none after a meeting.
+
+`check_petition` was read. It compares both ways, and now demands more refusals, so it is as strict. But its fixture holds revocations, so the fuzzer never reaches the exception for unknown askers.

@@ -20,4 +20,8 @@ It is written beside the second copy too, with the network's id, and a start joi
 
 ## What it cost
 
-One more small write when the list changes. A wiped device now goes on refusing for up to a period. If both files are lost, the device is behind until it meets a holder. The fix has had no independent check.
+One more small write when the list changes. A wiped device now goes on refusing for up to a period. If both files are lost, the device is behind until it meets a holder.
+
+## The independent check
+
+Real programs still refused as `fact_awaited` after the loss of the second copy, of each list or folder in turn with a start between, and after a provision from a device that had not heard.

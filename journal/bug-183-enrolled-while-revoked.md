@@ -20,4 +20,8 @@ An enrollment, a batch and a raise are stored only if their chain is live under 
 
 ## What it cost
 
-One look at the chain for each enrollment. The fix has had no independent check.
+One look at the chain for each enrollment.
+
+## The independent check
+
+With a real, paused ssh-agent, the signer's sponsor was revoked during `enroll`, `enroll-all` and `allowance raise`. Each was refused.

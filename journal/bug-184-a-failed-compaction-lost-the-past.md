@@ -20,4 +20,8 @@ The repair of a store that has halted in this way first writes the old manifest,
 
 ## What it cost
 
-Nothing. A repair for other damage that finds a compaction's leftover log still gives up the caught-up state. The fix has had no independent check.
+Nothing. A repair for other damage that finds a compaction's leftover log still gives up the caught-up state.
+
+## The independent check
+
+A real daemon's renames failed from each of the first four on, with a `revoke` meanwhile, and with and without a kill. It was caught up each time, kept every revocation that it had confirmed, and passed `audit`.

@@ -20,4 +20,8 @@ Such a timer goes on once the key has one. It keeps its interval, so a thief can
 
 ## What it cost
 
-One lookup in each turn for each timer that waits, 256 at most. The datagram names the enrollment that the revocation rests on, so a hearer that never held that one still needs a meeting. The fix has had no independent check.
+One lookup in each turn for each timer that waits, 256 at most. The datagram names the enrollment that the revocation rests on, so a hearer that never held that one still needs a meeting.
+
+## The independent check
+
+By reading, and by running its test. It found nothing.

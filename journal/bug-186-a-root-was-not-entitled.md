@@ -20,4 +20,8 @@ It is `unknown_key` whenever no enrollment is held. That error says so, and name
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## The independent check
+
+By reading, and by running its test. It found nothing.

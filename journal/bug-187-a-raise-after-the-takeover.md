@@ -20,4 +20,8 @@ A key whose allowance no surviving chain gives it is listed as yet to be accepte
 
 ## What it cost
 
-The preview of `revoke` still does not mention allowances. The fix has had no independent check.
+The preview of `revoke` still does not mention allowances.
+
+## The independent check
+
+Real daemons: two raises in turn, one of 1 MB, one below what the successor had given, one further down, and one of a key with an ordinary second sponsor. The status was right each time, and each cure completed the handover.

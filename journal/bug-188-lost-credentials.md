@@ -20,4 +20,8 @@ If there is a store, the error says what is missing, and to put a copy back or `
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## The independent check
+
+A real tablet and an admin followed the advice, and were trusted and caught up.

@@ -20,4 +20,8 @@ It has its own, which says to start the daemon with this release. The code is st
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## The independent check
+
+Against a real daemon of `d65c0dc`, `roster sign` gave the new message, and its cure worked.
