@@ -44,7 +44,7 @@ def check(history, findings):
 def check_recruit(history, findings, run):
     """A device with a fresh key is confirmed exactly when it has caught up, which one complete meeting with a witness does."""
     for meeting in (call for call in run.all_calls if call.op == "recruit calls" and call.body):
-        may_catch_up = meeting.body["outcome"] in ("complete", "partial")
+        may_catch_up = meeting.body["outcome"] in ("complete", "partial") or has_witness_fallen_midway(history, run, meeting)
         may_catch_up &= any(peer.readiness.confirmed <= meeting.end + history.skew for peer in history.far_ends(meeting))
         must_catch_up = meeting.body["outcome"] == "complete" and certain_witness(history, meeting)
         findings.count("fresh keys that one meeting had to confirm", bool(must_catch_up))
@@ -59,6 +59,17 @@ def check_recruit(history, findings, run):
                     call.staleness["branch"] in lineage(history.catalog, history.keys[peer.device]) for peer in history.far_ends(meeting)
                 )
                 findings.require(is_about_witness or not must_catch_up and call.staleness["reason"] != "unconfirmed", FRESH_KEY, call, f"refused as {call.staleness}")
+
+
+def has_witness_fallen_midway(history, recruit, meeting):
+    """Its revocation makes the outcome `refused`, even if it comes after all else. The recruit can only have it from the witness itself."""
+    def has_fallen(peer):
+        key = history.keys[peer.device]
+        is_trusted = any(call.op == "trusted" and call.args["key"] == key and call.body and call.body["answer"] == "trusted" for call in recruit.all_calls)
+        before, after = peer.least_trust(meeting.start - history.skew), peer.most_trust(meeting.end + history.skew)
+        return after.finished(key) and not before.finished(key) and not is_trusted
+
+    return meeting.body["outcome"] == "refused" and bool(meeting.body.get("witnessed")) and any(map(has_fallen, history.far_ends(meeting)))
 
 
 def check_answers(history, findings, run):

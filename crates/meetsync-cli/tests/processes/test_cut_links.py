@@ -16,14 +16,16 @@ STEP = 64
 OPENING = 1024
 
 
-def relay(listener, address, budget):
-    """Passes on all that the caller sends, and the first `budget` bytes of the answer."""
+def relay(listener, address, budget, meanwhile):
+    """Passes on all that the caller sends, each time after `meanwhile`, and the first `budget` bytes of the answer."""
     host, port = address.split(":")
     with listener.accept()[0] as caller, socket.create_connection((host, int(port))) as called, contextlib.suppress(ConnectionError):
         while budget and (ready := select.select([caller, called], [], [], GIVE_UP_SECONDS)[0]):
             source, sink, most = (caller, called, 4096) if caller in ready else (called, caller, budget)
             if not (data := source.recv(most)):
                 break
+            if source is caller:
+                meanwhile()
             sink.sendall(data)
             budget -= len(data) if source is called else 0
         # A reset could take the last bytes with it.
@@ -32,31 +34,46 @@ def relay(listener, address, budget):
             pass
 
 
-class UnknownKey(ProcessTest):
+class CutLinks(ProcessTest):
     def setUp(self):
         super().setUp()
-        self.root = self.founder().serve()
+        self.numbers = itertools.count()
+
+    def found(self):
+        self.root = self.founder(f"root{next(self.numbers)}").serve()
+        self.admin = self.root.sponsor(f"admin{next(self.numbers)}", "--role", "admin").serve()
+
+    def add_orphan(self):
+        """The root gets the revocation of a key whose enrollment it has never seen."""
+        lost = self.admin.sponsor(f"lost{next(self.numbers)}")
+        *_, revocation = self.admin.api("POST", "/v1/revocations-for-later", {"key": lost.key})[1]["facts"]
+        self.assertEqual(self.root.api("POST", "/v1/facts", {"facts": [revocation]})[0], 200)
+
+    def outcome(self, caller, budget, meanwhile=lambda: None):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            link = threading.Thread(target=relay, args=(listener, self.root.address, budget, meanwhile), daemon=True)
+            link.start()
+            report = caller.api("POST", "/v1/meetings", {"address": f"127.0.0.1:{listener.getsockname()[1]}"})[1]
+        link.join(GIVE_UP_SECONDS)
+        return report["outcome"]
+
+
+class UnknownKey(CutLinks):
+    def setUp(self):
+        super().setUp()
+        self.found()
         self.tablet = self.root.sponsor("tablet")
         self.tablet.meet(self.root)
-        self.admin = self.root.sponsor("admin", "--role", "admin").serve()
-        self.numbers = itertools.count()
         self.stranger = self.root.request("stranger")[0].key
 
     def meet_and_ask(self, budget):
         """The tablet starts anew, and lacks one orphan. Gives the meeting's outcome, and whether the stranger is then denied."""
-        lost = self.admin.sponsor(f"lost{next(self.numbers)}")
-        *_, revocation = self.admin.api("POST", "/v1/revocations-for-later", {"key": lost.key})[1]["facts"]
-        self.assertEqual(self.root.api("POST", "/v1/facts", {"facts": [revocation]})[0], 200)
-        self.tablet.serve()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            link = threading.Thread(target=relay, args=(listener, self.root.address, budget), daemon=True)
-            link.start()
-            report = self.tablet.api("POST", "/v1/meetings", {"address": f"127.0.0.1:{listener.getsockname()[1]}"})[1]
+        self.add_orphan()
+        outcome = self.outcome(self.tablet.serve(), budget)
         is_denied = self.tablet.run("check", self.stranger).returncode == NO
         self.tablet.stop()
-        link.join(GIVE_UP_SECONDS)
         self.tablet.meet(self.root)
-        return report["outcome"], is_denied
+        return outcome, is_denied
 
     @known_issue(210, "denied after a cut meeting")
     def test_denied_only_after_a_complete_meeting(self):
@@ -70,6 +87,32 @@ class UnknownKey(ProcessTest):
 
     def test_control_a_whole_meeting_denies_it(self):
         self.assertEqual(self.meet_and_ask(1 << 16), ("complete", True))
+
+
+class SecondRound(CutLinks):
+    def meet_and_look(self, budget, meanwhile):
+        """A new device meets a root that has an orphan. Gives the meeting's outcome, and whether the device has caught up."""
+        self.found()
+        self.add_orphan()
+        recruit = self.root.sponsor(f"recruit{next(self.numbers)}").serve()
+        found = self.outcome(recruit, budget, meanwhile), recruit.api("GET", "/v1/status")[1]["caught_up"]
+        for device in self.root, self.admin, recruit:
+            device.stop()
+        return found
+
+    @known_issue(211, "caught up by a cut meeting")
+    def test_nobody_catches_up_before_it_has_ended(self):
+        # Each search closes in on the latest cut. The messages vary in length, so one might miss it.
+        for _ in range(5):
+            too_few, enough = OPENING, 8 * OPENING
+            while enough - too_few > STEP:
+                budget = (too_few + enough) // 2
+                outcome, is_caught_up = self.meet_and_look(budget, self.add_orphan)
+                self.assertTrue(outcome == "complete" or not is_caught_up, "caught up by a cut meeting")
+                too_few, enough = (too_few, budget) if outcome == "complete" else (budget, enough)
+
+    def test_control_a_whole_meeting_catches_it_up(self):
+        self.assertEqual(self.meet_and_look(1 << 16, lambda: None), ("complete", True))
 
 
 if __name__ == "__main__":

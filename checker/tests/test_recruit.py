@@ -1,0 +1,41 @@
+"""A new device can catch up, and hear in the same meeting that its witness has just been revoked. The outcome is then `refused`."""
+import unittest
+
+from ..judge.freshness import CATCH_UP
+from .limits import FIRST, Limits
+from .story import CUT
+from .test_witnesses import violations
+from .witnesses import TRUSTED, UNTRUSTED
+
+
+class WitnessFalls(Limits):
+    def chapters(self):
+        return (self.fall,)
+
+    def fall(self):
+        self.start("d", *FIRST, *self.said("it was revoked before", []))
+        self.link("d")
+        self.runs["n"] = len(self.events)
+        self.note("start", run=self.runs["n"], device=None)
+        self.status("n", 2, caught_up=False)
+        self.call("n", "recruit calls", {"outcome": "refused", "witnessed": True}, "the meeting", address="d")
+        self.follow("d", *self.said("it hears meanwhile", ["rd"]))
+        self.status("n", 8)
+        self.call("n", "trusted", UNTRUSTED, "the answer", key="D")
+
+
+class Recruit(unittest.TestCase):
+    def test_it_may_have_caught_up_before_its_witness_fell(self):
+        self.assertEqual(violations({}, WitnessFalls), {})
+
+    def test_only_if_the_meeting_counted_and_the_witness_fell_during_it_and_gets_no_yes(self):
+        for lies in (
+            {"the meeting": {"outcome": "refused"}},
+            {"the meeting": {**CUT, "witnessed": True}},
+            {"it hears meanwhile": []},
+            {"it hears meanwhile": ["rc"]},
+            {"it was revoked before": ["rd"], "it hears meanwhile": []},
+            {"the answer": TRUSTED},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(CATCH_UP, violations(lies, WitnessFalls))
