@@ -8,12 +8,16 @@ A root revoked five tablets, and then heard of 60 revocations by a stolen admin.
 
 ## Cause
 
-What is held at a start falls due one in a turn, by its place in `recently_revoked`. That list is fair only for the first few of a subtree, and the subtrees take turns only among those that are due.
+What is held at a start fell due one in a turn, by its place in `recently_revoked`. That list is fair only for the first few of a subtree, and the subtrees take turns only among those that are due.
 
-## Why it is open
+## Fix
 
-It is a delay of about 256 turns at most for each start, and was longer before bug 135 was fixed. The places could come from `recently_revoked_in_turns`, but that goes by arrival and not by date, and the places also set the repeats. There was no time to try that and have it checked.
+A start puts them in the order in which subtrees take turns at every level, with a key ahead of those below it. This fix has had no independent check.
 
 ## Test
 
-`test_a_flood_from_before_a_restart_…` in `processes/test_modem.py` is expected to fail, and its control passes.
+`test_a_flood_from_before_a_restart_…` in `processes/test_modem.py`, which was expected to fail, and is unchanged.
+
+## What it cost
+
+Nothing.

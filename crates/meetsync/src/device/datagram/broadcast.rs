@@ -11,7 +11,7 @@ use rand_core::{Rng, SeedableRng};
 use super::Heard;
 use crate::device::{Device, Error};
 use crate::fact::Key;
-use crate::store::{Subtree, View};
+use crate::store::{Subtree, View, in_fair_order};
 
 /// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
 /// came, and leaves the rest to meetings.
@@ -116,7 +116,15 @@ impl Broadcast {
     /// Now, and not at the first turn: a modem may come much later, and what is revoked until then is news.
     fn take_over_old_news(&mut self) -> Result<(), Error> {
         let view = self.device.trust()?.view().clone();
-        self.follow(&view, &view.recently_revoked()?, true)
+        let recent = view.recently_revoked()?;
+        let mut placed = Vec::new();
+        for key in &recent {
+            placed.push((*key, view.first_subtree(key)?.unwrap_or_default()));
+        }
+        // They fall due one by one, so this order must be as fair as `next_due` is.
+        placed.sort_by_key(|(key, chain)| chain.iter().any(|above| above != key && recent.contains(above)));
+        let in_turn = in_fair_order(placed, 1, |(_, chain)| (chain, 1));
+        self.follow(&view, &in_turn.into_iter().map(|(key, _)| key).collect_vec(), true)
     }
 
     /// Starts a timer for each key that is new in `recent`, or has a new substitute, and drops those that have left.
@@ -126,7 +134,7 @@ impl Broadcast {
             if self.timers.get(key).is_some_and(|timer| timer.substitute == substitute) {
                 continue;
             }
-            // Nothing records which were sent before a restart. So each is sent once, the latest first, and the older
+            // Nothing records which were sent before a restart. So each is sent once, and the later
             // ones then go on with longer intervals.
             let place = if is_old { place } else { 0 };
             let (doublings, due) = (DOUBLINGS.min(place), self.turn + 1 + u64::from(place));
