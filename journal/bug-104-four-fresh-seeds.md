@@ -22,9 +22,11 @@ All four seeds failed before, and pass now. The last two have scripts in `found/
 | the simulator's `Lapse` | See above | It also excuses a refusal that names a key on the device's own chain as declined, if the device may have a mark |
 | the simulator's `CatchingUp` | See above | A witness is another word if any live chain of it avoids the key, as it already was for confirming |
 
-The last two changes have had no independent check.
+An independent check read the last two changes, and planted no bug against them. Each excuses more than before, and both follow the promises.
+`Lapse` already excused every other answer where there may be a mark, so only the no for a revoked or cut-off key is new. It does not check that the mark lies above the named key, or that this chain is live.
+`CatchingUp` asks for a live chain that avoids the first witness, so that one's thief cannot be the second.
 
-An independent check read both, and found them as strict. `mend` demands the same after its start, and its further call only lets a halted device die. `Freshness` still needs a confirmed device whose own key is the last that the peer named. That check narrowed it to a peer that is in doubt.
+Another read the first two, and found them as strict. `mend` demands the same after its start, and its further call only lets a halted device die. `Freshness` still needs a confirmed device whose own key is the last that the peer named. That check narrowed it to a peer that is in doubt.
 
 ## What it cost
 
@@ -34,6 +36,4 @@ Nothing in the program.
 
 Of 25,200 more fresh seeds, a third with wide damage, three failed. 12,000 ran at or just before `bae37be`, and the others on the way to the fix of bug 179. Two are [bug 178](bug-178-an-orphan-made-midway.md) and [bug 179](bug-179-a-subkeys-chain-as-its-own.md).
 
-**Seed 175077173, with wide damage, still fails** `Lapse` at `cdeb40f`, and has no test. It shows a refusal, and no wrong answer.
-A provisioned device answered on a peer's word. That peer was then provisioned from the device's own snapshot, and said in their next meeting that it only repeats the device. The device refused again as `unconfirmed`.
-Probably the new agreement replaces the older one with that witness. That was not confirmed, and it is not settled whether the library or the simulator is wrong.
+The third, 175077173 with wide damage, is [bug 215](bug-215-a-second-word-was-replaced.md).

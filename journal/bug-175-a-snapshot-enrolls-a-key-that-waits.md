@@ -20,4 +20,8 @@ A provision hands the list to the new store (`carry_over_unpaid`). That, each st
 
 ## What it cost
 
-Up to 256 keys are looked up at a start. The fix has had no independent check, and no test has a full disk at that moment.
+Up to 256 keys are looked up at a start. No test has a full disk at that moment.
+
+## An independent check
+
+Real daemons said no in seven further cases: the store or its second copy lost before the provision, each lost in turn, the store lost between two provisions, two provisions, a compaction before and after, and a spoilt list.

@@ -20,4 +20,4 @@ They are now the first two for each of its teams (`Samples::unsought`). Eight ar
 
 ## What it cost
 
-Up to about a thousand more searches of the index for a subtree that is left out. The fix has had no independent check.
+Up to about a thousand more searches of the index for a subtree that is left out. An independent check only read the fix, and found nothing.

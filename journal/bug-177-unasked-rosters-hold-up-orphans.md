@@ -20,10 +20,10 @@ They are queued only once the orphans have crossed (`Exchange::send_facts`).
 
 ## What it cost
 
-A meeting that leaves a subtree out ends one or two round trips later, and one that is cut early is likelier to lack those rosters. The fix has had no independent check.
+A meeting that leaves a subtree out ends one or two round trips later, and one that is cut early is likelier to lack those rosters. An independent check only read the fix, for a meeting in which the rosters and the orphans wait for each other, and found none.
 
 ## What is left
 
 A thief can still make the end of each such meeting long: 64 KiB each way for each full subtree, which was 14 s at 80 kbit/s. An honest roster costs about 200 bytes if the peer holds the one before.
 Rosters that the peer lacks, and that the meeting finds, still go before the orphans: with a thief's large facts in both directions an orphan took 7 s at that speed.
-A meeting that ends while the leader is still asking can be called partial though no orphan has crossed. Nobody catches up by it.
+A meeting that ends while the leader is still asking can be called partial though no orphan has crossed. Nobody catches up by it. That is [bug 216](bug-216-partial-before-the-orphans.md).

@@ -21,8 +21,10 @@ The leader begins a second round too if all is agreed, the fingerprints of the r
 
 ## What it cost
 
-One more round in such a meeting. A first version began one wherever a bound kept an orphan back, which `no_piece_of_a_revoked_keys_flood_…` showed to cost too much. No message has changed. The fix has had no independent check.
+One more round in such a meeting. A first version began one wherever a bound kept an orphan back, which `no_piece_of_a_revoked_keys_flood_…` showed to cost too much. No message has changed.
+
+An independent check let the sponsor fall at each flight, in the library, with 1 or 200 other orphans on either side. Every whole meeting brought the revocation.
 
 ## What is left
 
-By reading: the follower can take the meeting for complete if the link goes just between the two rounds, and a sponsor that falls during the second round brings no third. The next meeting with a holder brings the revocation.
+The follower can take the meeting for complete if the link goes just between the two rounds ([bug 217](bug-217-cut-between-two-rounds.md)). By reading, a sponsor that falls during the second round brings no third. The next meeting with a holder brings the revocation.

@@ -20,7 +20,7 @@ If the first is a subkey's, the chain that it was opened with counts (`own_chain
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing. An independent check only read the fix. The given chain is what a wiped device goes by too. A device that is opened with no chain still takes the subkey's.
 
 ## What is left
 

@@ -201,7 +201,7 @@ fn shared_part<'a>(keys: &'a [Key], witness: &[Key]) -> &'a [Key] {
 
 impl Agreement {
     /// The keys whose thief could be the source of all that the witness has said: those that it repeats, and its chain.
-    fn sources(&self) -> impl Iterator<Item = &Key> {
+    pub(super) fn sources(&self) -> impl Iterator<Item = &Key> {
         let repeated = self.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
         repeated.flat_map(|hearsay| hearsay.keys.iter()).chain(self.witness.iter())
     }

@@ -1,6 +1,6 @@
-//! A revocation becomes an orphan while it crosses.
+//! A revocation becomes an orphan while it crosses, or the link goes before an orphan has crossed.
 
-use itertools::iproduct;
+use itertools::{Itertools, iproduct};
 use meetsync::Outcome;
 use meetsync::fact::Role;
 use meetsync_testkit::Network;
@@ -32,4 +32,52 @@ fn a_complete_meeting_brings_one_whose_sponsor_fell_at_any_moment() {
             assert!(is_revoked(&taker, &stolen), "left behind at flight {flight}, with {enrolled_at}");
         }
     });
+}
+
+/// The holder's other orphans make the first round outlast all else. The link goes as soon as a side is complete.
+#[test]
+#[should_panic(expected = "a complete meeting has left it behind")] // Known issue: bug 217.
+fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {
+    let net = Network::new();
+    let (admin, other) = (&net.teams[0][0], &net.teams[5][0]);
+    let stolen = net.enroll(admin, Role::Device);
+    let others = (0..200).map(|_| net.revoke(other, &net.enroll(other, Role::Device)));
+    let history = [net.revoke(admin, &stolen)].into_iter().chain(others).collect_vec();
+    for flight in 0..12 {
+        let holder = device(&net, &net.teams[20][4], &history);
+        let taker = device(&net, &net.teams[21][4], &[stolen.enrollment()]);
+        let (mut flights, mut is_cut) = (0.., false);
+        let reports = meet_through(&taker, &holder, |to, bytes| {
+            if flights.next() == Some(flight) {
+                give(&taker, &[net.depose(0)]);
+            }
+            for piece in bytes.chunks(4) {
+                if !is_cut {
+                    to.receive(piece);
+                    is_cut = to.report().outcome == Outcome::Complete;
+                }
+            }
+        });
+        let is_complete = reports.iter().any(|report| report.outcome == Outcome::Complete);
+        assert!(!is_complete || is_revoked(&taker, &stolen), "a complete meeting has left it behind");
+    }
+}
+
+/// The link goes while another team's backlog crosses.
+#[test]
+#[should_panic(expected = "a partial meeting has left it behind")] // Known issue: bug 216.
+fn a_partial_meeting_brings_an_orphan_from_outside_the_subtrees_that_it_names() {
+    let net = Network::new();
+    let (admin, busy) = (&net.teams[0][0], &net.teams[9][0]);
+    let stolen = net.enroll(admin, Role::Device);
+    let backlog = (0..600).map(|_| net.enroll(busy, Role::Device).enrollment());
+    let holder = device(&net, &net.teams[20][4], &backlog.chain([net.revoke(admin, &stolen)]).collect_vec());
+    let (taker, mut budget) = (device(&net, &net.teams[21][4], &[]), 50_000);
+    let [report, _] = meet_through(&taker, &holder, |to, bytes| {
+        let passed = bytes.len().min(budget);
+        budget -= passed;
+        to.receive(&bytes[..passed]);
+    });
+    let is_promised = report.outcome == Outcome::Partial && report.unsettled == [busy.key()];
+    assert!(!is_promised || is_revoked(&taker, &stolen), "a partial meeting has left it behind");
 }

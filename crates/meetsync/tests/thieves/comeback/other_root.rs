@@ -155,3 +155,22 @@ fn and_so_does_one_from_an_image() {
     meet(&story.net, &restored, &story.witness(&story.other_root, &story.news));
     assert_no_yes(&restored, &story.other_root);
 }
+
+/// The witness only repeats the signer by then, but its earlier word was its own.
+#[test]
+fn a_second_word_stands_when_its_witness_is_later_provisioned_from_the_same_snapshot() {
+    let story = Story::new(false);
+    let [signer, peer] = ["signer", "peer"].map(|name| story.other_root.enroll(name, Role::Admin, "south"));
+    let snapshot = Arc::new(MemoryDisk::default());
+    story.witness(&signer, &[]).snapshot(&*snapshot).unwrap();
+    let provisioned = |member: &Member| {
+        let platform = story.net.platform();
+        provision(&platform, snapshot.clone(), Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
+        Device::open(platform, member.identity(), settings()).unwrap()
+    };
+    let device = provisioned(&story.other_root.enroll("tablet", Role::Device, "north"));
+    for witness in [story.witness(&peer, &signer.chain), provisioned(&peer)] {
+        meet(&story.net, &device, &witness);
+        assert!(device.is_trusted(&signer.key()).expect("an answer has lapsed"));
+    }
+}
