@@ -16,10 +16,12 @@ A start looks for them in any store that has ever had a pending fact. That note 
 
 ## Test
 
-`the_rest_comes_although_the_marker_is_lost`, in `processes/test_releasing.py` and, with the note, in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix. Nobody else has attacked it.
+`the_rest_comes_although_the_marker_is_lost`, in `processes/test_releasing.py` and, with the note, in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix.
+
+An independent check added a second fault at that start, with real daemons. A disk that was down to its reserve did no harm. One that took no write did: [bug 205](bug-205-a-failed-release-without-its-marker.md).
 
 ## What it cost
 
 Such a start reads the facts that were once pending, unless the note says that a long search has left nothing. Without its marker, a release is finished before the device starts.
 
-**Left, by reading, with no test:** if the marker is replaced by that of an earlier release in the same store, the pass goes on from the wrong place.
+**Left, as [bug 206](bug-206-an-outdated-marker.md):** if the marker is replaced by that of an earlier release in the same store, the pass goes on from the wrong place.

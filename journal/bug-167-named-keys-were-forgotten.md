@@ -19,7 +19,9 @@ The mark says of each key whether its revocation was declined, and maintenance l
 
 ## Test
 
-`and_one_that_it_cannot`, with its control, and `a_thiefs_junk_in_two_runs_marks_only_its_own_subtree` in `thieves/spare_syncs.rs`. Both were seen to fail without the fix. Nobody else has attacked it.
+`and_one_that_it_cannot`, with its control, and `a_thiefs_junk_in_two_runs_marks_only_its_own_subtree` in `thieves/spare_syncs.rs`. Both were seen to fail without the fix.
+
+An independent check staged up to three such runs and then the loss of either file, on the library only, and found no fault (`and_further_such_runs_and_the_loss_of_either_file`).
 
 ## What it cost
 

@@ -16,10 +16,10 @@ The changes that the twin has not taken are kept in memory. They are tried again
 
 ## Test
 
-`test_a_lost_file_after_a_write_to_its_twin_has_failed` in `processes/test_spare.py`, which was seen to fail without the fix. Nobody else has attacked it.
+`test_a_lost_file_after_a_write_to_its_twin_has_failed` in `processes/test_spare.py`, which was seen to fail without the fix. An independent check read the fix, reran that test, and staged the two cases below with the real program.
 
 ## What it cost
 
 A device whose twin keeps failing wakes every ten seconds.
 
-**Left, by reading, with no test:** while the twin is behind, an old entry there hides damage to the same slot of the other file. A sector of either file that cannot be read stops all answers, until that file is removed.
+**Left, as bugs [208](bug-208-a-twin-hides-damage.md) and [209](bug-209-a-bad-sector-of-the-spare.md):** while the twin is behind, an old entry there hides damage to the same slot of the other file. A sector of either file that cannot be read stops all answers, until that file is removed.

@@ -28,3 +28,6 @@ Narrow merges write some entries once more. A single merge still begins again at
 ## The independent check
 
 It read the fix and found no fault. It ran only the tests above, and the merges in the stories of [bug 55](bug-55-a-repair-starts-over.md#the-independent-check).
+
+A second check gave a real daemon 60,000 enrollments in 60 runs, on a file system with 1.5 MB free above the reserve. Each run was killed within 60 ms of its acknowledgement, and in every third the disk was first filled to the last byte.
+No acknowledged fact was lost, the audit was sound, and there were at most 12 tables. Their number still grows slowly there, by one for about 6,000 facts, since no table can outgrow the free room.

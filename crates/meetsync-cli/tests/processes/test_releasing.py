@@ -1,5 +1,6 @@
 """A daemon whose disk fails while it puts thousands of pending facts in force."""
 
+import resource
 import unittest
 
 from support import YES, ProcessTest, comes_to_hold
@@ -97,6 +98,26 @@ class HalfReleased(ProcessTest):
         self.tablet.serve().meet(self.peer)
         self.assertEqual(self.tablet.run("check", self.root.key).returncode, YES)
         self.assertEqual(self.denied_by(self.tablet), 0)
+
+    def test_nothing_is_denied_if_the_log_takes_no_write_at_that_start(self):
+        self.set_up()
+        self.tablet.stop()
+        self.obstacle.rmdir()
+        (self.tablet.dir / "store/releasing").unlink(missing_ok=True)
+        self.peer.stop()
+        self.peer.serve()
+        unlimited = resource.getrlimit(resource.RLIMIT_FSIZE)
+        below_the_log = (600_000, unlimited[1])
+        # Python ignores the signal for a file that is too large, and so the write only fails.
+        self.tablet.serve(log="off", restore_signals=False, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, below_the_log))
+        self.tablet.run("meet", self.peer.address)
+        self.assertEqual((self.denied_by(self.tablet), self.denied_by(self.peer)), (0, 0))
+
+        resource.prlimit(self.tablet.daemon.pid, resource.RLIMIT_FSIZE, unlimited)
+        self.assertEqual(set(self.facts) - set(exported(self.tablet)), set())
+        self.tablet.meet(self.peer)
+        self.assertEqual(self.peer.run("check", self.keys[0]).returncode, YES)
+        self.assertEqual((self.denied_by(self.tablet), self.denied_by(self.peer)), (0, 0))
 
 
 if __name__ == "__main__":

@@ -31,7 +31,8 @@ struct Marker {
 }
 
 pub(super) struct Releasing {
-    /// How many commits were cut short, and how many of those are made up for. Both change under the commit lock.
+    /// How many commits were cut short, and how many of those are made up for. Both change under the commit lock,
+    /// but for a release that fails, which counts as cut short and commits nothing.
     cut_short: AtomicU64,
     finished: AtomicU64,
     /// As it is on disk. It too changes under the commit lock.
@@ -160,7 +161,12 @@ impl Ledger {
             return Err(StoreError::Full);
         }
         commit_builder.is_cut_short |= has_released && next.is_some() && !self.is_releasing();
-        commit_builder.commit().map(|()| next)
+        let committed = commit_builder.commit();
+        if committed.is_err() && has_released && !self.is_releasing() {
+            // No marker has told of these facts, but the answers must wait for them all the same.
+            self.releasing.cut_short.fetch_add(1, Ordering::SeqCst);
+        }
+        committed.map(|()| next)
     }
 
     /// Goes on with a release that has failed or is half done, and returns whether there was one.

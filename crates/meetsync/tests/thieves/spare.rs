@@ -284,6 +284,72 @@ fn so_does_one_in_the_only_file() {
     assert!(!scene.start().status().unwrap().caught_up);
 }
 
+/// The twin has missed all writes since an earlier revocation waited in the same slot, or since before that.
+fn assert_damage_shows_beside_a_twin_that_is_behind(holds_earlier: bool) {
+    let scene = Tablet::new();
+    let (net, tablet, revocation) = (&scene.net, scene.set_up(&[]), scene.revocation());
+    let twin = || scene.copy.image().pop_last().unwrap();
+    let empty = twin();
+    scene.store.fill_up();
+    assert_eq!(tablet.add_facts(&[net.depose(2)]).unwrap(), [Intake::Refused(Refusal::DiskFull)]);
+    let (twin, behind) = if holds_earlier { twin() } else { empty };
+    scene.store.make_room();
+    maintain(&tablet);
+    scene.store.fail_writes_after(0, ErrorKind::Other);
+    tablet.add_facts(&revocation).unwrap_err();
+    drop(tablet);
+    scene.copy.corrupt(&twin, |bytes| bytes.clone_from(&behind));
+    scene.copy.corrupt(twin.strip_suffix("-twin").unwrap(), |bytes| {
+        let at = bytes.windows(64).position(|window| window == revocation[0].signature().0).unwrap();
+        bytes[at] ^= 1;
+    });
+    scene.store.stop_failing();
+    assert!(!scene.start().status().unwrap().caught_up, "it notices no loss");
+}
+
+#[test]
+fn control_so_does_one_whose_twin_is_behind_and_empty() {
+    assert_damage_shows_beside_a_twin_that_is_behind(false);
+}
+
+#[test]
+#[should_panic(expected = "it notices no loss")] // Known issue: bug 208.
+fn and_one_whose_twin_still_holds_an_earlier_revocation() {
+    assert_damage_shows_beside_a_twin_that_is_behind(true);
+}
+
+fn assert_it_answers_despite_a_bad_sector(name_ends: &str, is_removed: bool) {
+    let scene = Tablet::new();
+    drop(scene.set_up(&[]));
+    let name = scene.copy.image().pop_last().unwrap().0.replace("-twin", name_ends);
+    scene.copy.spoil(&name, 0);
+    if is_removed {
+        scene.copy.remove(&name).unwrap();
+        scene.copy.stop_failing();
+    }
+    let tablet = scene.start();
+    (0..10).for_each(|_| drop(tablet.maintain()));
+    meet(&device(&scene.net, &scene.net.teams[22][4], &[]), &tablet);
+    assert!(says_yes(&tablet, &scene.net.teams[5][3]), "it answers nothing");
+}
+
+#[test]
+fn control_removing_a_file_of_the_spare_cures_its_bad_sector() {
+    ["", "-twin"].into_iter().for_each(|name_ends| assert_it_answers_despite_a_bad_sector(name_ends, true));
+}
+
+#[test]
+#[should_panic(expected = "it answers nothing")] // Known issue: bug 209.
+fn a_bad_sector_of_the_spare_stops_no_answer() {
+    assert_it_answers_despite_a_bad_sector("", false);
+}
+
+#[test]
+#[should_panic(expected = "it answers nothing")] // Known issue: bug 209.
+fn a_bad_sector_of_the_spares_twin_stops_no_answer() {
+    assert_it_answers_despite_a_bad_sector("-twin", false);
+}
+
 /// The copy is read and written a megabyte at a time.
 #[test]
 fn thousands_of_subkeys_revocations_that_a_store_held_before_it_had_a_copy_outlast_wipes() {

@@ -181,3 +181,30 @@ fn a_thiefs_junk_in_two_runs_marks_only_its_own_subtree() {
     assert!(keys[..50].iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
     assert!(says_yes(&tablet, &net.teams[5][3]));
 }
+
+#[test]
+fn and_further_such_runs_and_the_loss_of_either_file() {
+    for (runs, lost) in itertools::iproduct!(1..4, ["-twin", ""]) {
+        let scene = Tablet::new();
+        let (net, (keys, enrollments, revocations)) = (&scene.net, scene.junk());
+        drop(scene.set_up(&enrollments[..90]));
+        let is_failing = Arc::new(AtomicBool::new(true));
+        for junk in revocations.chunks(30).take(runs) {
+            let copy =
+                Failing { inner: scene.copy.clone(), is_failing: is_failing.clone(), loses_writes: true };
+            let tablet = scene.start_on(Arc::new(scene.store.clone()), Arc::new(copy));
+            scene.store.fill_up();
+            tablet.add_facts(junk).ok();
+            drop(tablet);
+            scene.store.make_room();
+        }
+        drop(scene.start());
+        let name = scene.copy.image().pop_last().unwrap().0.replace("-twin", lost);
+        scene.copy.remove(&name).unwrap();
+        let tablet = scene.start();
+        maintain(&tablet);
+        meet_witnesses(&scene, &tablet, &enrollments[..90]);
+        assert!(keys[..30 * runs].iter().all(|key| !says_yes(&tablet, key)), "a yes after {runs} runs");
+        assert!(says_yes(&tablet, &net.teams[5][3]), "no answer after {runs} runs");
+    }
+}

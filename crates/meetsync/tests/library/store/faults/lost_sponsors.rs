@@ -1,14 +1,16 @@
 //! One flipped bit in a coordinator's enrollment makes all below it wait, until that enrollment comes back.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
-use meetsync::{Device, DiskError, Error, Provenance, Settings, provision};
+use meetsync::{Device, DiskError, Error, Platform, Provenance, Settings, provision};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, maintain};
 use meetsync_testkit::{FaultyDisk, Member, Network};
+use parking_lot::Mutex;
 
 use super::support::{BEYOND_CORRECTION, Tablet, dock, find};
 
@@ -124,6 +126,65 @@ fn the_rest_comes_although_the_marker_is_lost() {
         tablet = tablet.restart();
         assert_eq!(count_held(&tablet.device, &rosters), rosters.len());
     }
+}
+
+#[test]
+fn and_although_the_disk_fails_at_any_write_of_that_start() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let rosters = half_release(&tablet);
+    tablet.store.remove("releasing").unwrap();
+    for (error, step) in itertools::iproduct!([ErrorKind::Other, ErrorKind::StorageFull], 0..12) {
+        let [store, copy] = [&tablet.store, &tablet.copy].map(|disk| FaultyDisk::holding(disk.image()));
+        store.fail_writes_after(step, error);
+        let platform =
+            Platform { disk: Arc::new(store.clone()), second_disk: Some(Arc::new(copy)), ..net.platform() };
+        let Ok(device) = Device::open(platform, tablet.owner.identity(), Settings::default()) else {
+            continue;
+        };
+        store.stop_failing();
+        drop(device.is_trusted(&net.root.key()));
+        assert_eq!(count_held(&device, &rosters), rosters.len(), "{error:?} at write {step}");
+    }
+}
+
+/// A release stops halfway. Its marker is then replaced by that of an earlier one, which had got further in the index.
+fn assert_the_rest_comes(is_replaced: bool) {
+    let net = Network::new();
+    let mut admins = [(); 2].map(|()| net.enroll(&net.root, Role::Admin));
+    admins.sort_by_key(|admin| std::cmp::Reverse(admin.enrollment().id()));
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let earlier = Arc::new(Mutex::new(None));
+    for admin in &admins {
+        let members: Vec<Member> = (0..600).map(|_| net.enroll(admin, Role::Subkey)).collect();
+        let rosters: Vec<Fact> = (1..=120).map(|version| net.roster(admin, version, &members)).collect();
+        let outdated = earlier.lock().take();
+        tablet.device.add_facts(&rosters).unwrap();
+        tablet.take_from_peer(&[admin.enrollment()]);
+        let mut image = tablet.store.image();
+        image.extend(outdated.filter(|_| is_replaced));
+        tablet.store.restore(image);
+        tablet = tablet.restart();
+        let (store, latest) = (tablet.store.clone(), earlier.clone());
+        tablet.device.on_change(move || {
+            if let Some(marker) = store.image().remove_entry("releasing") {
+                *latest.lock() = Some(marker);
+            }
+        });
+        drop(tablet.device.is_trusted(&admin.key()));
+        assert_eq!(count_held(&tablet.device, &rosters), rosters.len(), "some stay pending");
+    }
+}
+
+#[test]
+fn control_the_rest_comes_with_its_own_marker() {
+    assert_the_rest_comes(false);
+}
+
+#[test]
+#[should_panic(expected = "some stay pending")] // Known issue: bug 206.
+fn and_with_the_marker_of_an_earlier_release() {
+    assert_the_rest_comes(true);
 }
 
 /// This store has caught up and was never repaired, so only the marker tells its next start of the work.

@@ -1,5 +1,6 @@
 //! Damage must not cost facts that no peer can bring back, unless it destroys their own bytes.
 
+use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Settings, WhenStale};
@@ -375,6 +376,44 @@ fn nor_if_a_roster_lists_only_some_of_the_lost_keys_and_the_search_is_interrupte
             break;
         }
     }
+}
+
+/// Another team's admin has enrolled `junk` devices since the repair, and had signed `rosters` for lost keys before.
+fn assert_an_honest_roster_comes_back(junk: usize, rosters: usize) {
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[12][0], &net.teams[13][0]);
+    let lost: Vec<_> = (0..8).map(|_| net.enroll(&net.root, Role::Device)).collect();
+    let enrollments: Vec<Fact> = lost.iter().map(|member| member.enrollment()).collect();
+    let padding = || net.filler_in(10..20, 100);
+    let history = [padding(), enrollments.clone(), padding()].concat();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &history, settings());
+    let choices = lost.iter().cloned().combinations(5).take(rosters);
+    let thiefs = choices.zip(1..).map(|(members, version)| net.roster(thief, version, &members));
+    let honest = [net.roster(admin, 1, &lost[..2])];
+    give(&tablet.device, &thiefs.collect_vec());
+    give(&tablet.device, &honest);
+    lose_every_copy_of_the_cards_near(&tablet, &enrollments[4]);
+    let tablet = tablet.mended();
+    give(&tablet.device, &(0..junk).map(|_| net.enroll(thief, Role::Device).enrollment()).collect_vec());
+    give(&tablet.device, &enrollments);
+    assert_eq!(held_after_repair(tablet, &honest).1, 1, "the honest roster stays lost");
+}
+
+#[test]
+fn control_a_thiefs_few_enrollments_alone_do_not_end_the_search() {
+    assert_an_honest_roster_comes_back(100, 0);
+}
+
+#[test]
+#[should_panic(expected = "the honest roster stays lost")] // Known issue: bug 207.
+fn a_thief_cannot_use_up_the_search_with_enrollments() {
+    assert_an_honest_roster_comes_back(300, 0);
+}
+
+#[test]
+#[should_panic(expected = "the honest roster stays lost")] // Known issue: bug 207.
+fn a_thief_cannot_use_up_the_search_with_rosters() {
+    assert_an_honest_roster_comes_back(100, 20);
 }
 
 /// With a whole file gone there are too many enrollments to choose from.

@@ -1,0 +1,26 @@
+# Bug 205: a release that failed without its marker held up no answer
+
+**Found by:** an independent check of the fix of bug 166.
+
+## How it showed
+
+A daemon was stopped halfway through a release of 3,000 pending enrollments, and its file `releasing` was lost. At the next start the log took no write. The daemon then denied over a quarter of those keys, and so did a peer on its word.
+With the marker left in place it refused, and with a disk that took the writes it denied none.
+
+## Cause
+
+The start found the overdue facts, but only logged that their commit had failed. Answers wait only for a release that was cut short, and this one had committed nothing. By reading, the same held after a repair or a provisioning, which leave no marker.
+
+## Fix
+
+A commit of overdue facts that fails counts as cut short (`ingest/releasing.rs`). So questions, exports and snapshots first finish it, and the device is no witness meanwhile.
+
+## Test
+
+`test_nothing_is_denied_if_the_log_takes_no_write_at_that_start` in `processes/test_releasing.py`, and `and_although_the_disk_fails_at_any_write_of_that_start` in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix. Nobody else has attacked it.
+
+## What it cost
+
+Such a device refuses until its disk takes those facts and has room, as one with the marker does.
+
+**Left, by reading, with no test:** if the marker is lost and the search itself fails on reads, both at the start and when maintenance tries again, answers do not wait.
