@@ -1,7 +1,11 @@
 """One thief is the only source of all that two honest devices know, and neither may say yes for it."""
 
+import os
 import unittest
+import zlib
+from pathlib import Path
 
+from known_issues import known_issue
 from test_comeback import Fleet
 
 
@@ -32,6 +36,18 @@ def by_meeting_and_a_restart(fleet, name, fault="true"):
 def by_meeting_and_a_lost_seal(fleet, name):
     """The daemon itself removes the seal when a full disk keeps it from renewing it."""
     by_meeting_and_a_restart(fleet, name, "truncate -s 0 {0}/store/seal")
+
+
+def after_a_wipe(hears_thief):
+    """It meets the thief, and then loses its store, but not the second copy."""
+
+    def hear_twice(fleet, name):
+        by_meeting(fleet, name)
+        fleet.stop(name)
+        fleet.shell(f"rm -r {name}/store")
+        hears_thief(fleet, name)
+
+    return hear_twice
 
 
 def story(relay_is_fresh, hears_thief):
@@ -77,6 +93,64 @@ class OneThiefsWord(unittest.TestCase):
 
     def test_a_fresh_key_that_met_the_thief_and_lost_its_seal(self):
         self.assertNotEqual(story(True, by_meeting_and_a_lost_seal), "trusted")
+
+    def test_control_a_fresh_key_that_was_wiped_and_met_the_thief_again(self):
+        self.assertEqual(story(True, after_a_wipe(by_meeting)), "stale")
+
+    @known_issue(196, "'trusted' == 'trusted'")
+    def test_a_fresh_key_that_was_wiped_and_took_the_thiefs_snapshot(self):
+        self.assertNotEqual(story(True, after_a_wipe(by_snapshot)), "trusted")
+
+    @known_issue(196, "'trusted' == 'trusted'")
+    def test_a_fresh_key_that_was_wiped_and_took_the_thiefs_bundle(self):
+        self.assertNotEqual(story(True, after_a_wipe(by_bundle)), "trusted")
+
+
+class WholeSecondCopy(unittest.TestCase):
+    def test_with_it_a_snapshot_alone_makes_a_second_word_about_its_signer(self):
+        with Fleet("signer", "depot", "driver") as fleet:
+            fleet.stop("root")
+            fleet.shell("rm -r driver/store depot/store depot/store.revocations")
+            fleet.ok("signer", "snapshot", f"{fleet.scratch.name}/stick")
+            fleet.ok("driver", "provision", f"{fleet.scratch.name}/stick")
+            fleet.serve("depot")
+            fleet.meet("signer", "depot")
+            self.assertEqual(fleet.check("depot", "signer"), "stale")
+            fleet.meet("driver", "depot")
+            self.assertEqual(fleet.check("depot", "signer"), "trusted")
+
+
+def crowded(further_keys):
+    """The thief's puppet is a fresh key's first witness, and says that it repeats the thief and then `further_keys`."""
+    with Fleet("depot") as fleet:
+        for name, sponsor, role in ("thief", "root", "admin"), ("puppet", "thief", "device"):
+            request = fleet.ok(name, "join", fleet.ok(sponsor, "invite")["invitation"])["request"]
+            enrolled = fleet.ok(sponsor, "enroll", request, "--role", role, "--scope", "north", "--even-if-stale", "--yes")
+            fleet.ok(name, "accept", enrolled["welcome"])
+            fleet.meet(name, "root")
+        fleet.ok("root", "revoke", fleet.key("thief"), "--yes")
+        fleet.meet("depot", "root")
+        fleet.enroll("new")
+        fleet.stop("root")
+        keys = [bytes.fromhex(fleet.key("thief")), *(os.urandom(32) for _ in range(further_keys))]
+        note = bytes([len(keys)]) + b"".join(bytes([len(key)]) + key for key in keys) + bytes(1)
+        Path(fleet.scratch.name, "puppet/store/sources").write_bytes(note + zlib.crc32(bytes(8) + note).to_bytes(4, "little"))
+        fleet.shell("rm -r depot/store depot/store.revocations puppet/store/seal")
+        fleet.serve("new")
+        fleet.meet("puppet", "new")
+        assert keys[-1] in Path(fleet.scratch.name, "new/store/sources").read_bytes()
+        fleet.serve("depot")
+        fleet.meet("thief", "depot")
+        fleet.meet("new", "depot")
+        return fleet.check("depot", "thief")
+
+
+class Crowded(unittest.TestCase):
+    def test_control_all_keys_fit(self):
+        self.assertEqual(crowded(16), "stale")
+
+    def test_the_thief_does_not_push_its_own_key_out(self):
+        self.assertEqual(crowded(17), "stale")
 
 
 def from_an_old_stick(*peers):

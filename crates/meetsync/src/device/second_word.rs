@@ -87,8 +87,7 @@ impl Device {
     /// have had in common, for the peers that have lost their past. Only what the first repeats counts too, or a fleet
     /// that starts from one snapshot would repeat its signer for good.
     fn note_repeated(&self, trust: &Trust, agreement: &Agreement, is_first: bool) -> Result<(), Error> {
-        let so_far: Subtree =
-            if is_first { agreement.sources().copied().unique().collect() } else { self.0.ledger.repeats() };
+        let so_far = if is_first { agreement.sources_that_fit() } else { self.0.ledger.repeats() };
         // A peer that has lost its past would get its own word back as the second that it waits for.
         let has_past = agreement.hearsay.as_ref().is_none_or(|hearsay| hearsay.past == Past::Whole);
         if !so_far.is_empty() && (is_first || has_past) {
@@ -204,6 +203,13 @@ impl Agreement {
     pub(super) fn sources(&self) -> impl Iterator<Item = &Key> {
         let repeated = self.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
         repeated.flat_map(|hearsay| hearsay.keys.iter()).chain(self.witness.iter())
+    }
+
+    /// As many of them as one [`Hearsay`] holds. They are cut before duplicates go, or a thief could push its own
+    /// chain out, by naming that first and then keys of its own making.
+    fn sources_that_fit(&self) -> Subtree {
+        let too_many = self.sources().count().saturating_sub(Hearsay::MAX_KEYS);
+        self.sources().skip(too_many).copied().unique().collect()
     }
 }
 

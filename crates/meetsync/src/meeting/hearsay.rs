@@ -35,6 +35,8 @@ pub enum Past {
 }
 
 impl Hearsay {
+    pub(crate) const MAX_KEYS: usize = MAX_KEYS;
+
     /// `None` if this device has not caught up, or has had a second word on every key.
     pub(super) fn of(host: &Host) -> Option<Self> {
         // In this order, since the signer is noted before the store catches up.
