@@ -29,7 +29,7 @@ For the others:
 
 ## Tests that were replaced
 
-These have had no independent check.
+An independent check read these: [see below](#the-independent-check-of-a-b-and-d).
 
 | test | why | now |
 | --- | --- | --- |
@@ -56,3 +56,18 @@ These have had no independent check.
 ## The independent check of c
 
 With real processes it held against a second snapshot and a second wipe. It broke if the root then lost its seal, which is d, and if it had [met the thief before the bundle](bug-172-a-bundle-after-a-meeting.md).
+
+## The independent check of a, b and d
+
+All at `cdeb40f1`, with real processes.
+
+**Thieves.** A fresh or a wiped relay heard the thief by a meeting, a snapshot or a bundle. It then heard it again in each of those ways, compacted, lost its seal or lost its store. Of those 36 stories two gave a yes: [bug 196](bug-196-a-wipe-forgets-whose-word-it-was.md). A thief that writes its own `sources` got another: [bug 195](bug-195-a-thief-crowds-out-its-own-key.md). Snapshots of the same machine were not tried.
+
+**Honest fleets.** 117 random fleets of two to seven devices, with one root or three, started from meetings, snapshots and bundles. All but one device could then be wiped. All were restarted, and then lost their seals, which stood in for a boot. After each stage the refusals' advice was followed, and every device then answered about every other: no stage took more than two cures, and a restart none. Nine new fleets, whose root stayed away, needed one `declare-current`. `stories.py` had no fault in 23 stories, but none of them needed its cure, which has still not run.
+
+**The file.** An outdated `sources` costs one more `declare-current` after a boot. A fresh key that cannot write it stays `not_caught_up`, which does not name the cause, and catches up once it can.
+
+**The replaced tests** were read, and no fault was planted.
+
+- The kit, `stories.py` and the simulator's `may_lack_second_word` excuse no more than the rule does.
+- **The recorder and the judge are less strict than the rule.** The recorder declares a provisioned device current even if its second copy was whole, and notes no event, so the judge checks only the decision to provision. The judge's `sources` also holds for such a device, and after the declaration. So they would not notice if a snapshot alone made no second word of a device with a whole second copy. `WholeSecondCopy` in `test_one_word.py` now demands that. Both apply only after the provisioning at a run's end.

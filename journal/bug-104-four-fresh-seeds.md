@@ -37,3 +37,7 @@ Nothing in the program.
 Of 25,200 more fresh seeds, a third with wide damage, three failed. 12,000 ran at or just before `bae37be`, and the others on the way to the fix of bug 179. Two are [bug 178](bug-178-an-orphan-made-midway.md) and [bug 179](bug-179-a-subkeys-chain-as-its-own.md).
 
 The third, 175077173 with wide damage, is [bug 215](bug-215-a-second-word-was-replaced.md).
+
+## A fifth seed
+
+Seed 82000050 failed `CatchingUp` at `b2642513`, as 203005564 did: a second witness had two sponsors, and cleared the first witness's root while two skipped subtrees stayed doubted. Its history has shifted since, so an independent check replayed it at that commit. With only the change to `CatchingUp` applied, the history is the same up to the failure, and passes. The yes is right: that witness is enrolled by another root too, so the first root's thief could not be it.

@@ -20,4 +20,8 @@ The mark is another file, `later-KEY`. It only tells the store that is there abo
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## The independent check
+
+With real processes, a tablet that held a thief's revocation ran `join`. Its store, or both folders, were then wiped or restored, and it met the thief. It was confirmed in none of the four cases, and was in all once it had met the root. With no loss it was confirmed by a meeting, a snapshot or a bundle, and also after joining twice.

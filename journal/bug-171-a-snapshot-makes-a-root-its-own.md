@@ -20,7 +20,7 @@ It is the root that the device was opened with, as for a meeting. Until the wait
 
 ## Tests that were replaced
 
-These have had no independent check.
+An independent check read both. The first now demands a refusal as well as the yes. The second excuses only a root that signed the snapshot and is not the one that the device was opened with. The fix itself was only read, and its test run.
 
 | test | why | now |
 | --- | --- | --- |

@@ -21,3 +21,7 @@ Noting a signer begins the wait anew (`Ledger::set_provided_by`).
 ## What it cost
 
 Such a device waits like one that took the bundle first.
+
+## The independent check
+
+The fix was read, and its test run. The [stories for bug 103](bug-103-one-word-counts-twice.md#the-independent-check-of-a-b-and-d) found nothing against it.

@@ -21,3 +21,7 @@ It says so only once the wait for a second word has ended.
 ## What it cost
 
 A device that is wiped again before its second word comes back like one with a new disk.
+
+## The independent check
+
+The fix was read, and its test run. The [stories for bug 103](bug-103-one-word-counts-twice.md#the-independent-check-of-a-b-and-d) found nothing against it.
