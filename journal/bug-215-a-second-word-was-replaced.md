@@ -20,4 +20,9 @@ The older one stays if the witness now repeats a further key (`Agreements::concl
 
 ## What it cost
 
-One more of the 64 agreements is kept in that case. The fix has had no independent check.
+One more of the 64 agreements is kept in that case.
+
+## The independent check
+
+A check of the fix of [bug 103](bug-103-one-word-counts-twice.md), which caused this, traced the seed separately and came to the same rule. Its test on real daemons is `MetAgain` in `processes/test_one_word.py`, which failed without the fix.
+By reading, a thief that names other keys in each meeting leaves one agreement for each. Those push out the agreements of its own branch first, as many keys of its own would.

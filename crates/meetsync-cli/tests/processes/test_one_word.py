@@ -120,6 +120,30 @@ class WholeSecondCopy(unittest.TestCase):
             self.assertEqual(fleet.check("depot", "signer"), "trusted")
 
 
+def met_again(loss):
+    """The depot has only a snapshot, and the driver's word on its signer. The driver then takes that snapshot too."""
+    with Fleet("signer", "depot", "driver") as fleet:
+        fleet.stop("root")
+        fleet.ok("signer", "snapshot", stick := f"{fleet.scratch.name}/stick")
+        fleet.shell("rm -r depot/store depot/store.revocations")
+        fleet.ok("depot", "provision", stick)
+        fleet.serve("depot")
+        fleet.meet("driver", "depot")
+        assert fleet.check("depot", "signer") == "trusted"
+        fleet.shell(loss)
+        fleet.ok("driver", "provision", stick)
+        fleet.meet("driver", "depot")
+        return fleet.check("depot", "signer")
+
+
+class MetAgain(unittest.TestCase):
+    def test_control_the_witness_has_lost_nothing(self):
+        self.assertEqual(met_again("true"), "trusted")
+
+    def test_a_witness_that_has_lost_its_past_since_takes_no_word_back(self):
+        self.assertEqual(met_again("rm -r driver/store driver/store.revocations"), "trusted")
+
+
 def crowded(further_keys):
     """The thief's puppet is a fresh key's first witness, and says that it repeats the thief and then `further_keys`."""
     with Fleet("depot") as fleet:
