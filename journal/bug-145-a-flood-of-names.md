@@ -26,7 +26,7 @@ With pages of one name, 1,500 more seeds failed only where that made more pages 
 
 ## Tests that were replaced
 
-These have had no independent check.
+The independent check of these is [below](#the-independent-check).
 
 | test | why | now |
 | --- | --- | --- |

@@ -28,6 +28,8 @@ What is remembered decides only what is asked. The wire is the same.
 
 So not every meeting moves a fact: some only take the search further.
 
+This caused [bug 190](bug-190-a-search-that-never-lets-go.md). Since then a search goes on only in every other meeting, and that entry has the new figures.
+
 ## Test
 
 In `meetings/stalls/honest_backlog.rs`, `seven_hundred_differing_facts_cross_on_the_poor_link` passes unchanged. New are one test for the first meeting and one for very short meetings.

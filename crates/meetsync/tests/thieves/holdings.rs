@@ -1,5 +1,7 @@
 //! Whatever a peer can make a meeting hold counts against the budget, each kind by itself.
 
+use std::time::Duration;
+
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Ask, Estimator, List, Message, Step, WireSpan};
 use meetsync::store::address::Tier;
@@ -43,6 +45,21 @@ fn pieces_with_no_last() {
     assert_counted(&Network::new(), &[], 18, |call, _| {
         call.say([Message::Piece { bytes: vec![0; 10_000].into(), is_last: false }]).listen();
     });
+}
+
+/// Pieces count as movement, but those of a message that brings nothing new count only once.
+#[test]
+fn nor_do_pieces_hold_a_meeting_open_for_ever() {
+    let net = Network::new();
+    let Message::Facts(held) = raw(&net.enrollments()) else { unreachable!() };
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &net.device(&net.teams[20][4], &[]));
+    let count = held.len().div_ceil(5000);
+    for (sent, (number, bytes)) in held.chunks(5000).enumerate().cycle().take(3 * count).enumerate() {
+        assert!(sent >= count || !call.session.is_over(), "the first pieces count");
+        call.say([Message::Piece { bytes: bytes.to_vec().into(), is_last: number + 1 == count }]).listen();
+        net.clock.advance(Duration::from_secs(20));
+    }
+    assert_ended_because(call.session.finish(), "nothing moved");
 }
 
 #[test]

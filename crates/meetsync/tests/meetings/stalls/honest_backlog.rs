@@ -1,11 +1,12 @@
 //! No thief. No fact moves until a whole sketch has come, and on a slow link a large one takes longer than a meeting.
 
+use meetsync::Outcome;
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{count_held, give};
 
 use meetsync_testkit::radio::Speed;
 
-use super::links::{POOR, STANDARD, WEAK, meet};
+use super::links::{POOR, STANDARD, WEAK, grow, meet};
 
 const MEETINGS: usize = 100;
 
@@ -52,5 +53,25 @@ fn a_search_that_no_meeting_has_time_for_goes_on_in_the_next() {
     {
         let (crossed, all) = crossed_on(link, each, meetings);
         assert_eq!(crossed, all, "in meetings of {} s", link.1);
+    }
+}
+
+/// Both get news between their meetings, so a search that took every meeting would fall further and further behind.
+#[test]
+fn two_devices_that_keep_up_do_so_again_after_meetings_that_were_too_short() {
+    for ((speed, usual, short), too_short) in
+        itertools::iproduct!([(POOR, 2.5, 1.1), (WEAK, 0.7, 0.35)], 0..3)
+    {
+        let net = Network::new();
+        let (one, other) = net.pair(&[grow(&net, 30).0, net.filler(2000)].concat());
+        let is_complete = |seconds| {
+            // With later facts that both hold, neither can guess which ones the other lacks.
+            let (ones, others, later) = (net.filler(20), net.filler(20), net.filler(40));
+            give(&one, &[&ones[..], &later].concat());
+            give(&other, &[&others[..], &later].concat());
+            meet(&net, [&one, &other], speed, seconds).reports[1].outcome == Outcome::Complete
+        };
+        assert!((0..too_short).all(|_| !is_complete(short)));
+        assert!((0..30).any(|_| is_complete(usual)), "after {too_short} meetings of {short} s");
     }
 }

@@ -45,6 +45,8 @@ pub struct Leader {
     has_had_answer: bool,
     /// Those of the search that was resumed.
     halvings: u32,
+    /// A search with this peer that sits this meeting out.
+    waiting: Option<resuming::CutSearch>,
     pub has_finished: bool,
     /// The follower had the same items to begin with, and answers no questions.
     pub is_same: bool,
@@ -67,6 +69,7 @@ impl Leader {
             sweeps: Sweeps::default(),
             has_had_answer: false,
             halvings: 0,
+            waiting: None,
             has_finished: false,
             is_same: false,
             peer: PeerState::default(),

@@ -1,8 +1,11 @@
-//! Lets a search that was cut go on in the next meeting with that peer.
+//! Lets a search that was cut go on in a later meeting with that peer.
 //!
 //! A search can take longer than any meeting that two devices have: a sketch may be too long for the link, and a jammed
 //! one costs several round trips on each level of the tree. Begun anew each time, it would never get anywhere. What is
 //! remembered only decides what is asked first, and never what is agreed.
+//!
+//! But a search moves far fewer facts than a sketch that works, and the cut may have come from one short meeting. So it
+//! goes on only after a further meeting that began as usual has been cut as well, and takes turns with such meetings.
 
 use std::collections::VecDeque;
 
@@ -24,11 +27,13 @@ use crate::store::address;
 #[derive(Default)]
 pub struct CutSearches(Mutex<VecDeque<(Key, CutSearch)>>);
 
-#[derive(Default)]
-struct CutSearch {
+#[derive(Clone)]
+pub(super) struct CutSearch {
     tasks: Vec<Task>,
     /// How often the number of tasks has been halved, since their questions and answers filled a meeting.
     halvings: u32,
+    /// Whether the next meeting goes on with it.
+    is_due: bool,
 }
 
 impl CutSearches {
@@ -50,7 +55,10 @@ impl Leader {
     /// Queues the tasks at which the last search with this peer was cut, and adapts the `first` questions to them.
     pub(super) fn resume(&mut self, context: &ExchangeContext, first: &mut [Task]) {
         let search = context.parameters.peer.last().and_then(|peer| context.host.searches.take(peer));
-        let CutSearch { tasks, halvings } = search.unwrap_or_default();
+        let Some(CutSearch { tasks, halvings, is_due: true }) = search else {
+            self.waiting = search;
+            return;
+        };
         self.halvings = halvings;
         for task in tasks {
             let Some(first) = first.iter_mut().find(|first| first.span.contains(&task.span.start)) else {
@@ -86,8 +94,12 @@ impl Leader {
             false => self.halvings.saturating_sub(has_moved.into()),
         };
         let tasks = in_turn(tasks, &parameters.salt).take(RESUMED_SPANS >> halvings).collect_vec();
-        if let Some(peer) = parameters.peer.last().filter(|_| !tasks.is_empty()) {
-            host.searches.keep(*peer, CutSearch { tasks, halvings });
+        let search = match &self.waiting {
+            Some(waiting) => CutSearch { is_due: !tasks.is_empty(), ..waiting.clone() },
+            None => CutSearch { tasks, halvings, is_due: false },
+        };
+        if let Some(peer) = parameters.peer.last().filter(|_| !search.tasks.is_empty()) {
+            host.searches.keep(*peer, search);
         }
     }
 }
