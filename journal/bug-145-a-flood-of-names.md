@@ -41,3 +41,13 @@ A long offer takes one more round trip for each 32 pages that are lacking, and 8
 
 A device that meets ever new peers, each with another part of a flood, completes no short meeting on the poor link. A test is expected to fail. One longer meeting, or a few with the same peer, end the refusal. A restart forgets the pages.
 This is not shown to be forced. Leaving out the names for a room that is full was rejected, since the hearer may hold the key's enrollment although the giver does not.
+
+## The independent check
+
+The case was run again on real daemons, which answered after four meetings. The rest was read, besides the random meetings in [bug 53](bug-53-an-honest-backlog.md#the-independent-check).
+A heard page is kept under a digest of its own names, so a liar cannot put one in the place of another. It is used only if this meeting's peer offers its tag. Names count for the timeouts, but a meeting has two rounds of a bounded number of pages.
+
+- **`CutOffTaken`** is a little looser than before: it does not check that the page's tag was offered on this link, and does not forget pages at a restart. An honest peer hangs up on a request for what it has not offered.
+- **`cut-off-facts`** does not check the tag either, nor the request. Its bounds on the number of orphans are unchanged.
+- **`frozen/wire/orphans.rs`** is as strict, and the earlier release has none of these messages.
+- **`a_meeting_that_is_cut_inside_a_flood_ends_partial`** has only become stricter by this change.

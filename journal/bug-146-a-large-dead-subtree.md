@@ -28,3 +28,8 @@ Up to 2.3 KB of tags in an offer, and up to 40 more pages in a round, of about 1
 
 One complete meeting leaves some behind if over 16 pages differ, or over 512 are lacking. A test is expected to fail. A group of over 128 pages, about 5,000 orphans, is offered only as before, and a thief below the same revoked key can make it so.
 Some bound is forced, as in [bug 13](bug-13-revocations-left-behind.md#what-is-left). These figures are not.
+
+## The independent check
+
+The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/promises.md` now says.
+The other device had no page of that group, and such a group is heard only 8 pages at a time, in about every other meeting, although it had just 14. That belongs to what is left of this bug.

@@ -25,3 +25,7 @@ Up to 4 KB more in a refused call, and up to 16,384 records read where it was 2,
 ## What is left
 
 A thief that has more than that many keys enrolled and revoked still pushes it out. A test is expected to fail. This is not forced: the index could keep a fair list of subkeys, as it does of admins and devices, which was not tried.
+
+## The independent check
+
+The case was run again on real daemons, and passed. The change was read.

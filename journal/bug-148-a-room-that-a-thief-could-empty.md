@@ -22,3 +22,7 @@ What fits no room counts against that of unknown signers (`ingest/orphans/room.r
 ## What it cost
 
 That shared room is now also filled if an operator or a compaction leaves over 1,280 orphans of one known signer, with no enrollments of their keys. Any thief could fill it already.
+
+## The independent check
+
+The case was run again on real daemons: 2,824 facts were taken in eight rounds. By reading, no other enrollment frees more room than it uses. What several signers have beyond their rooms adds up in the shared one, so it takes no single signer with 1,280 to fill it.

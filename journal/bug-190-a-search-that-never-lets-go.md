@@ -5,7 +5,7 @@
 ## How it showed
 
 No thief. Two real daemons each got 20 new facts between meetings of 2.7 s on the poor link, and every meeting was complete. Then one lasted only 1.2 s. None of the next 11 was complete, and the facts that had not crossed grew from 40 to between 240 and 301, in four runs of four.
-The earlier release was complete again in the fifth meeting after it, and so are the daemons with this fix. Without the short meeting all three stay complete.
+The earlier release was complete again after four more meetings, and so are the daemons with this fix. Without the short meeting all three stay complete.
 
 ## Cause
 

@@ -21,3 +21,7 @@ The two in `meetings/stalls/bursts.rs` that were expected to fail pass unchanged
 ## What it cost
 
 A question for each further empty part. A leader of an earlier release still sends such bursts, and is still hung up on; the two get on when the newer one listens.
+
+## The independent check
+
+Read only, and its tests were run. An empty part that is asked about is agreed by a digest like any other.

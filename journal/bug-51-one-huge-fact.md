@@ -26,3 +26,8 @@ The four in `meetings/stalls/huge_facts.rs`, and `honest_facts_cross_beside_the_
 
 Each fact of the last tier is read twice, and one of over 2 KiB is packed twice. The wire is the same.
 A fact that takes longer than the meeting still begins again each time, and waits for a longer meeting. Its author's next long fact, and those behind that, wait with it.
+
+## The independent check
+
+On real daemons, over a relay with the poor link's speed and meetings of 3 s, 12 facts passed one or six huge ones in the first meeting, also to the earlier release. From the earlier release they did not pass a single one in ten meetings, as before.
+A peer that sends the same held facts in pieces again and again is given up: `nor_do_pieces_hold_a_meeting_open_for_ever` in `thieves/holdings.rs`. By reading, pieces that bring nothing buy a thief about 16 minutes once in a meeting, or longer after a slow opening.

@@ -23,3 +23,8 @@ The three in `meetings/stalls/jammed_sketches.rs` pass unchanged. The roster cro
 ## What it cost
 
 See bug 53. A jam still costs those meetings. They must be between the same two devices, with no restart of the one that listens; a longer meeting does it at once.
+
+## The independent check
+
+Its tests were run, also with the fix of [bug 190](bug-190-a-search-that-never-lets-go.md), since which the search has only every other meeting. The counts above are from before that.
+By reading, the 64 places are not shared down the tree, so a thief that calls with 64 keys between two meetings makes the listener forget the search.

@@ -39,3 +39,7 @@ Two `the_worst_flood_…` in the simulator's `floods.rs`, and the two in its `st
 ## What it cost
 
 Beside floods, a meeting asks about up to 6,144 more keys, at 8 bytes each.
+
+## The independent check
+
+The change to the probes was only read, and the saved floods were replayed. The queue of one meeting can now hold 18,432 facts, which by its own estimate can be more than the 16 MiB of all meetings. The meeting would then be cut. That was not staged.
