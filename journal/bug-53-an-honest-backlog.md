@@ -41,6 +41,6 @@ After a slow opening, a difference of over 384 takes a round trip or two more. S
 ## The independent check
 
 It found bug 190, and no wrong agreement. By reading, what is remembered is only ever asked or divided, and an agreement needs sums that are taken in that meeting.
-Pairs of devices had 40 meetings each of random lengths, with new and huge facts, revocations, compactions and wipes in between: over 600 pairs before that fix, and 176 with it. No meeting ended in a fault of the protocol or the store. In the 176, the two held the same live facts after each complete meeting. Orphans differed where a signer's room was full, and once otherwise ([bug 146](bug-146-a-large-dead-subtree.md#the-independent-check)). Repairs and lying peers were not among these.
+Pairs of devices had 40 meetings each of random lengths, with new and huge facts, revocations, compactions and wipes in between: 600 pairs before that fix, and 176 with it. No meeting ended in a fault of the protocol or the store. In the 176, the two held the same live facts after each complete meeting. Orphans differed where a signer's room was full, and once otherwise ([bug 146](bug-146-a-large-dead-subtree.md#the-independent-check)). Repairs and lying peers were not among these.
 On real daemons 700 differing facts made progress in meetings of 3 s beside the earlier release, with either side listening, and a long meeting was then complete. In meetings of 1.5 s none of them crossed in ten, with either release; a revocation crossed at once.
 The change to `planted/unconfirmed-witness.patch` is to its context only.
