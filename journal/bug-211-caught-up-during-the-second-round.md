@@ -25,7 +25,9 @@ The device has every live fact, and has had the first round. It can lack the rev
 
 ## Fix
 
-None was built. In `Meeting::update_report`, `is_exhaustive` should be false while every span is agreed and the exchange `owes_orphans`.
+One was tried, and **failed**: `is_exhaustive` was made false while every span is agreed and the exchange `owes_orphans`. The test still failed, and 6 of 45 cuts caught the device up, against 7 without it. It was not kept.
+So the cause above is not the whole of it. Probably the follower catches up between the two rounds, before it has heard of the second, as in [bug 217](bug-217-cut-between-two-rounds.md).
+Bug 178's fix stays, since without it the same revocation is left behind with no cut at all.
 
 ## Test
 
