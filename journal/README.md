@@ -266,6 +266,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [176](bug-176-one-team-for-each-admin.md) | Of an admin that signs for several teams, only one team's rosters were sent unasked | fixed |
 | [177](bug-177-unasked-rosters-hold-up-orphans.md) | A thief's rosters, sent unasked, held up the orphans in every meeting | fixed |
 | [178](bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
+| [179](bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | partly fixed |
 | [180](bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
 | [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | **open**: not tried |
 | [182](bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | **open**: not tried |
@@ -276,3 +277,21 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [187](bug-187-a-raise-after-the-takeover.md) | `handover status` said that revoking costs nothing, though a raised allowance would fall | fixed |
 | [188](bug-188-lost-credentials.md) | A device that had lost `credentials` was told to join or found | fixed |
 | [189](bug-189-a-daemon-of-another-release.md) | A daemon of the earlier release was said not to have finished its answer | fixed |
+| [190](bug-190-a-search-that-never-lets-go.md) | After one short meeting, two devices fell behind for good | fixed |
+| [195](bug-195-a-thief-crowds-out-its-own-key.md) | A thief pushed its own key out of what a fresh key repeats | fixed |
+| [196](bug-196-a-wipe-forgets-whose-word-it-was.md) | A wipe forgets whose word a fresh key repeats | **open**: not tried |
+| [200](bug-200-one-unreadable-request.md) | One unreadable request kept other devices' earlier keys alive | fixed |
+| [201](bug-201-a-removed-working-directory.md) | A daemon lost its store when the folder that it was started in was removed | fixed |
+| [202](bug-202-a-flood-from-before-a-start.md) | After a start, a thief's flood goes on the radio before honest revocations | fixed |
+| [203](bug-203-a-handshake-over-quic.md) | A handshake over QUIC takes the place of another connection's question | **open**: not tried |
+| [205](bug-205-a-failed-release-without-its-marker.md) | A release that failed without its marker held up no answer | fixed |
+| [206](bug-206-an-outdated-marker.md) | The marker of an earlier release leaves acknowledged facts pending | **open**: not tried |
+| [207](bug-207-a-thief-uses-up-the-search.md) | A thief can use up the search for remnants | **open**: not tried |
+| [208](bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | **open**: not tried |
+| [209](bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | **open**: not tried |
+| [210](bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | **open**: not tried |
+| [211](bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | **open**: one fix failed |
+| [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
+| [215](bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
+| [216](bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | **open**: not tried |
+| [217](bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | **open**: not tried |
