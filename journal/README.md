@@ -290,8 +290,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [208](bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | **open**: not tried |
 | [209](bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | **open**: not tried |
 | [210](bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | **open**: not tried |
-| [211](bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | **open**: one fix failed |
+| [211](bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | fixed |
 | [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
 | [215](bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
 | [216](bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | **open**: not tried |
-| [217](bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | **open**: not tried |
+| [217](bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | fixed |

@@ -27,4 +27,4 @@ An independent check let the sponsor fall at each flight, in the library, with 1
 
 ## What is left
 
-The follower can take the meeting for complete if the link goes just between the two rounds ([bug 217](bug-217-cut-between-two-rounds.md)). By reading, a sponsor that falls during the second round brings no third. The next meeting with a holder brings the revocation.
+The follower could take the meeting for complete if the link went just between the two rounds ([bug 217](bug-217-cut-between-two-rounds.md)). By reading, a sponsor that falls during the second round brings no third. The next meeting with a holder brings the revocation.

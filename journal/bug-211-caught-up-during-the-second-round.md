@@ -2,7 +2,7 @@
 
 **Found by:** running `checker/tests/test_real_run.py` again and again, at `cdeb40f1`.
 
-**Open.** The fix of [bug 178](bug-178-an-orphan-made-midway.md) brought it.
+The fix of [bug 178](bug-178-an-orphan-made-midway.md) brought it.
 
 ## How it showed
 
@@ -25,11 +25,13 @@ The device has every live fact, and has had the first round. It can lack the rev
 
 ## Fix
 
-One was tried, and **failed**: `is_exhaustive` was made false while every span is agreed and the exchange `owes_orphans`. The test still failed, and 6 of 45 cuts caught the device up, against 7 without it. It was not kept.
-So the cause above is not the whole of it. Probably the follower catches up between the two rounds, before it has heard of the second, as in [bug 217](bug-217-cut-between-two-rounds.md).
-Bug 178's fix stays, since without it the same revocation is left behind with no cut at all.
+The first try **failed**: `is_exhaustive` was made false while every span is agreed and the exchange `owes_orphans`. The test still failed, and 6 of 45 cuts caught the device up, against 7 without it.
+The rest of the cause was [bug 217](bug-217-cut-between-two-rounds.md): the follower caught up between the two rounds, before it had heard of the second. With that fixed too, a device in a meeting that agrees on every span catches up only when the last round has ended.
 
 ## Test
 
-`SecondRound` in `processes/test_cut_links.py` is expected to fail, and its control passes. Without the mark it passes on the build without bug 178's fix.
-Until this is fixed, **`test_real_run.py` can fail by it**: see [the soak](bug-162-a-witness-falls-after-the-status.md#the-soak).
+`SecondRound` in `processes/test_cut_links.py`, which was expected to fail, and is unchanged.
+
+## What it cost
+
+See bug 217.

@@ -1,6 +1,6 @@
 # Bug 217: a link that goes between two rounds of orphans leaves a meeting complete
 
-**Open.** **Found by:** reading, beside the fix of bug 178. An independent check staged it.
+**Found by:** reading, beside the fix of bug 178. An independent check staged it.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ It was not shown on real daemons, where it needs a race and a cut at that place.
 
 By reading: if the first round outlasts all else, the follower is complete when it hears the leader's `Done`. The names that begin the second round come just behind that.
 
-## What is left
+## Fix
 
-No fix was tried, for lack of time. `Done` would have to say that a further round follows. The next meeting with a holder brings the revocation.
+Once all is agreed, the leader either begins the second round or says `Same`, and the follower is not complete before one of those. A flag in `Done` would not do, since the follower's `Done` can be the later one.
 
 ## Test
 
-`so_does_one_whose_link_goes_between_…` in `thieves/carried/midway.rs` is expected to fail.
+`so_does_one_whose_link_goes_between_…` in `thieves/carried/midway.rs`, which was expected to fail, and is unchanged.
+
+## What it cost
+
+One small message in a meeting that has had one round of orphans, and up to a round trip before its follower is complete (not measured).

@@ -100,7 +100,6 @@ class SecondRound(CutLinks):
             device.stop()
         return found
 
-    @known_issue(211, "caught up by a cut meeting")
     def test_nobody_catches_up_before_it_has_ended(self):
         # Each search closes in on the latest cut. The messages vary in length, so one might miss it.
         for _ in range(5):

@@ -120,6 +120,11 @@ impl OrphanSwap {
         self.is_done() || self.rounds > 1
     }
 
+    /// Whether the leader has yet to begin a further round, or to say that none follows. It does once all is agreed.
+    pub fn awaits_leader(&self) -> bool {
+        self.side == Side::Dialer && !self.is_needless && self.rounds < MAX_ROUNDS
+    }
+
     /// Whether the next [`Self::poll`] may begin a further round.
     pub fn may_go_on(&self) -> bool {
         self.has_news && !self.is_needless && self.rounds < MAX_ROUNDS
@@ -159,6 +164,9 @@ impl OrphanSwap {
                     let place = outgoing.iter().rposition(|said| matches!(said, Message::Orphans(_)));
                     let names = Message::Orphans(self.begin_round(host)?);
                     outgoing.insert(place.map_or(0, |last| last + 1), names);
+                } else if matches!(rest, Rest::Complete) && self.rounds < MAX_ROUNDS {
+                    self.is_needless = true;
+                    say(OrphanMessage::Same);
                 }
             }
             (Side::Dialer, _) if !outgoing.is_empty() => {
@@ -180,7 +188,7 @@ impl OrphanSwap {
                 self.followers = Some(theirs);
                 Vec::new()
             }
-            (OrphanMessage::Same, Side::Dialer) if self.rounds == 0 => {
+            (OrphanMessage::Same, Side::Dialer) if self.round.is_none() => {
                 self.is_needless = true;
                 Vec::new()
             }

@@ -36,7 +36,6 @@ fn a_complete_meeting_brings_one_whose_sponsor_fell_at_any_moment() {
 
 /// The holder's other orphans make the first round outlast all else. The link goes as soon as a side is complete.
 #[test]
-#[should_panic(expected = "a complete meeting has left it behind")] // Known issue: bug 217.
 fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {
     let net = Network::new();
     let (admin, other) = (&net.teams[0][0], &net.teams[5][0]);
