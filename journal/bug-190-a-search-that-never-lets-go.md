@@ -17,7 +17,7 @@ A search goes on only after a further meeting that began as usual has left somet
 
 ## Test
 
-`two_devices_that_keep_up_do_so_again_after_meetings_that_were_too_short` in `meetings/stalls/honest_backlog.rs`. It failed without the fix. The tests of bugs 51 to 54 pass unchanged. The fix has had no independent check.
+`two_devices_that_keep_up_do_so_again_after_meetings_that_were_too_short` in `meetings/stalls/honest_backlog.rs`. It failed without the fix. The tests of bugs 51 to 54 pass unchanged.
 
 ## What it cost
 
@@ -32,3 +32,7 @@ A search that is needed takes up to about twice as many meetings.
 
 After two short meetings in a row, the search still takes every other one. In the cases that were tried, the two were then complete up to three meetings later than with no search at all.
 Two devices whose news is more than their meetings can carry fall behind with or without it.
+
+## The independent check
+
+It only read the fix, and found nothing. It ran neither the test nor any meetings that were cut short, so the fix has not been attacked on real daemons.

@@ -20,8 +20,12 @@ The list is cut to 18 before duplicates are dropped (`Agreement::sources_that_fi
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
 
 ## What is left
 
 By reading: a thief can still fill the list, so that its key drops out at a further fresh key whose first witness is that one. That is the limit of 18 keys in bug 103.
+
+## The independent check
+
+`Crowded` passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. The check read the fix, found nothing, and staged no new attack.

@@ -20,4 +20,8 @@ They warn of that device, and go on to the next. It is tried again later.
 
 ## What it cost
 
-Nothing. That one device's earlier key still has to be revoked by hand, and only the log says so. A request that can be read but is damaged counts as none, with no warning. An error in signing or storing still ends the round, since the next would fail too. The fix has had no independent check.
+Nothing. That one device's earlier key still has to be revoked by hand, and only the log says so. A request that can be read but is damaged counts as none, with no warning. An error in signing or storing still ends the round, since the next would fail too.
+
+## The independent check
+
+Both tests passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. The check read the fix, found nothing beyond what is said above, and staged no new attack.

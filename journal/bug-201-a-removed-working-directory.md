@@ -20,6 +20,10 @@ A path with `..` in it is resolved when the folder is opened. Any other is left 
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
 
 Left: when the device's own disk kept that meeting from counting, `meet` put it down to the peer. Only the log had the true reason.
+
+## The independent check
+
+The test passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. With the working directory removed, an admin's daemon also served `meet`, `check`, `name`, `enroll` (of a rescue too), `revoke`, `compact`, `snapshot`, `audit` and `declare-current`, with no warning, and answered after a restart. Nothing differed from the control.

@@ -12,7 +12,7 @@ What is held at a start fell due one in a turn, by its place in `recently_revoke
 
 ## Fix
 
-A start puts them in the order in which subtrees take turns at every level, with a key ahead of those below it. This fix has had no independent check.
+A start puts them in the order in which subtrees take turns at every level, with a key ahead of those below it.
 
 ## Test
 
@@ -21,3 +21,8 @@ A start puts them in the order in which subtrees take turns at every level, with
 ## What it cost
 
 Nothing.
+
+## The independent check
+
+The test passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. The check also spread the flood over eight admins below the thief, and put three of the five tablets below an honest admin.
+After a restart all five were among the first 10 datagrams, and among the first 12 with no restart. Without the fix those three were not among the first 20. Each was run once.

@@ -17,10 +17,14 @@ A commit of overdue facts that fails counts as cut short (`ingest/releasing.rs`)
 
 ## Test
 
-`test_nothing_is_denied_if_the_log_takes_no_write_at_that_start` in `processes/test_releasing.py`, and `and_although_the_disk_fails_at_any_write_of_that_start` in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix. Nobody else has attacked it.
+`test_nothing_is_denied_if_the_log_takes_no_write_at_that_start` in `processes/test_releasing.py`, and `and_although_the_disk_fails_at_any_write_of_that_start` in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix.
 
 ## What it cost
 
 Such a device refuses until its disk takes those facts and has room, as one with the marker does.
 
 **Left, by reading, with no test:** if the marker is lost and the search itself fails on reads, both at the start and when maintenance tries again, answers do not wait.
+
+## The independent check
+
+The process test passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. The check read the change, found nothing, and staged no new attack. It did not run the library's test.

@@ -35,3 +35,7 @@ The rest of the cause was [bug 217](bug-217-cut-between-two-rounds.md): the foll
 ## What it cost
 
 See bug 217.
+
+## The independent check
+
+`SecondRound` and its control passed three times of three on the release build of `54f717a4`, in about 90 s each on a busy machine. With no cut, each of 53 new devices had caught up after one meeting with a witness, most of them while facts kept coming. The rest is in [bug 217](bug-217-cut-between-two-rounds.md#the-independent-check).

@@ -26,3 +26,5 @@ One more of the 64 agreements is kept in that case.
 
 A check of the fix of [bug 103](bug-103-one-word-counts-twice.md), which caused this, traced the seed separately and came to the same rule. Its test on real daemons is `MetAgain` in `processes/test_one_word.py`, which failed without the fix.
 By reading, a thief that names other keys in each meeting leaves one agreement for each. Those push out the agreements of its own branch first, as many keys of its own would.
+
+A second check ran `MetAgain`, which passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. It read the fix, found nothing, and staged no new attack.
