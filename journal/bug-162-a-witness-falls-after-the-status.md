@@ -26,7 +26,13 @@ What was left was the older meeting, so the refusal was due and its reason true.
 | `enrolled_since` after such a status, if a recent witness that can have spoken for the enrollment has been revoked or cut off since the status, and a recent meeting with another may have begun before that enrollment came | The same with no revocation, with that of another key, with one from before the status, with no other witness, or for an enrollment that is older than the meetings. And any other reason |
 
 **An independent check found it too wide, and narrowed it.** It also excused the fall of a witness whose meeting had ended before the enrollment came. That one cannot have spoken for it, so the status was false, and the old judge said so.
-Now the device must have been able to hold an enrollment of the key by the end of that meeting. The doctored story `d brought it` fails without that, and both real records still pass. The narrowing itself has had no second check.
+Now the device must have been able to hold an enrollment of the key by the end of that meeting. The doctored story `d brought it` fails without that, and both real records still pass.
+
+**A second independent check accepts the narrowing.** It only takes excuses away, and its test fails without it. Three honest stories pass, and two in which the enrollment came after the meeting are refused, whichever side called.
+**The excuse as a whole is still wider than its cause.** The judge before this bug's fix reported these two doctored stories, and now no rule does. Neither was mended:
+
+- The other witness calls again after the enrollment came, so its word is no longer the older one. If the device itself makes that call, another rule still reports the refusal.
+- The meeting with the fallen witness was cut and did not count, so the status was false.
 
 ## What it cost
 

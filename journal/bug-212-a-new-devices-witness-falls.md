@@ -26,7 +26,14 @@ The judge knew that for every other caller (`was_refused_midway`), but not for a
 | --- | --- |
 | A new device that has caught up after a refused meeting that counted, if the witness learned during it that it is revoked or cut off | The same if the meeting did not count or was cut, if the witness has not fallen or knew so before, or if the device then says yes for it |
 
-The change has had no independent check.
+**An independent check found the mend right in its cause, but not quite as strict as the old rule.** Its test fails if any one of the five conditions is taken out. A witness whose sponsor falls passes. A witness that falls after the meeting or has not itself caught up, and a device that has caught up before the meeting, are refused.
+
+But the excuse covers every answer after that meeting, and not only `caught_up`. The old judge reported these two doctored stories, and now no rule does. Neither was mended:
+
+- The new device's status says that it is not stale, though its only witness has fallen.
+- It says yes for another key. The load asks a new device only about its witness, so no real record has that.
+
+The excuse should hold only for a stale status, and for the no about the witness.
 
 ## What it cost
 
