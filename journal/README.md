@@ -252,7 +252,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [157](bug-157-an-unknown-asker-and-an-unknown-ward.md) | A guardian who knew neither the asker nor the ward was told nothing | fixed |
 | [160](bug-160-a-reply-of-two-moments.md) | The strict check asked for one moment for a roster and its conflicts | fixed |
 | [161](bug-161-a-via-that-came-back-unseen.md) | The judge missed notices that waited between a repair and the next listing | fixed |
-| [162](bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed |
+| [162](bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed; the judge's excuse is a little too wide |
 | [163](bug-163-cut-among-the-orphans.md) | The judge took a meeting that was cut among the orphans for one that had left a span open | fixed |
 | [165](bug-165-half-a-release-was-passed-on.md) | Half of a release was passed on as all | fixed |
 | [166](bug-166-a-lost-marker.md) | One lost file left acknowledged facts pending for good | fixed |
@@ -291,7 +291,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [209](bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | **open**: not tried |
 | [210](bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | **open**: not tried |
 | [211](bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | fixed |
-| [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
+| [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed; the judge's excuse is a little too wide |
 | [215](bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
 | [216](bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | **open**: not tried |
 | [217](bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | fixed |
+| [220](bug-220-a-refusal-for-a-fact-that-was-not-declined.md) | A device refuses as `fact_awaited` where the simulator knows of no declined fact | **open**: not traced |

@@ -51,6 +51,7 @@ On a machine with two to four times as much work as cores. Each mend was put in 
 | 60 s with disks that fill, and 60 s mixed with `d65c0dc` | 3 each | none |
 | Later, `test_real_run.py` with a release build of `cdeb40f1` | 200 | 2: [bug 211](bug-211-caught-up-during-the-second-round.md), which is the library's, and [bug 212](bug-212-a-new-devices-witness-falls.md), the judge's |
 | `test_endings.py`, with that build | 10 | none |
+| `test_real_run.py` with a debug build of `54f717a4`, which has bug 211's fix | 120 | none |
 
 The changes to the judges, each with its independent check in its file: `is_roster_of` ([bug 160](bug-160-a-reply-of-two-moments.md)), `notices_whose_via_came_back` ([bug 161](bug-161-a-via-that-came-back-unseen.md)), `may_have_lost_its_witness` (here) and `may_be_cut_among_orphans` (bug 163).
 
