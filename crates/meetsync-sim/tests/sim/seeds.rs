@@ -120,9 +120,3 @@ fn a_stall_while_a_meeting_opens_excuses_its_timeout() {
 fn an_answer_about_a_roster_does_not_lapse_as_unconfirmed() {
     assert_eq!(run_with(112_000_602, Damage::Widened, false).verdict, Ok(()));
 }
-
-#[test]
-#[should_panic(expected = "lacks no declined fact")] // Known issue: bug 220.
-fn a_device_awaits_only_a_fact_that_it_has_declined() {
-    assert_eq!(run(300_005_887, false).verdict, Ok(()));
-}

@@ -96,3 +96,36 @@ fn a_mark_on_its_own_chain_ends_even_the_no_for_a_revoked_key() -> Checked {
     assert!(!nodes[0].ask(&Question::Trusted(stolen.key()))?);
     Ok(())
 }
+
+/// Nothing is seen of the call in which it declines the subkey, and its store is gone before it is next read.
+#[test]
+fn a_device_awaits_what_it_declined_in_the_call_that_it_died_in() -> Checked {
+    let mut awaited_unseen = 0;
+    for operations in 0..12 {
+        let mut script = Script::new(0);
+        let tablet = GENESIS.member("phone-a1");
+        let subkey = script.enroll(tablet, "declined", Role::Subkey);
+        let mut node =
+            script.node_with("root-0", Allowances { device_bytes: 100, ..Allowances::default() })?;
+        node.add(&tablet.chain)?;
+        node.stop(DiskFault::Kill);
+        let second_disk = node.second_disk.insert(FaultyDisk::new(script.rng.fork())).clone();
+        node.start(Device::open)?;
+        node.maintain(10)?;
+        let mut nodes = [node, script.node("root-1")?];
+        nodes[1].add(&subkey.chain)?;
+        second_disk.fail_after(operations, DiskFault::Kill);
+        script.meet(&mut nodes, |_| Ok(()))?;
+        let has_died = nodes[0].device.is_none();
+        second_disk.stop_failing();
+        nodes[0].wipe();
+        nodes[0].start(Device::open)?;
+        nodes[1] = script.node("root-2")?;
+        nodes[1].add(&tablet.chain)?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        let has_answered = nodes[0].ask(&Question::Trusted(subkey.key()))?;
+        awaited_unseen += usize::from(has_died && !has_answered);
+    }
+    assert!(awaited_unseen > 0);
+    Ok(())
+}
