@@ -29,7 +29,7 @@ What was left was the older meeting, so the refusal was due and its reason true.
 Now the device must have been able to hold an enrollment of the key by the end of that meeting. The doctored story `d brought it` fails without that, and both real records still pass.
 
 **A second independent check accepts the narrowing.** It only takes excuses away, and its test fails without it. Three honest stories pass, and two in which the enrollment came after the meeting are refused, whichever side called.
-**The excuse as a whole is still wider than its cause.** The judge before this bug's fix reported these two doctored stories, and now no rule does. Neither was mended:
+**It found the excuse as a whole still wider than its cause**, by these two doctored stories. Both are now reported (`has_counted`, `is_void`), and are in the test, which fails without that:
 
 - The other witness calls again after the enrollment came, so its word is no longer the older one. If the device itself makes that call, another rule still reports the refusal.
 - The meeting with the fallen witness was cut and did not count, so the status was false.

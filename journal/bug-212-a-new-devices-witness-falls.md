@@ -28,12 +28,12 @@ The judge knew that for every other caller (`was_refused_midway`), but not for a
 
 **An independent check found the mend right in its cause, but not quite as strict as the old rule.** Its test fails if any one of the five conditions is taken out. A witness whose sponsor falls passes. A witness that falls after the meeting or has not itself caught up, and a device that has caught up before the meeting, are refused.
 
-But the excuse covers every answer after that meeting, and not only `caught_up`. The old judge reported these two doctored stories, and now no rule does. Neither was mended:
+But the excuse covered every answer after that meeting, and not only `caught_up`. The old judge reported these two doctored stories, and the new one did not:
 
 - The new device's status says that it is not stale, though its only witness has fallen.
 - It says yes for another key. The load asks a new device only about its witness, so no real record has that.
 
-The excuse should hold only for a stale status, and for the no about the witness.
+The excuse now holds only for a stale status, and for the no about the witness. Both stories are in the test, which fails without that.
 
 ## What it cost
 

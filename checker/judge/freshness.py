@@ -44,7 +44,8 @@ def check(history, findings):
 def check_recruit(history, findings, run):
     """A device with a fresh key is confirmed exactly when it has caught up, which one complete meeting with a witness does."""
     for meeting in (call for call in run.all_calls if call.op == "recruit calls" and call.body):
-        may_catch_up = meeting.body["outcome"] in ("complete", "partial") or has_witness_fallen_midway(history, run, meeting)
+        has_fallen = has_witness_fallen_midway(history, run, meeting)
+        may_catch_up = meeting.body["outcome"] in ("complete", "partial") or has_fallen
         may_catch_up &= any(peer.readiness.confirmed <= meeting.end + history.skew for peer in history.far_ends(meeting))
         must_catch_up = meeting.body["outcome"] == "complete" and certain_witness(history, meeting)
         findings.count("fresh keys that one meeting had to confirm", bool(must_catch_up))
@@ -52,6 +53,9 @@ def check_recruit(history, findings, run):
             is_after = call.start > meeting.end
             if acts_fresh(call) or call.op == "status" and call.body and call.body["caught_up"]:
                 findings.require(is_after and may_catch_up, CATCH_UP, call, "a new device has caught up with no meeting that could have done that")
+            if has_fallen and acts_fresh(call):
+                is_no_for_witness = call.op == "trusted" and any(call.args["key"] == history.keys[peer.device] for peer in history.far_ends(meeting))
+                findings.require(is_no_for_witness, CATCH_UP, call, "a new device answers on the word of a witness that has fallen")
             if call.op == "status" and call.body and (call.body["caught_up"] or is_after and must_catch_up):
                 findings.require(call.body["confirmed"], FRESH_KEY, call, f"is not confirmed after {meeting}")
             elif call.staleness:

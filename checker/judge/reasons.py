@@ -4,6 +4,7 @@ from bisect import bisect_left
 from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word, overflowed_before, recent_visits
+from .history import Run
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -135,6 +136,25 @@ def may_have_lost_its_witness(history, status, call):
     before, after = run.least_trust(status.start), run.most_trust(call.end)
     enrollments = history.catalog.enrollments.get(call.staleness["key"])
     spoke = (visit for visit in visits if not enrollments or any(map(run.most_trust(visit.end).holds, enrollments)))
-    peers = {visit.peer.device for visit in spoke if visit.start <= status.end}
+    peers = {visit.peer.device for visit in spoke if visit.start <= status.end and not is_void(visit, status)}
     fallen = {peer for peer in peers if after.finished(history.keys[peer]) and not before.finished(history.keys[peer])}
-    return any(fallen - {visit.peer.device} and may_be_enrolled_since(history, run, call.staleness["key"], visit.meeting) for visit in visits)
+    is_older = lambda visit: may_be_enrolled_since(history, run, call.staleness["key"], visit.meeting)
+    has_newer_word = any(not is_older(visit) and after.trusted(history.keys[visit.peer.device]) and has_counted(history, visit, call) for visit in visits)
+    return not has_newer_word and any(fallen - {visit.peer.device} and is_older(visit) for visit in visits)
+
+
+def is_void(visit, status):
+    """The device had itself reported, before the status, that the meeting was cut and did not count."""
+    meeting = visit.meeting
+    return meeting.run is status.run and meeting.end < status.start and meeting.body and meeting.body["outcome"] == "cut" and not meeting.body.get("witnessed")
+
+
+def has_counted(history, visit, call):
+    """A complete meeting with a witness, which still stands at `call`. Only the caller reports, so nothing may have disturbed either side."""
+    meeting, peer = visit.meeting, visit.peer
+    if not meeting.body or meeting.body["outcome"] != "complete" or peer.on_damage or peer.tight_since < math.inf:
+        return False
+    events = (item for run in (call.run, peer) for item in history.timelines[run.device] if not isinstance(item, Run))
+    is_undisturbed = not any(peer.start <= event["t"] <= call.end for event in events)
+    is_witness = any(each.body["confirmed"] for each in peer.statuses() if each.end < meeting.start - history.skew)
+    return is_undisturbed and is_witness and visit.end < call.start and call.end + history.skew < meeting.start + history.boots[0]["stale_after"]

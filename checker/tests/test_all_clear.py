@@ -3,7 +3,7 @@ import unittest
 
 from ..judge.reasons import STATUS
 from .limits import ALL_CLEAR, FIRST, Limits
-from .story import COMPLETE, stale
+from .story import COMPLETE, CUT, stale
 from .test_witnesses import violations
 
 
@@ -21,7 +21,7 @@ class FallenWitness(Limits):
         self.time += 2
         if self.said("d brought it", True):
             self.hand_in("d", "en")
-            self.call("b", "meetings", COMPLETE, address="d")
+            self.call("b", "meetings", COMPLETE, "the meeting with d", address="d")
             self.follow("b", "en")
         else:
             self.call("b", "meetings", COMPLETE, address="d")
@@ -29,6 +29,12 @@ class FallenWitness(Limits):
             self.time += 1
             self.hand_in("b", "en")
         self.time += 2
+        if self.said("a calls again", False):
+            self.call("a", "meetings", COMPLETE, address="b")
+            self.follow("a", "en")
+            self.follow("b")
+            self.follow("b")
+            self.time += 3
         if early := self.said("revoked before the status", []):
             self.hand_in("b", *early)
         self.call("b", "status", ALL_CLEAR, given={"key": "B", "standing": "trusted", "facts": 9 + len(early)})
@@ -47,6 +53,8 @@ class AllClear(unittest.TestCase):
             {"revoked before the status": ["rd"], "revoked after it": ["rc"]},
             {"a was met": False},
             {"d brought it": False},
+            {"the meeting with d": CUT},
+            {"a calls again": True},
             {"the refusal": stale("enrolled_since", key="A")},
             {"the refusal": stale("just_started")},
         ):

@@ -3,7 +3,7 @@ import unittest
 
 from ..judge.freshness import CATCH_UP
 from .limits import FIRST, Limits
-from .story import CUT
+from .story import CUT, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
 
@@ -20,7 +20,9 @@ class WitnessFalls(Limits):
         self.status("n", 2, caught_up=False)
         self.call("n", "recruit calls", {"outcome": "refused", "witnessed": True}, "the meeting", address="d")
         self.follow("d", *self.said("it hears meanwhile", ["rd"]))
-        self.status("n", 8)
+        self.status("n", 8, "the status")
+        if self.said("it is asked about another", False):
+            self.call("n", "trusted", TRUSTED, key="A")
         self.call("n", "trusted", UNTRUSTED, "the answer", key="D")
 
 
@@ -36,6 +38,8 @@ class Recruit(unittest.TestCase):
             {"it hears meanwhile": ["rc"]},
             {"it was revoked before": ["rd"], "it hears meanwhile": []},
             {"the answer": TRUSTED},
+            {"the status": status(stale=None)},
+            {"it is asked about another": True},
         ):
             with self.subTest(lies=lies):
                 self.assertIn(CATCH_UP, violations(lies, WitnessFalls))
