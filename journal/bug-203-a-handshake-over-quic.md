@@ -10,10 +10,14 @@ One thread served the crate's configuration over both TCP and `rustls::quic`. A 
 
 QUIC does not use the wrapped decrypter, though the verifier counts on it. So its question is left with the last connection whose record was decrypted on that thread.
 
-## Why it is open
+## Fix
 
-No document offers QUIC, but none forbids it. `quic: None` in the wrapped suites should make rustls refuse it, and would stop an app that uses it today. That was not tried. For QUIC, put the `Verifier` in a configuration of your own. Asking again about `peer_key`, as the crate advises, also keeps the thief out.
+The wrapped suites have no QUIC algorithm, so rustls refuses these configurations for QUIC when the connection is made. There they could not have asked again after the signature in any case.
 
 ## Test
 
-`a_handshake_over_quic_…` in `cli/tls.rs` is expected to fail, and its control passes.
+`a_handshake_over_quic_…` in `cli/tls.rs` failed before, and has lost its mark.
+
+## What it cost
+
+An app that used `server_config` or `client_config` for QUIC, which no document offered, must put the `Verifier` in a configuration of its own. That one never touches another connection's question.

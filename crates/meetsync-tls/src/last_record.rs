@@ -55,7 +55,8 @@ fn wrapped(suite: &'static Tls13CipherSuite) -> &'static Tls13CipherSuite {
     }
     let aead_alg = Box::leak(Box::new(Cipher(suite.aead_alg)));
     let common = CipherSuiteCommon { ..suite.common };
-    let wrapped = &*Box::leak(Box::new(Tls13CipherSuite { common, aead_alg, ..*suite }));
+    // QUIC decrypts no record with this cipher, so its question would be left with another connection.
+    let wrapped = &*Box::leak(Box::new(Tls13CipherSuite { common, aead_alg, quic: None, ..*suite }));
     made.push([suite, wrapped]);
     wrapped
 }

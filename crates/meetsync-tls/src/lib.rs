@@ -61,6 +61,8 @@ impl Verifier {
     }
 
     /// A server that proves the key of `signer`, demands the client's, and resumes no session.
+    ///
+    /// rustls refuses it for QUIC, whose records these ciphers never see. There, use a configuration of your own.
     pub fn server_config(
         self,
         signer: Arc<dyn Signer>,

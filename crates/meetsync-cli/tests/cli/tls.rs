@@ -294,7 +294,6 @@ fn assert_the_held_handshake_fails(serves_quic: bool) {
 }
 
 #[test]
-#[should_panic(expected = "the handshake was completed")] // Known issue: bug 203.
 fn a_handshake_over_quic_does_not_take_the_place_of_the_thiefs_question() {
     assert_the_held_handshake_fails(true);
 }
