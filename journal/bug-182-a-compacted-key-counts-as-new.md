@@ -10,10 +10,18 @@ A root revoked an admin, and compacted. A tablet of that admin asked to join wit
 
 The compaction drops the key's only enrollment, so its standing is `unknown`. A sponsor that never held that enrollment is in the same state. Once enrolled, the key has its place in any live roster that still lists it. A key that was itself revoked is still refused.
 
-## Why it is open
+## Fix
 
-The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) would make every enrollment need the flag. A request cannot prove that its key is new. The store would have to keep each dropped key, which gives a thief's puppets room for good and changes the format. That was not tried.
+Before its swap, a compaction adds the first 8 bytes of each key whose enrollment it drops to the note `dropped-keys` (`store/dropped_keys.rs`). `enroll` and `enroll-all` treat such a key as cut off, as they did before the compaction. Apps have `Device::dropped_by_compaction`, and `dropped` in `POST /v1/summaries`. No verdict reads the note.
+
+The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) was turned down, since every enrollment would then need the flag.
 
 ## Test
 
-`KnownKey` in `processes/test_two_faults.py` is expected to fail, and its control passes.
+`KnownKey` in `processes/test_two_faults.py`. Its first test failed before, and has lost its mark. A second has a batch, a second compaction and the cure.
+
+## What it cost
+
+8 bytes on the disk for each dropped enrollment, up to 8 MB, which `enroll` reads twice.
+
+**What is left.** The guard is a reminder, for keys that this store has seen. A sponsor that never held the enrollment cannot know the key, since cut-off facts do not travel. The same goes for one that compacted under an earlier release, that has lost the note, or that has dropped a million other enrollments since.

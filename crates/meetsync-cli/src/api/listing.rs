@@ -1,7 +1,7 @@
 //! Whole lists, for people and their spreadsheets. None is refused when stale, so none is for deciding.
 
 use meetsync::InForce;
-use meetsync::fact::{Date, FactId, Scope};
+use meetsync::fact::{Date, FactId, Key, Scope};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -23,6 +23,9 @@ pub struct ListQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeySummaries {
     pub keys: Vec<KeySummary>,
+    /// Those of them of which a compaction has dropped an enrollment. They are not new, though they may be unknown.
+    #[serde(default)]
+    pub dropped: Vec<Key>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

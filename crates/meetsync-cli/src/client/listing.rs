@@ -16,6 +16,16 @@ impl Client {
         Ok(summaries)
     }
 
+    /// Those of `keys` of which a compaction has dropped an enrollment.
+    pub fn dropped_by_compaction(&mut self, keys: &[Key]) -> Result<Vec<Key>> {
+        let mut dropped = Vec::new();
+        for keys in keys.chunks(api::MAX_FACTS) {
+            let keys = api::KeysRequest { keys: keys.to_vec() };
+            dropped.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.dropped);
+        }
+        Ok(dropped)
+    }
+
     pub fn devices(&mut self, query: &api::ListQuery) -> Result<api::DeviceList> {
         self.get("/v1/devices", query)
     }

@@ -49,7 +49,7 @@ class DeclinedRoster(ProcessTest):
 
 
 class KnownKey(ProcessTest):
-    def assert_enroll_refuses(self, is_compacted):
+    def request_of_a_cut_off_key(self, is_compacted):
         root = self.founder().serve()
         admin = root.sponsor("admin", "--role", "admin")
         admin.meet(root)
@@ -58,15 +58,31 @@ class KnownKey(ProcessTest):
         root.ok("revoke", admin.key, "--yes")
         if is_compacted:
             root.ok("compact", "--yes")
-        request = stolen.ok("join", root.ok("invite")["invitation"], "--keep-key", "--even-if-stale", "--yes")["request"]
+        return root, stolen.ok("join", root.ok("invite")["invitation"], "--keep-key", "--even-if-stale", "--yes")["request"]
+
+    def assert_enroll_refuses(self, is_compacted):
+        root, request = self.request_of_a_cut_off_key(is_compacted)
         self.assertEqual(root.run("enroll", request, "--yes", "--even-if-stale").returncode, ERROR, "it is enrolled")
 
-    @known_issue(182, "it is enrolled")
     def test_a_cut_off_key_after_compact(self):
         self.assert_enroll_refuses(True)
 
     def test_control_without(self):
         self.assert_enroll_refuses(False)
+
+    def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
+        root, request = self.request_of_a_cut_off_key(True)
+        other = root.sponsor("other", "--role", "admin")
+        other.meet(root)
+        other.sponsor("others")
+        other.meet(root)
+        root.ok("revoke", other.key, "--yes")
+        self.assertGreater(root.ok("compact", "--yes")["dropped_facts"], 0)
+        (requests := self.home / "requests").mkdir()
+        (requests / "stolen").write_text(request)
+        (sheet := self.home / "sheet.csv").write_text("request\nstolen\n")
+        self.assertIn("cut off", root.run("enroll-all", requests, sheet, "--even-if-stale", "--yes").stdout)
+        root.ok("enroll", request, "--yes", "--even-if-stale", "--even-if-known")
 
 
 class OldBackup(ProcessTest):

@@ -45,7 +45,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     let (key, names) = (request.consent.key, context.folder.names()?);
     // A thief can call any key its successor. So a nickname, or a place in a team, goes only to a key that has signed
     // for that too, and is new: an old request may be shown again.
-    let is_new = context.client()?.explain(key, None)?.standing == Standing::Unknown;
+    let is_new = standing_ever(context, key)? == Standing::Unknown;
     let earlier = old.as_ref().filter(|_| is_new);
     let inherits = is_new && succession.is_some();
     // The admin can say what the new key has not.
@@ -243,10 +243,18 @@ fn give_name(context: &Context, shown: &Names, name: &Nickname, key: Key) -> Res
     Ok(())
 }
 
+/// As if nothing had been compacted.
+fn standing_ever(context: &Context, key: Key) -> Result<Standing> {
+    Ok(match context.client()?.explain(key, None)?.standing {
+        Standing::Unknown if !context.client()?.dropped_by_compaction(&[key])?.is_empty() => Standing::CutOff,
+        standing => standing,
+    })
+}
+
 /// Refuses a key that is already known. It may have been revoked where this device has not heard of it, and a
 /// thief would ask in the same way.
 fn check_is_new(context: &Context, args: &Enroll, key: &Key) -> Result<()> {
-    let standing = context.client()?.explain(*key, None)?.standing;
+    let standing = standing_ever(context, *key)?;
     let known = format!("the key {} is {}", context.names().label(key), describe::standing(standing));
     match standing {
         Standing::Unknown => Ok(()),

@@ -59,10 +59,14 @@ impl Plan {
         check_reach(context, status.key, &rows)?;
         let mut plan = Self::default();
         let entries = plan.read_requests(folder, rows, status.network, status.key)?;
-        let known =
-            context.client()?.summaries(&entries.iter().map(|entry| entry.consent.key).collect_vec())?;
+        let keys = entries.iter().map(|entry| entry.consent.key).collect_vec();
+        let known = context.client()?.summaries(&keys)?;
+        let dropped = BTreeSet::from_iter(context.client()?.dropped_by_compaction(&keys)?);
         let teams = teams_of(context, &entries)?;
-        for (entry, known) in entries.into_iter().zip(known) {
+        for (entry, mut known) in entries.into_iter().zip(known) {
+            if known.standing == Standing::Unknown && dropped.contains(&known.key) {
+                known.standing = Standing::CutOff;
+            }
             if known.standing == Standing::Unknown {
                 plan.new.push(entry);
             } else if let Some(why) = differs(&entry, &known, status.key, &teams) {

@@ -20,8 +20,12 @@ pub async fn summaries(State(node): Shared, Json(KeysRequest { keys }): Json<Key
     if keys.len() > MAX_FACTS {
         return Err(too_large().into());
     }
-    answer(node, move |node| Ok(KeySummaries { keys: directory::summaries(&node.device.inspect()?, &keys)? }))
-        .await
+    answer(node, move |node| {
+        // In this order, since a compaction notes a key before it makes it unknown.
+        let summaries = directory::summaries(&node.device.inspect()?, &keys)?;
+        Ok(KeySummaries { keys: summaries, dropped: node.device.dropped_by_compaction(&keys)? })
+    })
+    .await
 }
 
 /// The roots, admins and devices, trusted or not.

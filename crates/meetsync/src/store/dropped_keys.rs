@@ -1,0 +1,60 @@
+//! The keys whose enrollments a compaction has dropped. No verdict reads them. They let a sponsor tell a key that
+//! was cut off, and may be in a thief's hands, from a new one.
+
+use std::collections::HashSet;
+
+use itertools::Itertools;
+
+use super::Store;
+use super::error::{Result, StoreError};
+use crate::fact::Key;
+
+const NOTE: &str = "dropped-keys";
+/// So a thief's puppets keep at most 8 MB. Those of earlier compactions give way.
+const MAX_KEYS: usize = 1_000_000;
+
+/// The start of a key. Nobody can choose it to match a key that is yet to be made.
+type Prefix = [u8; 8];
+
+fn prefix(key: &Key) -> Prefix {
+    std::array::from_fn(|at| key.0[at])
+}
+
+/// Those of one compaction, in the order of the log, where honest keys come before a thief's.
+#[derive(Default)]
+pub(super) struct DroppedKeys(Vec<Prefix>);
+
+impl DroppedKeys {
+    pub fn add(&mut self, key: &Key) {
+        if self.0.len() < MAX_KEYS {
+            self.0.push(prefix(key));
+        }
+    }
+
+    /// Adds them to the store's note. That must come before the swap, after which nothing else names them.
+    pub fn keep(self, store: &Store) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let all = self.0.into_iter().chain(store.dropped_prefixes()).unique().take(MAX_KEYS).collect_vec();
+        // A compaction must not use the reserve, which is for revocations.
+        if !store.has_room_for(size_of_val(&all[..]) as u64) {
+            return Err(StoreError::Full);
+        }
+        store.write_note(NOTE, &all)
+    }
+}
+
+impl Store {
+    /// Those of `keys` of which a compaction has dropped an enrollment.
+    pub(crate) fn dropped_among(&self, keys: &[Key]) -> Vec<Key> {
+        let asked: HashSet<Prefix> = keys.iter().map(prefix).collect();
+        let found: HashSet<Prefix> =
+            self.dropped_prefixes().into_iter().filter(|one| asked.contains(one)).collect();
+        keys.iter().copied().filter(|key| found.contains(&prefix(key))).collect()
+    }
+
+    fn dropped_prefixes(&self) -> Vec<Prefix> {
+        self.read_note(NOTE).unwrap_or_default()
+    }
+}
