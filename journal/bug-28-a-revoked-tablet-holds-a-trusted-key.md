@@ -89,8 +89,25 @@ Nobody is asked, so it uses only revocations that the device has entrusted, none
 
 It costs a look at each kept request when facts arrive. Whoever can revoke the new key now ends the old one too. So a device that was put back to before its `join`, and goes on with the old key, needs a rescue once its unused new key is revoked.
 
-**What is left:** the old key stays trusted until the sponsor has heard, and for good if that is lost, cut off or an app. `test_one_whose_sponsor_never_hears_…` is expected to fail. Nor does revoking the old key end the new one.
-That is not forced. A fact that carries the revocation, sealed to each key above the sponsor, would narrow it, and was not tried.
+### A sponsor who never hears
+
+The old key still stayed trusted until the sponsor had heard, and for good if that was lost, cut off or an app.
+
+Now the sponsor signs a fact of kind 8 in the same commit as the enrollment (`device/earlier_keys.rs`). It carries the old key's own signature for the new one, so a stolen sponsor can name no other key.
+`revoke` and the console show that key on any device that holds the fact. They end it if they are above it and it is no admin's, and name it otherwise. Apps have `enroll_request` and `earlier_keys`.
+
+`test_one_whose_sponsor_never_hears_…` failed before, has lost its mark, and is unchanged. New: `test_whoever_is_not_above_…` beside it, `a_sponsor_can_name_as_an_earlier_key_only_…` in `library/device/retiring.rs`, and `test_an_app_and_the_program_tell_…` in the bindings.
+
+**Tests that were replaced.** Three revoked the new key at a root in order to see what the sponsor does, and the root would now end the old key first: `revoking_it_elsewhere_…`, `test_a_sponsor_who_hears_by_a_bundle_…` and `test_an_unreadable_request_…`. They revoke the new key alone, through the API, and assert the same.
+
+It costs a fact of about 270 bytes for each move or rescue, which every member can read. `revoke` and `export --urgent` read the notices of the key's sponsors.
+
+**What is left.** Each needs a device that is stolen before it has heard, and a sponsor who never hears of the theft.
+
+- A revoker who is not above the old key can only name it. That is forced by the rule of who may revoke, unless the old key's revocation were given to every member, and so to every thief.
+- The keys of the device's other requests have signed nothing about the new key, so only the sponsor knows them.
+- A sponsor of an earlier release says nothing, and nor does an app that calls `enroll`. The fact does not travel once its sponsor is cut off.
+- Revoking the old key does not end the new one: a thief of the old key could otherwise name anyone's key as its successor.
 
 ## A restored admin
 

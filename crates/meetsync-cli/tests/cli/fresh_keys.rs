@@ -247,7 +247,9 @@ fn revoking_it_elsewhere_than_at_its_sponsor_ends_the_old_key_too() {
     let (root, old, tablet, sol) = moved_unawares("device");
     let hub = root.serve();
     sol.meet(&hub);
-    root.ok(&["revoke", &tablet.key(), "--yes"]);
+    // Not by `revoke`, which would end the old key too, and leave the sponsor nothing to do.
+    let request = serde_json::from_value(serde_json::json!({ "key": tablet.key() })).unwrap();
+    root.client().revoke(&request).unwrap();
     (0..2).for_each(|_| sol.meet(&hub));
     assert!(standing(&root, &old) != "trusted", "the old key is still trusted");
 }

@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -31,6 +30,10 @@ class EarlierKeys(ProcessTest):
     def move_to(self, sponsor, *options):
         enroll(sponsor, ask(self.tablet, sponsor), *options)
         return self.tablet.key
+
+    def revoke_only(self, key):
+        """At the root, whose `revoke` would end the earlier key too, and leave the sponsor nothing to do."""
+        self.assertEqual(self.root.api("POST", "/v1/revocations", {"key": key})[0], 200)
 
     def assert_revoked(self, *keys):
         self.gather()
@@ -134,7 +137,7 @@ class EarlierKeys(ProcessTest):
         self.gather(self.tablet)
         new = self.move_to(self.sol)
         self.gather()
-        self.root.ok("revoke", new, "--yes")
+        self.revoke_only(new)
         self.sol.serve().ok("import", self.root.ok("export", "--urgent", "--key", new)["bundle"])
         self.assertEqual(self.sol.standing(self.old), "trusted")
         self.assert_revoked(self.old)
@@ -158,7 +161,7 @@ class EarlierKeys(ProcessTest):
     def test_an_unreadable_request_holds_up_no_other_device(self):
         old_keys = self.two_moved_tablets()
         for new in old_keys:
-            self.root.ok("revoke", new, "--yes")
+            self.revoke_only(new)
         del old_keys[self.make_a_request_unreadable()]
         self.sol.serve()
         self.assert_revoked(*old_keys.values())
@@ -171,13 +174,19 @@ class EarlierKeys(ProcessTest):
         del old_keys[self.make_a_request_unreadable()]
         self.assertIn(*old_keys.values(), self.sol.ok("export", "--urgent", *options)["revoked"])
 
-    @known_issue(28, "the old key is still trusted")
     def test_one_whose_sponsor_never_hears_of_the_theft(self):
         self.gather(self.tablet)
         new = self.move_to(self.sol)
         self.gather()
         self.root.ok("revoke", new, "--yes")
         self.assertNotEqual(self.root.standing(self.old), "trusted", "the old key is still trusted")
+
+    def test_whoever_is_not_above_the_old_key_is_told_of_it(self):
+        deputy = self.sol.sponsor("deputy", "--role", "admin")
+        self.gather(self.tablet, deputy)
+        new = self.move_to(deputy)
+        self.gather(deputy)
+        self.assertEqual(self.sol.ok("revoke", new, "--yes")["not_revoked"], [self.old])
 
     def test_an_admins_is_never_ended_unasked(self):
         self.tablet = self.alma

@@ -7,7 +7,7 @@ mod datagrams;
 mod handover;
 mod provision;
 mod second_sponsor;
-mod signing;
+pub(crate) mod signing;
 
 use std::path::Path;
 use std::sync::Arc;

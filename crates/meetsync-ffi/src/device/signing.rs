@@ -104,6 +104,6 @@ impl Device {
     }
 }
 
-pub(super) fn when_stale(even_if_stale: bool) -> WhenStale {
+pub(crate) fn when_stale(even_if_stale: bool) -> WhenStale {
     if even_if_stale { WhenStale::SignAnyway } else { WhenStale::Refuse }
 }

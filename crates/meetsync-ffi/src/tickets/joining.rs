@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Consent, Fact, FactId, Guardians, Key};
+use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, Label, Role, Scope};
 use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
-use meetsync::{Identity, Standing};
+use meetsync::{Identity, Standing, Terms};
 
+use crate::device::signing::when_stale;
 use crate::error::{MeetsyncError, Result};
 use crate::{Device, Signer};
 
@@ -16,7 +17,7 @@ pub struct Invitation {
     pub(crate) ticket: ticket::Invitation,
 }
 
-/// What a device asks of its sponsor. Compare `consent.key` with its screen, then call `Device.enroll`.
+/// What a device asks of its sponsor. Compare `consent.key` with its screen, then call `Device.enroll_request`.
 #[derive(uniffi::Record)]
 pub struct Request {
     pub consent: Consent,
@@ -120,6 +121,30 @@ impl Device {
         }
         let old_key = old_key.filter(|_| is_mutual);
         Ok(Request { consent: request.consent, name: request.name.map(|name| name.to_string()), old_key })
+    }
+
+    /// As `enroll`, for a request that `read_request` has accepted. If the device had another key, this says so, and
+    /// whoever revokes the new key can end that one too.
+    // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
+    // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
+    #[uniffi::method(default(scope = None, even_if_stale = false, label = None))]
+    pub fn enroll_request(
+        &self,
+        text: String,
+        role: Role,
+        scope: Option<Scope>,
+        even_if_stale: bool,
+        label: Option<Label>,
+    ) -> Result<crate::Fact> {
+        let (whole, terms) = (WholeRequest::read(&text)?, Terms { role, scope, label, allowance_mb: 0 });
+        Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
+    }
+
+    /// The keys that the device with `key` had before, but for an admin's, whose team would fall.
+    /// If that device is stolen, show and revoke these too.
+    pub fn earlier_keys(&self, key: Key) -> Result<Vec<Key>> {
+        let earlier = self.inner()?.earlier_keys(key)?;
+        Ok(earlier.into_iter().filter(|old| !old.was_admin).map(|old| old.key).collect())
     }
 
     /// The credentials of `key` as a text: for a further root, a subkey, or a device that cannot meet this one.

@@ -47,12 +47,12 @@ class FoundedByTheProgram(NetworkTest):
         self.hq.serve()
         self.invitation = self.hq("invite")["invitation"]
 
-    def app(self, name):
+    def app(self, name, *terms):
         signer = new_signer()
         app, request = join_by_invitation(self.folder(name), signer, self.invitation, name)
         self.keep(app)
         options = "--scope=north", "--team=north", "--new-team", "--even-if-stale", "--yes"
-        welcome = self.hq("enroll", request, *options)["welcome"]
+        welcome = self.hq("enroll", request, *options, *terms)["welcome"]
         self.hq.meet(app)
         return app, signer, welcome
 
@@ -117,6 +117,18 @@ class FoundedByTheProgram(NetworkTest):
         self.assertTrue(phone.retire(old))
         self.hq.meet(phone)
         self.assertEqual(self.hq("explain", old.key(), status=1)["standing"], "revoked")
+
+    def test_an_app_and_the_program_tell_each_other_of_earlier_keys(self):
+        admin, _, _ = self.app("admin", "--role", "admin")
+        for is_by_app in False, True:
+            old, new = self.app(f"phone-{is_by_app:d}")[1], new_signer()
+            if is_by_app:
+                admin.enroll_request(new.request(Invitation.read(admin.invite()), old=old), Role.DEVICE, even_if_stale=True)
+            else:
+                self.hq("enroll", new.request(Invitation.read(self.invitation), old=old), "--even-if-stale", "--yes")
+            self.hq.meet(admin)
+            self.assertEqual(admin.earlier_keys(new.key()), [old.key()])
+            self.assertEqual(self.hq("revoke", new.key(), "--yes")["earlier_keys"], [old.key()])
 
     def test_an_app_is_rescued_and_keeps_its_folder(self):
         (phone, old, _), new = self.app("phone"), new_signer()

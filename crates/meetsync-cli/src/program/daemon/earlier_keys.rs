@@ -1,5 +1,5 @@
-//! A device that is stolen before it hears of its new key still holds its earlier ones. Only the sponsor of the new key
-//! knows those, so it ends them once that key is revoked, wherever that was done.
+//! A device that is stolen before it hears of its new key still holds its earlier ones. The sponsor of the new key has
+//! their revocations, so it ends them once that key is revoked, wherever that was done. Others know only what it has said.
 
 use std::collections::HashSet;
 
@@ -43,19 +43,27 @@ fn all_of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
             (whole.entrusted(&*node.signer), whole.request.rescue.as_ref().map(|one| one.old));
         for key in old.into_iter().chain(entrusted.iter().map(Fact::author)).filter(|key| seen.insert(*key)) {
             to_read.push(key);
-            let known = node.device.explain(&key, None)?;
-            let is_revoked = known.standing == Standing::Revoked;
-            let is_admin = (Some(key) == old && whole.succession().is_some_and(|said| said.was_admin))
-                || known
-                    .chains
-                    .iter()
-                    .filter_map(|chain| chain.links.last())
-                    .any(|own| own.role == Role::Admin);
+            let was_admin = Some(key) == old && whole.succession().is_some_and(|said| said.was_admin);
             let entrusted = entrusted.iter().find(|fact| fact.author() == key).cloned();
-            found.push(EarlierKey { key, is_revoked, is_admin, entrusted });
+            found.push(look_up(node, key, was_admin, entrusted)?);
         }
     }
+    for said in node.device.earlier_keys(key)?.into_iter().filter(|said| seen.insert(said.key)) {
+        found.push(look_up(node, said.key, said.was_admin, None)?);
+    }
     Ok(found)
+}
+
+fn look_up(
+    node: &Node,
+    key: Key,
+    was_admin: bool,
+    entrusted: Option<Fact>,
+) -> Result<EarlierKey, FolderError> {
+    let known = node.device.explain(&key, None)?;
+    let mut own = known.chains.iter().filter_map(|chain| chain.links.last());
+    let is_admin = was_admin || own.any(|own| own.role == Role::Admin);
+    Ok(EarlierKey { key, is_revoked: known.standing == Standing::Revoked, is_admin, entrusted })
 }
 
 /// Nobody is asked, so it uses only what the device itself has entrusted. It waits while this device is stale, since

@@ -1,7 +1,7 @@
 //! A device ends the key that it had before, and cuts no team off.
 
 use meetsync::Standing;
-use meetsync::fact::{Guardians, Role};
+use meetsync::fact::{Body, Guardians, RescueProof, Role};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots, scope};
 
@@ -117,4 +117,20 @@ fn a_roots_secret_is_kept_until_it_is_revoked() {
     meet(&phone, &Phone::caught_up(&root));
     assert_eq!(phone.standing(other.key()), Standing::Trusted);
     assert!(retire(&phone.holding(&[other.revoke(&other)]), &other));
+}
+
+#[test]
+fn a_sponsor_can_name_as_an_earlier_key_only_one_that_has_signed_for_the_new() {
+    let [root, ..] = roots();
+    let sponsor = root.enroll("sponsor", Role::Admin, "n");
+    let (old, new) = (root.enroll("old", Role::Device, "n"), sponsor.enroll("new", Role::Device, "n"));
+    let network = Phone::caught_up(&root).network();
+    for (signed_for, found) in [(new.key(), vec![old.key()]), (sponsor.key(), vec![])] {
+        let proof = RescueProof::sign(&old.secret, network, signed_for).unwrap();
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        let said = sponsor.sign(Body::Unknown { kind: 8, bytes });
+        let phone = Phone::caught_up(&root).holding(&[sponsor.enrollment(), new.enrollment(), said]);
+        let earlier = phone.earlier_keys(new.key()).unwrap();
+        assert_eq!(earlier.iter().map(|one| one.key).collect::<Vec<_>>(), found);
+    }
 }

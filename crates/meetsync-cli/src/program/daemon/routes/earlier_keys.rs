@@ -1,4 +1,4 @@
-//! A device that is stolen before it hears of its new key still holds the old one, so its sponsor ends that too.
+//! A device that is stolen before it hears of its new key still holds the old one, so whoever revokes it ends that too.
 
 use axum::extract::State;
 use meetsync::fact::{Fact, Key};
@@ -15,7 +15,7 @@ enum Means {
     Entrusted(Fact),
 }
 
-/// The keys that the device with `key` had before this one enrolled it.
+/// The keys that the device with `key` had before.
 #[utoipa::path(get, path = "/v1/earlier-keys", params(KeyQuery), responses((status = OK, body = EarlierKeys)))]
 pub async fn earlier_keys(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| list(node, key)).await

@@ -37,7 +37,11 @@ pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> 
         let device = &node.device;
         let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale } = request;
         let (key, terms) = (consent.key, Terms { role, scope, label, allowance_mb });
-        let fact = device.enroll_with(consent, terms, when_stale(even_if_stale))?;
+        let kept = node.folder.kept_request(key).map_err(|error| ErrorCode::Failed.because(error))?;
+        let fact = match kept.filter(|whole| whole.request.consent == consent) {
+            Some(whole) => device.enroll_request(&whole, terms, when_stale(even_if_stale))?,
+            None => device.enroll_with(consent, terms, when_stale(even_if_stale))?,
+        };
         let chain = device.inspect()?.ancestry(&fact.id())?;
         let credentials = Credentials { chain, ..device.credentials(&key)? };
         Ok(Enrolled {
