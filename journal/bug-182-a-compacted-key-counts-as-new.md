@@ -12,7 +12,7 @@ The compaction drops the key's only enrollment, so its standing is `unknown`. A 
 
 ## Fix
 
-Before its swap, a compaction adds the first 8 bytes of each key whose enrollment it drops to the note `dropped-keys` (`store/dropped_keys.rs`). `enroll` and `enroll-all` treat such a key as cut off, as they did before the compaction. Apps have `Device::dropped_by_compaction`, and `dropped` in `POST /v1/summaries`. No verdict reads the note.
+Before its swap, a compaction adds the first 6 bytes of each key whose enrollment it drops to the note `dropped-keys` (`store/dropped_keys.rs`). `enroll` and `enroll-all` treat such a key as cut off, as they did before the compaction. Apps have `Device::dropped_by_compaction`, and `dropped` in `POST /v1/summaries`. No verdict reads the note.
 
 The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) was turned down, since every enrollment would then need the flag.
 
@@ -22,6 +22,6 @@ The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) was turned down, si
 
 ## What it cost
 
-8 bytes on the disk for each dropped enrollment, up to 8 MB, which `enroll` reads twice.
+6 bytes on the disk for each dropped enrollment, up to 6 MB, which `enroll` reads twice. With a million noted, one new key in 280 million is taken for a known one. The first version kept 8 bytes, and failed `it_drops_the_junk_and_frees_its_allowance`, whose limit is unchanged.
 
 **What is left.** The guard is a reminder, for keys that this store has seen. A sponsor that never held the enrollment cannot know the key, since cut-off facts do not travel. The same goes for one that compacted under an earlier release, that has lost the note, or that has dropped a million other enrollments since.

@@ -10,11 +10,11 @@ use super::error::{Result, StoreError};
 use crate::fact::Key;
 
 const NOTE: &str = "dropped-keys";
-/// So a thief's puppets keep at most 8 MB. Those of earlier compactions give way.
+/// So a thief's puppets keep at most 6 MB. Those of earlier compactions give way.
 const MAX_KEYS: usize = 1_000_000;
 
 /// The start of a key. Nobody can choose it to match a key that is yet to be made.
-type Prefix = [u8; 8];
+type Prefix = [u8; 6];
 
 fn prefix(key: &Key) -> Prefix {
     std::array::from_fn(|at| key.0[at])
