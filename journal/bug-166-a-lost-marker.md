@@ -24,4 +24,4 @@ An independent check added a second fault at that start, with real daemons. A di
 
 Such a start reads the facts that were once pending, unless the note says that a long search has left nothing. Without its marker, a release is finished before the device starts.
 
-**Left, as [bug 206](bug-206-an-outdated-marker.md):** if the marker is replaced by that of an earlier release in the same store, the pass goes on from the wrong place.
+The marker of an earlier release still misled the pass. Since the fix of that, [bug 206](bug-206-an-outdated-marker.md), both notes are checked against the log, and `released` is no longer removed.

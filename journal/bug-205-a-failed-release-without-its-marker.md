@@ -23,7 +23,7 @@ A commit of overdue facts that fails counts as cut short (`ingest/releasing.rs`)
 
 Such a device refuses until its disk takes those facts and has room, as one with the marker does.
 
-**Left, by reading, with no test:** if the marker is lost and the search itself fails on reads, both at the start and when maintenance tries again, answers do not wait.
+A search that failed on reads still held up no answer. That was mended with [bug 206](bug-206-an-outdated-marker.md).
 
 ## The independent check
 

@@ -1,7 +1,5 @@
 # Bug 206: the marker of an earlier release leaves acknowledged facts pending
 
-**Open.**
-
 **Found by:** an independent check of the fix of bug 57, by reading. A check of the fix of bug 166 staged it.
 
 ## How it showed
@@ -13,11 +11,23 @@ That showed in one of six runs with new keys. The old marker must lie further on
 
 A marker names the store and a place in the index, but not the release. The pass goes on from that place, and at its end notes that nothing is overdue (`ingest/releasing.rs`).
 
+The note `released` had the same fault: an old copy of it, with no marker beside it, stopped the search.
+And if the marker was lost and the start's search failed on reads, the answers did not wait for it.
+
 ## Fix
 
-None was tried. One more pass after each that was resumed might never end in short runs, which was bug 57. The marker would have to be tied to the last commit that was cut short, and the log does not say which that is.
-By reading, a peer can bring the facts, and removing `store/released` before a start has them found.
+Both notes now carry a cursor, and say only what was true when the log ended there. That stays true for good, since a fact becomes overdue only when a later record brings its `via`.
+So whoever uses a note first reads the log from that cursor on, and looks whether anything still waits for an enrollment there (`View::may_have_overdue_since`). If so, or if the log did not give that cursor, or if over 4 MB follow it, a whole pass is made.
+An old note can thus only make more work, and none has to be removed in time. A release still ends in short runs, since each of its commits renews the marker.
+
+Any search that fails now counts as cut short, so answers, exports and snapshots first make it again. That replaces the narrower rule of [bug 205](bug-205-a-failed-release-without-its-marker.md).
 
 ## Test
 
-`and_with_the_marker_of_an_earlier_release` in `library/store/faults/lost_sponsors.rs` is expected to fail, and has a control.
+In `library/store/faults/lost_sponsors.rs`, `and_with_the_marker_of_an_earlier_release` passes unchanged. Beside it are `and_although_the_note_of_an_earlier_release_is_put_back` and `and_although_reads_fail_at_that_start`. All three were seen to fail without the fix.
+The run with a real daemon that first showed it was not made again.
+
+## What it cost
+
+In a store that has had a long release, a start reads up to 4 MB of the log and writes one small file. If more has come since the last start, it reads all the facts that were once pending: 4 s after 400,000.
+A device that cannot read its pending facts answers nothing until it can.

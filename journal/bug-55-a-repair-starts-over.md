@@ -38,4 +38,4 @@ Three more syncs for each flush of these jobs. A store has more tables after the
 ## The independent check
 
 Not broken. Real daemons with 40,000 facts were killed eight times during a conversion from the earlier release, or a repair, in each of 39 stories. Between two runs came an older note, a flipped bit in a log or a table, a lost table, card file or manifest, or a run of the earlier release.
-In 38 the audit was sound and the export had every fact. One lost a fact and knew it, after two flipped bits and a lost manifest during a conversion. By reading, the cause is not the note: without a manifest, no bit is corrected in a record of an earlier format. That was not traced or mended.
+In 38 the audit was sound and the export had every fact. One lost a fact and knew it, after two flipped bits and a lost manifest during a conversion. By reading, the cause is not the note: without a manifest, no bit is corrected in a record of an earlier format. That was so, and is [bug 250](bug-250-old-records-without-a-manifest.md).

@@ -3,6 +3,9 @@
 //! Normally the commit that brings the `via` does it all. If too much waited, that commit is **cut short**, and the
 //! rest is **overdue**. A marker on disk says so to the next start. Every answer, export and snapshot first
 //! finishes the work, so none sees half of it. In a meeting that begins meanwhile the device is no witness.
+//!
+//! Each note says what was true at one point of the log, and what follows that point is looked at. So an old copy of a
+//! note only makes more work.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -12,13 +15,15 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use crate::fact::Verified;
-use crate::store::{Lineage, Result, Store, StoreError};
+use crate::store::{Lineage, Result, Store, StoreError, View};
 
 /// About 2,000 facts, which take 3 MB of memory during their commit.
 pub(super) const RELEASED_BYTES_PER_COMMIT: usize = 512 << 10;
 const MARKER: &str = "releasing";
-/// The store in which a long search has left nothing overdue. Only a repair, or a commit that is cut short, ends that.
+/// The store in which a long search has left nothing overdue, and the cursor at which its log ended then.
 const SEARCHED: &str = "released";
+/// If more of the log than this follows a note, the note is not used. Each commit of a release renews it.
+const MAX_BYTES_AFTER_NOTE: u64 = 4 << 20;
 
 /// How far the present pass over the pending facts has got.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,13 +31,21 @@ struct Marker {
     lineage: Lineage,
     /// An entry of the index.
     from: Vec<u8>,
+    /// The cursor at which the log ended when nothing before that entry was overdue.
+    as_of: u64,
     /// A commit was cut short during it.
     needs_another: bool,
 }
 
+impl Marker {
+    fn start(lineage: Lineage) -> Self {
+        Self { lineage, from: Vec::new(), as_of: 0, needs_another: false }
+    }
+}
+
 pub(super) struct Releasing {
     /// How many commits were cut short, and how many of those are made up for. Both change under the commit lock,
-    /// but for a release that fails, which counts as cut short and commits nothing.
+    /// but for a search that fails, which counts as cut short and commits nothing.
     cut_short: AtomicU64,
     finished: AtomicU64,
     /// As it is on disk. It too changes under the commit lock.
@@ -64,10 +77,6 @@ impl Ledger {
 
     /// Called under the commit lock, before a commit that leaves facts overdue.
     pub(super) fn note_cut_short(&self) -> Result<()> {
-        if !self.is_releasing() {
-            // If the marker is lost, the next start must search.
-            drop(self.store().disk().remove(SEARCHED));
-        }
         let marker = self.marker();
         if !marker.needs_another {
             self.write_marker(Marker { needs_another: true, ..marker })?;
@@ -79,7 +88,7 @@ impl Ledger {
     fn marker(&self) -> Marker {
         let lineage = self.store().lineage();
         let marker = self.releasing.marker.lock().clone().filter(|marker| marker.lineage == lineage);
-        marker.unwrap_or(Marker { lineage, from: Vec::new(), needs_another: false })
+        marker.unwrap_or(Marker::start(lineage))
     }
 
     fn write_marker(&self, marker: Marker) -> Result<()> {
@@ -111,7 +120,15 @@ impl Ledger {
     /// Admits the pending facts whose `via` is held. A repair leaves such facts too, if it keeps half of a commit.
     pub fn release_overdue(&self) -> Result<()> {
         let _turn = self.releasing.turn.lock();
-        self.release_all().inspect_err(|_| self.releasing.has_failed.store(true, Ordering::Relaxed))
+        // A damaged store gives no answer, and is searched after its repair.
+        let is_readable = self.store().view().is_ok();
+        self.release_all().inspect_err(|_| {
+            self.releasing.has_failed.store(true, Ordering::Relaxed);
+            // Nothing says that no fact is overdue, so the answers must wait as if a marker had told of some.
+            self.releasing
+                .cut_short
+                .fetch_add(u64::from(is_readable && !self.is_releasing()), Ordering::SeqCst);
+        })
     }
 
     fn release_all(&self) -> Result<()> {
@@ -119,26 +136,36 @@ impl Ledger {
         // Under the lock, so that each commit that it counts can be seen.
         let no_commit = store.begin_write()?;
         let (mut pass, mut seen) = (self.marker(), cut_short.load(Ordering::SeqCst));
+        let view = View::clone(&no_commit);
         drop(no_commit);
-        if !self.is_releasing() && store.read_note(SEARCHED) == Some(pass.lineage) {
+        let searched = store.read_note::<(Lineage, u64)>(SEARCHED).filter(|(of, _)| *of == pass.lineage);
+        if let Some((_, as_of)) = searched.filter(|_| !self.is_releasing())
+            && !view.may_have_overdue_since(as_of, MAX_BYTES_AFTER_NOTE)?
+        {
+            let now = view.cursor_at(view.end())?;
+            // So that the next start has little to read.
+            drop((now != as_of).then(|| store.write_note(SEARCHED, &(pass.lineage, now))));
             return Ok(());
         }
         let mut is_long = !pass.from.is_empty();
-        pass.needs_another &= is_long;
+        pass.needs_another = is_long
+            && (pass.needs_another || view.may_have_overdue_since(pass.as_of, MAX_BYTES_AFTER_NOTE)?);
+        drop(view);
         loop {
             let next = self.release_some(&pass.from)?;
-            let _no_commit = store.begin_write()?;
+            let no_commit = store.begin_write()?;
             let now = cut_short.load(Ordering::SeqCst);
             pass.needs_another |= std::mem::replace(&mut seen, now) != now || pass.lineage != store.lineage();
             if let Some(from) = next {
-                (pass.from, is_long) = (from, true);
+                (pass.from, pass.as_of, is_long) = (from, no_commit.cursor_at(no_commit.end())?, true);
                 // It only saves work.
                 drop(self.write_marker(pass.clone()));
             } else if pass.needs_another {
-                pass = Marker { lineage: store.lineage(), from: Vec::new(), needs_another: false };
+                pass = Marker::start(store.lineage());
             } else {
+                let as_of = is_long.then(|| no_commit.cursor_at(no_commit.end())).transpose()?;
                 // If either fails, the next start looks again.
-                drop(is_long.then(|| store.write_note(SEARCHED, &pass.lineage)));
+                drop(as_of.map(|as_of| store.write_note(SEARCHED, &(pass.lineage, as_of))));
                 if finished.swap(now, Ordering::SeqCst) != now || is_long {
                     *self.releasing.marker.lock() = None;
                     drop(store.disk().remove(MARKER));
@@ -161,12 +188,7 @@ impl Ledger {
             return Err(StoreError::Full);
         }
         commit_builder.is_cut_short |= has_released && next.is_some() && !self.is_releasing();
-        let committed = commit_builder.commit();
-        if committed.is_err() && has_released && !self.is_releasing() {
-            // No marker has told of these facts, but the answers must wait for them all the same.
-            self.releasing.cut_short.fetch_add(1, Ordering::SeqCst);
-        }
-        committed.map(|()| next)
+        commit_builder.commit().map(|()| next)
     }
 
     /// Goes on with a release that has failed or is half done, and returns whether there was one.

@@ -35,7 +35,7 @@ impl Store {
                 new.made_with = options.made_with;
                 create(&*disk, new)?
             }
-            Err(StoreError::Damaged(what)) => empty.damaged_by(what),
+            Err(StoreError::Damaged(what)) => empty.in_place_of_lost(what),
             Err(error) => return Err(error),
         };
         let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];

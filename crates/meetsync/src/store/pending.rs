@@ -55,6 +55,25 @@ impl View {
         Ok((facts, scan.entry().map(<[u8]>::to_vec)))
     }
 
+    /// Whether a fact may be overdue for an enrollment that has come since the log ended at `cursor`. It may if this log
+    /// did not give that cursor, or if more than `most_bytes` follow it.
+    pub fn may_have_overdue_since(&self, cursor: u64, most_bytes: u64) -> Result<bool> {
+        let Some(start) = self.position_of(cursor)?.filter(|start| self.end - start <= most_bytes) else {
+            return Ok(true);
+        };
+        for record in self.records_from(start) {
+            let Record { fact, pending, .. } = record?;
+            if !pending && fact.as_enrollment().is_some() {
+                for waiting in self.waiting_for(&fact.id())? {
+                    if self.get(&waiting?.fact.id())?.is_none() {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether `fact`, which lacks `missing`, is stored as pending.
     pub fn is_waiting(&self, fact: &Fact, missing: &FactId) -> Result<bool> {
         let listed = self.listed(schema::pending().with(missing).with(&fact.id()))?;

@@ -320,6 +320,26 @@ fn a_bit_that_flipped_in_a_record_of_an_earlier_format_costs_nothing() {
     }
 }
 
+/// Only the manifest says that the log has such records.
+#[test]
+fn nor_if_the_manifest_is_lost_too() {
+    let facts = story().0;
+    for format in FIRST_FORMAT..STORE_FORMAT {
+        for (name, bytes) in frozen(format).into_iter().filter(|(name, _)| name.starts_with("facts-")) {
+            for offset in (0..bytes.len()).step_by(199) {
+                let disk = tamper::disk_with(frozen(format));
+                tamper::flip_bit(&*disk, &name, offset);
+                disk.remove("manifest").unwrap();
+                let phone = open(disk);
+                phone.tidy();
+                let is_held = |fact: &Fact| phone.fact(&fact.id()).unwrap().is_some();
+                assert!(facts.iter().all(is_held), "{format}: {offset} of {name}");
+                assert_eq!(phone.sound_audit().pending_facts, 1, "{format}: {offset} of {name}");
+            }
+        }
+    }
+}
+
 /// Opens a store with too little room to rewrite its log, has two bits flip in the first place where that has `part`,
 /// and repairs it.
 fn unconverted_and_damaged(image: Image, part: &[u8]) -> Phone {

@@ -148,6 +148,51 @@ fn and_although_the_disk_fails_at_any_write_of_that_start() {
     }
 }
 
+/// The outage ends before the question, so a start that has forgotten its failed search would answer.
+#[test]
+fn and_although_reads_fail_at_that_start() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let rosters = half_release(&tablet);
+    tablet.store.remove("releasing").unwrap();
+    let mut has_started_with_some_overdue = false;
+    for good in (0..).step_by(23) {
+        let [store, copy] = [&tablet.store, &tablet.copy].map(|disk| FaultyDisk::holding(disk.image()));
+        store.time_out(good, 3);
+        let platform =
+            Platform { disk: Arc::new(store.clone()), second_disk: Some(Arc::new(copy)), ..net.platform() };
+        let opened = Device::open(platform, tablet.owner.identity(), Settings::default());
+        store.stop_failing();
+        if let Ok(device) = opened {
+            has_started_with_some_overdue |= count_held(&device, &rosters) < rosters.len();
+            drop(device.is_trusted(&net.root.key()));
+            assert_eq!(count_held(&device, &rosters), rosters.len(), "at read {good}");
+        }
+        if !store.has_failed() {
+            break;
+        }
+    }
+    assert!(has_started_with_some_overdue);
+}
+
+/// An old copy of the store's small files has the note that nothing is overdue, and no marker.
+#[test]
+fn and_although_the_note_of_an_earlier_release_is_put_back() {
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let mut earlier = None;
+    for _ in 0..2 {
+        let rosters = half_release(&tablet);
+        let mut image = tablet.store.image();
+        image.remove("releasing").unwrap();
+        image.extend(earlier);
+        tablet.store.restore(image);
+        tablet = tablet.restart();
+        assert_eq!(count_held(&tablet.device, &rosters), rosters.len());
+        earlier = Some(tablet.store.image().remove_entry("released").unwrap());
+    }
+}
+
 /// A release stops halfway. Its marker is then replaced by that of an earlier one, which had got further in the index.
 fn assert_the_rest_comes(is_replaced: bool) {
     let net = Network::new();
@@ -182,7 +227,6 @@ fn control_the_rest_comes_with_its_own_marker() {
 }
 
 #[test]
-#[should_panic(expected = "some stay pending")] // Known issue: bug 206.
 fn and_with_the_marker_of_an_earlier_release() {
     assert_the_rest_comes(true);
 }
