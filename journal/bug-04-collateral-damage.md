@@ -70,9 +70,7 @@ A subkey needs one try for each enrollment. A roster needs one for each choice a
 
 It costs no space. A search takes a second or two, or about seven with a thief's long rosters, and is made again for each new enrollment, up to 256.
 
-**Left:** a search reads 4 MB of remnants, knows the first 256 enrollments since the last repair, and makes 65,536 tries for a roster and a million in all. That is enough for a sector, but not for a whole file: a roster with 24 of 256 keys has over 10^33 choices, and its record says nothing else about them.
-`nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` is an expected failure. Only more bytes in each roster's record could mend that, and it was not tried.
-Records of format 13 are not searched. A compaction before the enrollments are back drops the remnants, and a second repair makes the search forget the enrollments that came before it. The simulator still excuses these losses.
+That search read 4 MB of remnants, knew 256 enrollments and made a million tries, which was enough for a sector but not for a file. The fix of [bug 207](bug-207-a-thief-uses-up-the-search.md) has replaced it by hints in each record, and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` passes.
 
 An independent check read the search for remnants and reran its tests. It found no fault beyond those limits, but staged no attack of its own.
 

@@ -1,7 +1,5 @@
 # Bug 207: a thief can use up the search for remnants
 
-**Open.**
-
 **Found by:** an independent check of the fix of bug 4.
 
 ## How it showed
@@ -18,10 +16,36 @@ With 64 members in each of the thief's rosters, the searches took 7 s of the pro
 
 All signers share the search's 256 enrollments and its million tries, in the order of the log (`store/log/remnants.rs`).
 
+A search cannot be shared fairly either, since a lost signer's place in the tree is not known. And a roster with 24 of 256 lost keys has over 10^33 choices, which was the rest of [bug 4](bug-04-collateral-damage.md).
+
 ## Fix
 
-None was tried. Both would have to be shared down the tree, and a lost signer's place in it is not known. The facts are lost only as they were before that search existed, and a peer that holds them brings them back.
+There is no more choosing. A packed record now ends with **hints**: the first 4 bytes of its `via`, and the first 6 of each member that has a card (`store/log/hints.rs`). The index gives the enrollments that begin so, wherever and whenever they came.
+So each remnant is rebuilt by itself, usually in one try, and the limits of 256 enrollments, a million tries and 4 MB are gone.
+
+- Maintenance takes 1 MB of the gaps at a time, and notes how far it has got. While any remnant is left, a new enrollment starts another pass from there. Every repair starts one too, so a second repair forgets nothing.
+- Every position in a gap is tried, so a planted record hides none.
+- A record counts only if its hints are those of its fact. Otherwise they would be unsigned bytes with which a planted record could cover a true one.
+- A compaction drops the gaps. It now finishes the search first, and if remnants are left it fails with `not_caught_up` until the device has caught up.
 
 ## Test
 
-The two `a_thief_cannot_use_up_the_search_…` in `library/store/faults/only_copies.rs` are expected to fail, and have a control.
+In `library/store/faults/only_copies.rs`, both `a_thief_cannot_use_up_the_search_…` and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` pass unchanged. They were expected failures.
+Beside them are 5 MB of remnants in short runs, a second repair, a member whose own sponsor stays lost, rosters with no cards, and a compaction. The runs with real daemons that first showed it were not made again.
+
+The planted roster in the unit test of `store/log/correction.rs` has got hints, so that it still has the shape of a record.
+
+The simulator's own reader of the log knows the hints. It accepts that refusal of a compaction from a device whose disk was corrupted and that is not confirmed. It still lets a repair lose such records for the moment, and does not check that they come back by this way and not from a peer.
+
+The larger records made `nor_is_more_in_memory_after_any_commit_on_the_way` fail. A commit of overdue facts took 512 KB of those and as much again of what waited for them. It now takes 512 KB in all, and the test is unchanged.
+
+## What it cost
+
+4 bytes for a subkey's enrollment, and 100 for a roster of 16. With a third of the facts such rosters, that is about **35 bytes a fact** more than 263, by reckoning. It was not measured at full size. Format 14 has changed, so stores of its earlier, unreleased form cannot be read.
+A remnant whose enrollment never comes back costs a pass over the gaps behind it at each new enrollment, until a compaction.
+
+## Limits
+
+- A roster gets 256 tries. A thief that wants more for an honest one must find, for nine of its members, a key with the same six first bytes: about 2^44 keys for each.
+- Once the device has caught up, a compaction drops the remnants whose enrollments its peer did not have. So does the rewriting of a store that had no room for its conversion.
+- Records of format 13 have no hints. A fact that is cut off, or over an allowance, is not taken back, as it would not be from a peer.

@@ -25,6 +25,9 @@ const HISTORY_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 4;
 /// Behind the fact's length and the key.
 const CARD_ID_OFFSET: usize = 2 + 32;
+/// A packed fact is followed by the first bytes of its `via`, and of each member that has a card.
+const VIA_HINT_BYTES: usize = 4;
+const MEMBER_HINT_BYTES: usize = 6;
 
 #[derive(Deserialize)]
 enum Packed<'a> {
@@ -65,6 +68,7 @@ struct Candidate<'a> {
     packed: Packed<'a>,
     /// The position by which others refer to it.
     anchor: Position,
+    hints: Range<usize>,
     /// Up to its checksum.
     bytes: &'a [u8],
 }
@@ -118,10 +122,12 @@ impl<'a> Log<'a> {
     pub fn forge(&self, at: Position, bytes: &mut [u8], genuine: &Registry) -> Option<[u8; CHECKSUM_BYTES]> {
         let shape = Candidate::parse(at, bytes)?;
         let fact = self.unpack(&shape, at)?;
+        let (place, hints) = (shape.hints.clone(), shape.hints_for(&fact));
         if matches!(shape.packed, Packed::Signer(_)) && genuine.find(fact.bytes()).is_none() {
             let id_offset = (shape.anchor - at) as usize + CARD_ID_OFFSET;
             bytes[id_offset..][..size_of::<FactId>()].copy_from_slice(&fact.id().0);
         }
+        bytes[place].iter_mut().zip(hints).for_each(|(byte, hint)| *byte = hint);
         bytes[FACT_CHECKSUM].copy_from_slice(&crc32fast::hash(fact.bytes()).to_le_bytes());
         Some(Candidate::parse(at, bytes)?.checksum())
     }
@@ -197,8 +203,23 @@ impl<'a> Candidate<'a> {
             anchor += (bytes.len() - rest.len()) as u64;
             rest = postcard::take_from_bytes::<Card>(rest).ok()?.1;
         }
+        let hint_bytes = match &packed {
+            Packed::Whole(_) | Packed::Signer(_) => 0,
+            Packed::Subkey(..) => VIA_HINT_BYTES,
+            Packed::Roster(_, _, _, steps, _) => VIA_HINT_BYTES + steps.len() * MEMBER_HINT_BYTES,
+        };
+        let hints = bytes.len() - rest.len()..bytes.len() - rest.len() + hint_bytes;
         let history = if first & ENDS_COMMIT == 0 { 0 } else { HISTORY_BYTES };
-        Some(Self { at, packed, anchor, bytes: bytes.get(..bytes.len() - rest.len() + history)? })
+        Some(Self { at, packed, anchor, bytes: bytes.get(..hints.end + history)?, hints })
+    }
+
+    fn hints_for(&self, fact: &Fact) -> Vec<u8> {
+        let mut hints = fact.via().map_or_else(Vec::new, |via| via.0[..VIA_HINT_BYTES].to_vec());
+        if let (Packed::Roster(.., others), Some(roster)) = (&self.packed, fact.as_roster()) {
+            let with_cards = roster.members.iter().filter(|key| !others.contains(&key.0));
+            hints.extend(with_cards.flat_map(|key| &key.0[..MEMBER_HINT_BYTES]));
+        }
+        hints
     }
 
     /// They end as its fact does.

@@ -177,7 +177,8 @@ impl Ledger {
 
     /// Makes one commit, and returns the entry of the index at which to go on.
     fn release_some(&self, from: &[u8]) -> Result<Option<Vec<u8>>> {
-        let (overdue, next) = self.store().view()?.overdue_from(from, RELEASED_BYTES_PER_COMMIT)?;
+        // The other half is for what waits for these in turn.
+        let (overdue, next) = self.store().view()?.overdue_from(from, RELEASED_BYTES_PER_COMMIT / 2)?;
         if self.is_releasing() && !overdue.is_empty() && !self.store().is_low_on_space() {
             self.store().make_room_in_memory()?;
         }

@@ -2,36 +2,49 @@
 
 use itertools::Itertools;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Delivery, Ledger};
-use crate::store::{Generation, Position, Result, Returned, StoreError, View};
+use crate::store::{Generation, Lineage, Position, Result, StoreError, View};
 
-/// What the last search that ended had to go on.
+/// It has the latest [`Pass`]. If it is lost or old, more is searched.
 const NOTE: &str = "remnants";
 const FACTS_PER_COMMIT: usize = 1024;
 
-/// The store as it was when maintenance last looked.
+/// The store as it was when maintenance last had nothing to do here, or failed.
 #[derive(Default)]
 pub(super) struct Remnants(Mutex<Option<(Generation, Position)>>);
+
+/// One pass over the remnants. The first follows the repair. While some are left, each new enrollment asks for another.
+#[derive(Serialize, Deserialize)]
+struct Pass {
+    lineage: Lineage,
+    /// Where the log ended when it began.
+    began_at: Position,
+    /// `None` once it has ended.
+    next: Option<Position>,
+    first_left: Option<Position>,
+}
 
 impl Ledger {
     pub(crate) fn remnants_need_maintenance(&self) -> bool {
         self.store().view().is_ok_and(|view| {
             view.may_have_remnants()
                 && *self.remnants.0.lock() != Some((view.generation(), view.end()))
-                && self.search_due(&view).is_ok_and(|due| due.is_some())
+                && self.pass_due(&view).is_ok_and(|due| due.is_some())
         })
     }
 
-    /// Searches if more enrollments have come, and returns whether it did.
+    /// Makes one step of the search if that is due, and returns whether it did.
     pub fn take_back_remnants(&self) -> Result<bool> {
         let Some(view) = self.store().view().ok().filter(View::may_have_remnants) else { return Ok(false) };
         let now = Some((view.generation(), view.end()));
         if std::mem::replace(&mut *self.remnants.0.lock(), now) == now {
             return Ok(false);
         }
-        let Some(returned) = self.search_due(&view)? else { return Ok(false) };
-        for facts in view.rebuild_remnants()?.chunks(FACTS_PER_COMMIT) {
+        let Some(pass) = self.pass_due(&view)? else { return Ok(false) };
+        let step = view.rebuild_remnants(pass.next.unwrap_or_default())?;
+        for facts in step.facts.chunks(FACTS_PER_COMMIT) {
             self.store().make_room_in_memory()?;
             // A thief may have planted the record, so it gets no more credit than a peer.
             let groups = facts.iter().map(|fact| vec![fact.clone()]).collect_vec();
@@ -39,10 +52,34 @@ impl Ledger {
                 return Err(StoreError::Full);
             }
         }
-        self.store().write_note(NOTE, &returned).map(|()| true)
+        // The lineage may be that of a repair that came after the view was taken.
+        view.check()?;
+        let first_left = pass.first_left.or(step.first_left);
+        self.store().write_note(NOTE, &Pass { next: step.next, first_left, ..pass })?;
+        *self.remnants.0.lock() = None;
+        Ok(true)
     }
 
-    fn search_due(&self, view: &View) -> Result<Option<Returned>> {
-        Ok(view.returned()?.filter(|returned| self.store().read_note(NOTE) != Some(*returned)))
+    /// Searches to the end, and returns whether any remnant still lacks an enrollment.
+    pub(crate) fn has_remnants_left(&self) -> Result<bool> {
+        // So that a search that has failed is made again.
+        *self.remnants.0.lock() = None;
+        while self.take_back_remnants()? {}
+        let pass = self.store().read_note::<Pass>(NOTE).filter(|pass| pass.lineage == self.store().lineage());
+        Ok(self.store().view()?.may_have_remnants()
+            && pass.is_none_or(|pass| pass.next.is_some() || pass.first_left.is_some()))
+    }
+
+    fn pass_due(&self, view: &View) -> Result<Option<Pass>> {
+        let lineage = self.store().lineage();
+        let begin = |from| Pass { lineage, began_at: view.end(), next: Some(from), first_left: None };
+        Ok(match self.store().read_note::<Pass>(NOTE).filter(|pass| pass.lineage == lineage) {
+            None => Some(begin(0)),
+            Some(pass) if pass.next.is_some() => Some(pass),
+            Some(Pass { first_left: Some(from), began_at, .. }) if view.has_card_since(began_at)? => {
+                Some(begin(from))
+            }
+            Some(_) => None,
+        })
     }
 }

@@ -1,45 +1,43 @@
-//! Finds the enrollments that may be the ones that a repair has lost, to rebuild the records that referred to them.
+//! Looks up the enrollments that a repair has lost and that are back, to rebuild the records that referred to them.
+
+use itertools::Itertools;
 
 use super::error::Result;
 use super::index::schema;
-use super::log::Position;
+use super::log::{HeldEnrollments, Position, RemnantStep};
 use super::view::View;
-use crate::fact::Fact;
-
-/// The first meeting after a repair brings what was lost. A sector holds about a dozen enrollments.
-const MAX_RETURNED: usize = 256;
-
-/// The last repair, and how many enrollments have come since. A search is worth making once for each.
-pub type Returned = (Position, usize);
+use crate::fact::{Fact, Key};
 
 impl View {
     pub fn may_have_remnants(&self) -> bool {
         self.log.may_have_remnants()
     }
 
-    /// `None` if none has come.
-    pub fn returned(&self) -> Result<Option<Returned>> {
-        let count = self.cards_since_repair()?.len();
-        Ok((count > 0).then_some((self.rebuilt_at, count)))
+    /// Whether the enrollment of an admin or a device lies at `start` or later.
+    pub fn has_card_since(&self, start: Position) -> Result<bool> {
+        let mut scan = self.index.scan(&schema::spare_cards())?;
+        scan.skip_to(&schema::spare_cards().with(start))?;
+        Ok(scan.entry().is_some())
     }
 
-    /// The facts whose records the repair could not read for want of those enrollments, and that are not held. Their
-    /// signatures are not checked.
-    pub fn rebuild_remnants(&self) -> Result<Vec<Fact>> {
-        let mut lacking = Vec::new();
-        for fact in self.log.rebuild_remnants(&self.cards_since_repair()?)? {
-            lacking.extend(self.get(&fact.id())?.is_none().then_some(fact));
+    /// One step of the search for records that the repair could not read. It gives only facts that are not held.
+    pub(crate) fn rebuild_remnants(&self, from: Position) -> Result<RemnantStep> {
+        let mut step = self.log.rebuild_remnants(from, self)?;
+        for fact in std::mem::take(&mut step.facts) {
+            step.facts.extend(self.get(&fact.id())?.is_none().then_some(fact));
         }
-        Ok(lacking)
+        Ok(step)
+    }
+}
+
+impl HeldEnrollments for View {
+    fn signers_with(&self, prefix: &[u8]) -> Result<Vec<Fact>> {
+        self.listed(schema::signers().starting_with(prefix))?.map_ok(|record| record.fact).collect()
     }
 
-    fn cards_since_repair(&self) -> Result<Vec<Vec<u8>>> {
-        let (mut scan, mut cards) = (self.index.scan(&schema::spare_cards())?, Vec::new());
-        scan.skip_to(&schema::spare_cards().with(self.rebuilt_at))?;
-        while let Some((fields, _)) = scan.rest().filter(|_| cards.len() < MAX_RETURNED) {
-            cards.push(fields.get(size_of::<Position>()..).unwrap_or_default().to_vec());
-            scan.advance()?;
-        }
-        Ok(cards)
+    fn keys_with(&self, prefix: &[u8]) -> Result<Vec<Key>> {
+        let records = self.listed(schema::enrollments().starting_with(prefix))?;
+        records
+            .process_results(|records| records.filter_map(|record| record.fact.subject()).unique().collect())
     }
 }

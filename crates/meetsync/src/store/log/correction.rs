@@ -1,14 +1,12 @@
 //! Finds the one bit that has flipped in a record, by trying each against the record's own checksum.
 
-use super::packing::PackedRecord;
+use super::packing::{MAX_PACKED_BYTES, PackedRecord};
 use super::record::{MAX_RECORD_BYTES, UncheckedRecord};
 use super::{Log, Position, format_12};
 use crate::store::error::Result;
 
 /// The flags, the form and the length lie within so many bytes, in every format.
 const START_BYTES: usize = 16;
-/// Only a record that holds its fact whole is longer. What a thief plants can be, and would be slow to parse.
-const MAX_PACKED_BYTES: usize = 3 << 10;
 
 /// The byte that makes a record intact again.
 pub struct Correction {
@@ -63,8 +61,9 @@ mod tests {
     /// Trying every bit of it took 24 seconds, and a thief can plant many.
     #[test]
     fn what_looks_like_a_roster_of_32_000_members_is_searched_only_as_far_as_a_true_one_could_reach() {
-        let roster =
-            [&[0xb0][..], &[0; 8], &[3, 68], &[0; 70], &[0x80, 0xfa, 1], &[1; 32_000], &[0; 10]].concat();
+        let packed = [&[0xb0][..], &[0; 8], &[3, 68], &[0; 70], &[0x80, 0xfa, 1], &[1; 32_000]].concat();
+        let hints = vec![0; 4 + 6 * 32_000];
+        let roster = [packed, hints, vec![0; 10]].concat();
         assert!(UncheckedRecord::parse(0, &roster).is_ok());
         for bytes in [&roster[..], &roster[..30_000]] {
             assert_eq!(suspects(0, bytes, false), MAX_PACKED_BYTES);

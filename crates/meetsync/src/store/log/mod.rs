@@ -5,6 +5,7 @@
 
 mod correction;
 mod format_12;
+mod hints;
 mod packing;
 mod record;
 mod records;
@@ -30,6 +31,7 @@ pub(super) use record::{Form, LogChecksum, MAX_RECORD_BYTES, Staged};
 pub use record::{NonceKey, Record};
 pub(super) use records::Place;
 pub use records::Records;
+pub(super) use remnants::{HeldEnrollments, RemnantStep};
 use unpacking::{RecordUnpacker, SignerSource, UnpackError};
 
 /// Where a fact is in this device's log. Later arrivals have higher positions.

@@ -21,6 +21,8 @@ pub type Distance = u64;
 /// Unpacking reads each member's card, and a peer pays only a few bytes to have a roster read. So larger
 /// rosters are stored whole.
 pub const MAX_PACKED_MEMBERS: usize = 64;
+/// Only a record that holds its fact whole is longer. What a thief plants can be, and would be slow to parse.
+pub const MAX_PACKED_BYTES: usize = 3 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub enum PackedRecord<'a> {

@@ -1,4 +1,4 @@
-//! A record of the log: flags, a nonce, the fact's checksum, the packed fact and the record's own checksum.
+//! A record of the log: flags, a nonce, the fact's checksum, the packed fact, its hints and the record's own checksum.
 //!
 //! The fact's checksum is of the fact as it unpacks, so what a record takes from other records needs no check of
 //! its own. The record's checksum covers only its position and its bytes, and so can point to a flipped bit.
@@ -8,9 +8,10 @@
 //!
 //! The last record of a commit also includes the [`LogChecksum`] of all before it.
 //!
-//! A record of format 13 has no nonce, and one checksum for its position, its bytes and the fact.
+//! A record of format 13 has no nonce and no hints, and one checksum for its position, its bytes and the fact.
 
 use super::Position;
+use super::hints::Hints;
 use super::packing::PackedRecord;
 use crate::fact::Fact;
 use crate::fact::limits::MAX_FACT_BYTES;
@@ -97,7 +98,7 @@ impl Record {
 #[derive(Clone)]
 pub struct Staged {
     pub record: Record,
-    /// Its bytes from the nonce to the end of the packed fact.
+    /// Its bytes from the nonce to the end of the hints.
     packed: Vec<u8>,
 }
 
@@ -106,7 +107,8 @@ impl Staged {
         let mut bytes = Vec::with_capacity(192);
         bytes.extend(&blake3::keyed_hash(key, &record.at.to_le_bytes()).as_bytes()[..NONCE_BYTES]);
         bytes.extend(fact_checksum(&record.fact));
-        let bytes = postcard::to_extend(packed, bytes).expect("any fact can be packed");
+        let mut bytes = postcard::to_extend(packed, bytes).expect("any fact can be packed");
+        bytes.extend(Hints::bytes_for(packed, &record.fact));
         let (form, len) =
             (form_of(packed, record.at, bytes.len()), (1 + bytes.len() + CHECKSUM_BYTES) as u32);
         let record = Record { form, len, ends_commit: false, is_of_earlier_format: false, ..record };
@@ -140,6 +142,7 @@ impl Staged {
 pub struct UncheckedRecord<'a> {
     pub at: Position,
     pub packed: PackedRecord<'a>,
+    pub hints: Hints<'a>,
     form: Form,
     bytes: &'a [u8],
     checksum: &'a [u8; CHECKSUM_BYTES],
@@ -165,11 +168,20 @@ impl<'a> UncheckedRecord<'a> {
             _ => BadRecord::Wrong,
         })?;
         let form = form_of(&packed, at, body.len() - rest.len());
+        let hint_bytes = if first & !FLAGS == MARKER { Hints::len_after(&packed) } else { 0 };
+        let (hints, rest) = rest.split_at_checked(hint_bytes).ok_or(BadRecord::TooShort)?;
         let log_checksum_bytes = if first & ENDS_COMMIT == 0 { 0 } else { size_of::<LogChecksum>() };
         let (bytes, rest) = bytes
             .split_at_checked(bytes.len() - rest.len() + log_checksum_bytes)
             .ok_or(BadRecord::TooShort)?;
-        Ok(Self { at, packed, form, bytes, checksum: rest.first_chunk().ok_or(BadRecord::TooShort)? })
+        Ok(Self {
+            at,
+            packed,
+            hints: Hints(hints),
+            form,
+            bytes,
+            checksum: rest.first_chunk().ok_or(BadRecord::TooShort)?,
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -202,6 +214,8 @@ impl<'a> UncheckedRecord<'a> {
             checksum_of_format_13(self.at, self.bytes, fact.bytes()) == *self.checksum
         } else {
             self.is_sound() && self.bytes[1 + NONCE_BYTES..HEADER_BYTES] == fact_checksum(&fact)
+                // No signature covers the hints, so a planted record could otherwise reach over a true one with them.
+                && self.hints.0 == Hints::bytes_for(&self.packed, &fact)
         };
         is_intact.then(|| Record::with_flags(fact, self.at, self.bytes[0], self.form, self.len()))
     }

@@ -1,68 +1,70 @@
 //! Rebuilds **remnants**: records whose own bytes are sound, but which refer to cards of which no copy is left.
 //!
-//! They lie in the gaps that a repair has left. Once the lost enrollments are back, the checksum of a remnant's fact
-//! shows which of them it referred to. A thief can make that search long, so all of it is bounded.
+//! They lie in the gaps that a repair has left. Once the lost enrollments are back, a remnant's [hints](super::hints)
+//! find them. Each remnant is rebuilt by itself, so nothing that a thief has signed can keep another from it.
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::packing::{Card, MAX_PACKED_MEMBERS, PackedRecord};
-use super::record::{MAX_RECORD_BYTES, UncheckedRecord};
+use super::packing::{Card, MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, PackedRecord};
+use super::record::UncheckedRecord;
 use super::unpacking::{RecordUnpacker, SignerInfo, SignerSource, UnpackError};
 use super::{Log, Position};
 use crate::fact::{Body, Fact, Key, Roster};
 use crate::store::error::Result;
-use crate::store::files;
 
-/// About 30,000 records.
-const MAX_BYTES: u64 = 4 << 20;
-/// A second or two in all. A roster's share is enough for any choice among the enrollments of one sector.
-const MAX_TRIES: usize = 1 << 20;
-const MAX_TRIES_PER_ROSTER: usize = 1 << 16;
+/// About 4,000 records.
+const BYTES_PER_STEP: u64 = 1 << 20;
+/// One is enough, unless members share their hints with other keys. A thief can arrange that among its own.
+const MAX_TRIES_PER_ROSTER: usize = 256;
 
-struct Search<'a> {
-    unpacker: RecordUnpacker<'a>,
-    returned: Vec<SignerInfo>,
-    /// Which of those belongs to a lost card.
-    signers: HashMap<Position, SignerInfo>,
-    /// For a signer's card and the lost cards of a roster, their keys, or `None` if the search has failed.
-    members: HashMap<(Position, Vec<Position>), Option<Vec<Key>>>,
-    tries_left: usize,
+/// What the store holds now.
+pub trait HeldEnrollments {
+    /// The valid enrollments of admins and devices whose ids begin so.
+    fn signers_with(&self, prefix: &[u8]) -> Result<Vec<Fact>>;
+    /// The enrolled keys that begin so.
+    fn keys_with(&self, prefix: &[u8]) -> Result<Vec<Key>>;
+}
+
+/// What one step of a search has found.
+#[derive(Default)]
+pub struct RemnantStep {
+    /// Their signatures are not checked.
+    pub facts: Vec<Fact>,
+    /// The first remnant that still lacks something.
+    pub first_left: Option<Position>,
+    /// Where to go on, if anywhere.
+    pub next: Option<Position>,
 }
 
 impl Log {
-    /// The remnants that these cards make whole. Their signatures are not checked.
-    pub(in crate::store) fn rebuild_remnants(&self, cards: &[Vec<u8>]) -> Result<Vec<Fact>> {
-        let returned =
-            cards.iter().filter_map(|card| SignerInfo::of(postcard::from_bytes::<Card>(card).ok()?));
-        let mut search = Search {
-            unpacker: RecordUnpacker { log: self, source: SignerSource::Cards, members: Vec::new() },
-            returned: returned.unique_by(|signer| signer.id).collect(),
-            signers: HashMap::new(),
-            members: HashMap::new(),
-            tries_left: MAX_TRIES,
-        };
-        let (mut facts, mut bytes_left) = (Vec::new(), MAX_BYTES);
-        for gap in self.gaps()? {
-            let Some((extent, file)) = self.last_segment_from(gap.start) else { continue };
-            let len = (gap.end - gap.start).min(bytes_left);
-            bytes_left -= len;
-            let (bytes, mut offset) = (files::read(&**file, gap.start - extent.segment, len as usize)?, 0);
-            while offset < bytes.len() {
-                let rest = &bytes[offset..bytes.len().min(offset + MAX_RECORD_BYTES)];
-                let record = UncheckedRecord::parse(gap.start + offset as u64, rest).ok();
-                let record = record.filter(UncheckedRecord::is_sound);
-                match record.as_ref().map(|record| search.rebuild(record)) {
-                    Some(Ok(fact)) => facts.push(fact),
-                    Some(Err(UnpackError::Unreadable(error))) => return Err(error),
-                    _ => {}
+    pub(in crate::store) fn rebuild_remnants(
+        &self,
+        from: Position,
+        held: &impl HeldEnrollments,
+    ) -> Result<RemnantStep> {
+        let (mut step, mut bytes_left) = (RemnantStep::default(), BYTES_PER_STEP);
+        for gap in self.gaps()?.into_iter().filter(|gap| gap.end > from) {
+            let start = gap.start.max(from);
+            let end = gap.end.min(start + bytes_left);
+            bytes_left -= end - start;
+            let mut buffer = vec![0; (gap.end.min(end + MAX_PACKED_BYTES as u64) - start) as usize];
+            let bytes = self.bytes_at(start, &mut buffer)?;
+            // Every position is tried, since what a thief has planted may reach over a true record.
+            for (at, offset) in (start..end).zip(0..bytes.len()) {
+                let rest = &bytes[offset..bytes.len().min(offset + MAX_PACKED_BYTES)];
+                let Some(record) = UncheckedRecord::parse(at, rest).ok().filter(is_remnant) else { continue };
+                match self.rebuild(&record, held)? {
+                    Some(fact) => step.facts.push(fact),
+                    None => step.first_left = step.first_left.or(Some(at)),
                 }
-                offset += record.map_or(1, |record| record.len());
+            }
+            if end < gap.end {
+                return Ok(RemnantStep { next: Some(end), ..step });
             }
         }
-        Ok(facts)
+        Ok(step)
     }
 
     /// The parts of its files that are in no extent.
@@ -78,69 +80,43 @@ impl Log {
     pub(in crate::store) fn may_have_remnants(&self) -> bool {
         self.extents.array_windows().any(|[(a, _), (b, _)]| b.start - a.end > 1)
     }
+
+    fn rebuild(&self, record: &UncheckedRecord, held: &impl HeldEnrollments) -> Result<Option<Fact>> {
+        let unpacker = RecordUnpacker { log: self, source: SignerSource::Cards, members: Vec::new() };
+        let signers = record.hints.via().map_or(Ok(Vec::new()), |via| held.signers_with(via))?;
+        let mut signers = signers.iter().filter_map(|fact| SignerInfo::of(Card::of(fact)?)).peekable();
+        let confirm = |fact| record.confirm(fact).map(|record| record.fact);
+        let (PackedRecord::Roster { signed, team, version, others, .. }, Some(_)) =
+            (&record.packed, signers.peek())
+        else {
+            return Ok(
+                signers.find_map(|signer| confirm(unpacker.subkey_under(&signer, &record.packed).ok()?))
+            );
+        };
+        // A member whose card is left need not be enrolled now: its sponsor may be the one that was lost.
+        let mut on_cards = Vec::new();
+        for card in record.packed.cards(record.at) {
+            match unpacker.signer(card) {
+                Ok(member) => on_cards.push(member.key),
+                Err(UnpackError::Unreadable(error)) => return Err(error),
+                Err(UnpackError::Garbled) => {}
+            }
+        }
+        let mut members: Vec<Vec<Key>> = Vec::new();
+        for hint in record.hints.members() {
+            let kept = on_cards.iter().copied().filter(|key| key.0.starts_with(hint));
+            members.push(kept.chain(held.keys_with(hint)?).unique().collect());
+        }
+        Ok(signers.find_map(|signer| {
+            members.iter().multi_cartesian_product().take(MAX_TRIES_PER_ROSTER).find_map(|keys| {
+                let keys = keys.into_iter().copied().chain(others.iter().copied().map(Key));
+                let roster = Roster::new(team.as_deref().unwrap_or(&signer.scope).clone(), *version, keys);
+                confirm(unpacker.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster)).ok()?)
+            })
+        }))
+    }
 }
 
-impl Search<'_> {
-    fn rebuild(&mut self, record: &UncheckedRecord) -> Result<Fact, UnpackError> {
-        if self.tries_left == 0 {
-            return Err(UnpackError::Garbled);
-        }
-        let mut cards = record.packed.cards(record.at);
-        let signer_at =
-            cards.pop().filter(|_| cards.len() <= MAX_PACKED_MEMBERS).ok_or(UnpackError::Garbled)?;
-        let is_lost = |card: &Position| self.unpacker.log.extent_of(*card).is_none();
-        let signers = match self.signers.get(&signer_at) {
-            Some(signer) => vec![signer.clone()],
-            None if is_lost(&signer_at) => self.returned.clone(),
-            None => vec![self.unpacker.signer(signer_at)?],
-        };
-        let (lost, kept): (Vec<_>, Vec<_>) = cards.into_iter().partition(is_lost);
-        let (signer, fact) = match &record.packed {
-            PackedRecord::Roster { others, .. } => {
-                let kept = kept.into_iter().map(|card| self.unpacker.signer(card).map(|member| member.key));
-                let known: Vec<Key> = kept.chain(others.iter().map(|key| Ok(Key(*key)))).try_collect()?;
-                self.find_roster(record, signers, &known, (signer_at, lost))
-            }
-            _ => signers.into_iter().find_map(|signer| {
-                self.tries_left = self.tries_left.checked_sub(1)?;
-                let fact = self.unpacker.subkey_under(&signer, &record.packed).ok()?;
-                record.confirm(fact).map(|record| (signer, record.fact))
-            }),
-        }
-        .ok_or(UnpackError::Garbled)?;
-        self.signers.insert(signer_at, signer);
-        Ok(fact)
-    }
-
-    fn find_roster(
-        &mut self,
-        record: &UncheckedRecord,
-        signers: Vec<SignerInfo>,
-        known: &[Key],
-        cards: (Position, Vec<Position>),
-    ) -> Option<(SignerInfo, Fact)> {
-        let PackedRecord::Roster { signed, team, version, .. } = &record.packed else { return None };
-        let team_of = |signer: &SignerInfo| team.as_deref().unwrap_or(&signer.scope).clone();
-        let (returned, lost) = (&self.returned, cards.1.len());
-        // Most members are enrolled for the team itself, so those are tried first.
-        let searched = itertools::iproduct!([true, false], &signers).flat_map(|(is_in_team, signer)| {
-            let team = team_of(signer);
-            let fit = returned.iter().filter(move |member| !is_in_team || team.holds(&member.scope));
-            fit.map(|member| member.key).unique().combinations(lost).map(move |keys| (signer, keys))
-        });
-        let most = self.tries_left.min(MAX_TRIES_PER_ROSTER);
-        let mut fits = |(signer, keys): (&SignerInfo, Vec<Key>)| {
-            self.tries_left = self.tries_left.saturating_sub(1);
-            let roster = Roster::new(team_of(signer), *version, known.iter().chain(&keys).copied());
-            let fact =
-                self.unpacker.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster)).ok()?;
-            record.confirm(fact).map(|record| (signer.clone(), record.fact, keys))
-        };
-        if let Some(keys) = self.members.get(&cards) {
-            return fits((signers.first()?, keys.clone()?)).map(|(signer, fact, _)| (signer, fact));
-        }
-        let found = searched.take(most).find_map(fits);
-        self.members.insert(cards, found.as_ref().map(|(.., keys)| keys.clone()));
-        found.map(|(signer, fact, _)| (signer, fact))
-    }
+fn is_remnant(record: &UncheckedRecord) -> bool {
+    record.hints.via().is_some() && record.hints.members().count() <= MAX_PACKED_MEMBERS && record.is_sound()
 }

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
-use meetsync::{Device, Settings, WhenStale};
+use meetsync::{Device, Error, Settings, Staleness, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, maintain, settings};
@@ -405,20 +405,17 @@ fn control_a_thiefs_few_enrollments_alone_do_not_end_the_search() {
 }
 
 #[test]
-#[should_panic(expected = "the honest roster stays lost")] // Known issue: bug 207.
 fn a_thief_cannot_use_up_the_search_with_enrollments() {
     assert_an_honest_roster_comes_back(300, 0);
 }
 
 #[test]
-#[should_panic(expected = "the honest roster stays lost")] // Known issue: bug 207.
 fn a_thief_cannot_use_up_the_search_with_rosters() {
     assert_an_honest_roster_comes_back(100, 20);
 }
 
-/// With a whole file gone there are too many enrollments to choose from.
+/// With a whole file gone there are too many enrollments to try each choice among them.
 #[test]
-#[should_panic(expected = "once the enrollments are back")] // Known issue: bug 4.
 fn nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards() {
     let net = Network::new();
     let (tablet, mut facts) = depot(&net, true);
@@ -428,4 +425,89 @@ fn nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards() {
     let copies = [tablet.files("index-"), tablet.files("cards-"), vec![LOG.into()]].concat();
     copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
     assert_eq!(held_after_repair(tablet, &facts).1, facts.len(), "once the enrollments are back");
+}
+
+fn lose_the_first_file_and_every_copy_of_its_cards(tablet: &Tablet) {
+    let copies = [tablet.files("index-"), tablet.files("cards-"), vec![LOG.into()]].concat();
+    copies.iter().for_each(|name| tablet.store.remove(name).unwrap());
+}
+
+/// They take 5 MB, and each run lasts for one call of maintenance.
+#[test]
+fn nor_if_the_remnants_are_many_and_the_runs_short() {
+    let net = Network::new();
+    let (tablet, mut facts) = depot(&net, true);
+    let members: Vec<_> = net.teams.iter().flatten().take(64).cloned().collect();
+    let authors = net.teams.iter().map(|team| &team[0]);
+    facts.extend(
+        itertools::iproduct!(authors, 100..450).map(|(by, version)| net.roster(by, version, &members)),
+    );
+    give(&tablet.device, &facts);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let mut tablet = tablet.mended();
+    tablet.device.add_facts(&net.enrollments()).unwrap();
+    let mut runs = 0;
+    while tablet.device.ledger().take_back_remnants().unwrap() {
+        (tablet, runs) = (tablet.restart(), runs + 1);
+        assert!(runs < 20, "it starts over");
+    }
+    assert_eq!(count_held(&tablet.device, &facts), facts.len());
+}
+
+#[test]
+fn nor_if_another_repair_comes_between_the_enrollments_and_the_search() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, true);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let tablet = tablet.mended();
+    tablet.device.add_facts(&net.enrollments()).unwrap();
+    tablet.store.remove("manifest").unwrap();
+    assert_eq!(count_held(&tablet.mended().device, &facts), facts.len());
+}
+
+/// That member's enrollment is sound, but waits for a sponsor that does not come back.
+#[test]
+fn nor_if_a_member_whose_card_is_left_is_not_enrolled_now() {
+    let net = Network::new();
+    let sponsor = net.enroll(&net.root, Role::Admin);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[sponsor.enrollment()], settings());
+    tablet.device.snapshot(&FaultyDisk::default()).unwrap();
+    let member = net.enroll(&sponsor, Role::Device);
+    give(&tablet.device, &[member.enrollment()]);
+    tablet.device.release_memory().unwrap();
+    let roster = [net.roster(&net.teams[1][0], 1, &[member.clone(), net.teams[1][1].clone()])];
+    give(&tablet.device, &roster);
+    let copies = |file: &Vec<u8>| file.windows(32).filter(|it| *it == member.key().0).count();
+    let in_log: usize = tablet.files("facts-").iter().map(|name| copies(&tablet.store.image()[name])).sum();
+    assert_eq!(in_log, 2, "the roster does not refer to that card");
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    assert_eq!(held_after_repair(tablet, &roster).1, 1);
+}
+
+#[test]
+fn nor_if_a_roster_has_no_member_with_a_card() {
+    let net = Network::new();
+    let (tablet, _) = depot(&net, true);
+    let (admin, stranger) = (&net.teams[1][0], net.enroll(&net.root, Role::Device));
+    let rosters = [net.roster(admin, 60, &[]), net.roster(admin, 61, &[stranger])];
+    give(&tablet.device, &rosters);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    assert_eq!(held_after_repair(tablet, &rosters).1, 2);
+}
+
+#[test]
+fn nor_if_a_compaction_is_asked_for_before_the_enrollments_are_back_or_before_the_search() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, true);
+    // Without a fact to drop, a compaction changes nothing.
+    let stolen = net.enroll(&net.root, Role::Device);
+    let subkey = net.enroll(&stolen, Role::Subkey);
+    give(&tablet.device, &[stolen.enrollment(), subkey.enrollment(), net.root.revoke(&stolen)]);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let tablet = tablet.mended();
+    let early = tablet.device.compact(&mut |_, _| {});
+    tablet.device.add_facts(&net.enrollments()).unwrap();
+    tablet.device.compact(&mut |_, _| {}).unwrap();
+    assert_eq!(count_held(&tablet.device, &facts), facts.len());
+    assert!(matches!(early, Err(Error::Stale(Staleness::NotCaughtUp))));
 }

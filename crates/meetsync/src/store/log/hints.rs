@@ -1,0 +1,44 @@
+//! **Hints**: the first bytes of what a record takes from cards, so that it can be [rebuilt](super::remnants) without them.
+//!
+//! They follow the packed fact: one for the `via`, and one for each member that has a card. Format 13 had none.
+
+use super::packing::PackedRecord;
+use crate::fact::Fact;
+
+/// Another enrollment with the same hint costs one more try.
+const VIA_BYTES: usize = 4;
+/// Another key with the same hint doubles the tries, so these must be far harder to grind.
+const MEMBER_BYTES: usize = 6;
+
+pub struct Hints<'a>(pub &'a [u8]);
+
+impl<'a> Hints<'a> {
+    pub fn len_after(packed: &PackedRecord) -> usize {
+        match packed {
+            PackedRecord::Subkey { .. } => VIA_BYTES,
+            PackedRecord::Roster { cards, .. } => VIA_BYTES + cards.len() * MEMBER_BYTES,
+            _ => 0,
+        }
+    }
+
+    /// The bytes that belong after `packed`, which stands for `fact`.
+    pub fn bytes_for(packed: &PackedRecord, fact: &Fact) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(Self::len_after(packed));
+        if let (PackedRecord::Subkey { .. } | PackedRecord::Roster { .. }, Some(via)) = (packed, fact.via()) {
+            bytes.extend(&via.0[..VIA_BYTES]);
+        }
+        if let (PackedRecord::Roster { others, .. }, Some(roster)) = (packed, fact.as_roster()) {
+            let with_cards = roster.members.iter().filter(|key| !others.contains(&key.0));
+            with_cards.for_each(|key| bytes.extend(&key.0[..MEMBER_BYTES]));
+        }
+        bytes
+    }
+
+    pub fn via(&self) -> Option<&'a [u8]> {
+        self.0.get(..VIA_BYTES)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        self.0.get(VIA_BYTES..).unwrap_or_default().chunks(MEMBER_BYTES)
+    }
+}
