@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use meetsync::platform::Process;
+use meetsync::platform::{Process, with_core_time};
 use parking_lot::{Condvar, Mutex};
 
 use crate::error::{MeetsyncError, Result};
@@ -119,18 +119,17 @@ struct Follower {
 impl Follower {
     /// Says when to come back, if it is still resting.
     fn follow(&mut self, device: &meetsync::Device, rings: u64) -> Option<Instant> {
-        let started = Instant::now();
         if rings == self.rings_seen {
             return None;
         }
-        if self.rests_until.is_some_and(|end| end > started) {
+        if self.rests_until.is_some_and(|end| end > Instant::now()) {
             return self.rests_until;
         }
-        if let Err(error) = device.follow_handovers() {
+        let (signed, used) = with_core_time(|| device.follow_handovers());
+        if let Err(error) = signed {
             tracing::debug!(%error, "could not follow a handover, and will try again after the next change");
         }
-        *self =
-            Self { rings_seen: rings, rests_until: Some(Instant::now() + started.elapsed() * REST_PER_WORK) };
+        *self = Self { rings_seen: rings, rests_until: Some(Instant::now() + used * REST_PER_WORK) };
         None
     }
 }

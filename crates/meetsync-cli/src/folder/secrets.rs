@@ -79,8 +79,8 @@ impl DeviceFolder {
         self.path.join(format!("{ADMIN}{key}")).exists()
     }
 
-    /// [Ends](Device::retire) the keys that were put aside, and erases them. Call it once the credentials are those
-    /// of the new key. Each step is durable before the next, so after a kill it is enough to call it again.
+    /// [Ends](Device::retire) the keys that were put aside, and erases them. Call it once the credentials are up
+    /// to date. Each step is durable before the next, so after a kill it is enough to call it again.
     pub fn end_retired_keys(&self, device: &Device) -> Result<()> {
         let names = self.file_names()?;
         if !names.iter().any(|name| key_in(name).is_some()) {

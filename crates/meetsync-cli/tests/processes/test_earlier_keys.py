@@ -44,6 +44,30 @@ class EarlierKeys(ProcessTest):
         self.sol.ok("revoke", self.move_to(self.sol), "--yes")
         self.assert_revoked(self.old)
 
+    def test_a_paper_revokes_it_too(self):
+        new = self.move_to(self.sol)
+        self.gather()
+        self.alma.ok("import", self.root.ok("revoke", new, "--for-later", "--yes")["paper"], "--yes")
+        self.assertEqual([self.alma.standing(key) for key in (self.old, new)], ["revoked"] * 2)
+
+    def test_a_paper_that_cannot_revoke_it_names_it_and_so_does_its_import(self):
+        self.gather(self.tablet)
+        new = self.move_to(self.sol)
+        self.gather()
+        made = self.sol.ok("revoke", new, "--for-later", "--yes")
+        self.assertEqual(made["not_revoked"], [self.old])
+        self.assertIn(self.old, self.alma.run("import", made["paper"], "--yes").stderr)
+
+    def test_a_datagram_names_it(self):
+        new = self.move_to(self.sol)
+        self.gather()
+        self.revoke_only(new)
+        made = self.root.run("datagram", "make", new)
+        self.assertIn(self.old, made.stderr)
+        self.assertIn(self.old, self.alma.run("datagram", "hear", made.stdout.strip()).stderr)
+        self.root.ok("revoke", self.old, "--yes")
+        self.assertIn(f"datagram make {self.old}", self.root.run("datagram", "make", new).stderr)
+
     def test_one_that_is_cut_off_and_that_a_handover_could_bring_back(self):
         self.gather(self.tablet)
         self.root.ok("revoke", "alma", "--yes")

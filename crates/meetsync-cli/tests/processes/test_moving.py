@@ -50,6 +50,50 @@ class KilledWhileMoving(ProcessTest):
         self.move_with_kills_in("meet")
 
 
+class MovedUnderAnEarlierRelease(ProcessTest):
+    """That kept every old secret. Here the first is put back after the move."""
+
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+        self.admin = self.root.sponsor("admin", "--role", "admin")
+        self.tablet = self.root.sponsor("tablet")
+        self.first, self.secret = self.tablet.key, (self.tablet.dir / "secret.key").read_bytes()
+        self.admin.meet(self.root)
+        self.tablet.meet(self.root)
+        self.move_to(self.admin)
+        self.second = self.tablet.key
+        (self.tablet.dir / "store/retiring").unlink()
+        (self.tablet.dir / "store.revocations/retiring").unlink()
+
+    def ask(self, sponsor):
+        return self.tablet.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+
+    def move_to(self, sponsor):
+        enrolled = sponsor.ok("enroll", self.ask(sponsor), "--even-if-stale", "--even-if-revoked", "--yes")
+        self.tablet.ok("accept", enrolled["welcome"])
+
+    def keys_kept_after_the_upgrade(self):
+        file = self.tablet.dir / f"retired-{self.first}.key"
+        file.touch(0o600)
+        file.write_bytes(self.secret)
+        self.assertEqual(self.tablet.standing(self.first), "trusted")
+        return [file.stem.removeprefix("retired-") for file in self.tablet.dir.glob("retired-*")]
+
+    def test_and_was_cut_off(self):
+        self.root.ok("revoke", self.admin.key, "--yes")
+        self.tablet.ok("import", self.root.ok("export", "--urgent")["bundle"])
+        self.assertEqual(self.keys_kept_after_the_upgrade(), [])
+        self.move_to(self.root)
+        for _ in range(2):
+            self.tablet.meet(self.root)
+        self.assertEqual([self.root.standing(key) for key in (self.first, self.tablet.key)], ["revoked", "trusted"])
+
+    def test_and_has_asked_to_move_again(self):
+        self.ask(self.root)
+        self.assertEqual(self.keys_kept_after_the_upgrade(), [self.second])
+
+
 class RestoredAdmin(ProcessTest):
     """Alma's store is put back to before her key was made an admin's. Ben's enrollment hangs from that key."""
 

@@ -20,7 +20,7 @@ pub(super) struct HeldBack(Mutex<Vec<Held>>);
 #[derive(Clone, Serialize, Deserialize)]
 struct Held {
     key: Key,
-    /// The revocation and its notice.
+    /// The revocation and its notice, which is empty if the present key was not trusted.
     facts: [Vec<u8>; 2],
     first_witness: Option<Key>,
 }
@@ -50,8 +50,8 @@ fn save(ledger: &Ledger, held: &[Held]) -> store::Result<()> {
 
 impl Device {
     /// Ends `old`, an earlier key of this device, and says whether its secret is now to be erased. Call it after
-    /// facts have come, and at each start, until it says so. It says no while the present key is not trusted, and
-    /// for a root that is not revoked, which nothing can replace.
+    /// facts have come, and at each start, until it says so. It says no until the present key, or another
+    /// since `old`, is known to be enrolled, and for a root that is not revoked, which nothing can replace.
     ///
     /// A device's or a subkey's old key revokes itself, if its `signer` is given, and its subkeys fall with it. An
     /// admin's is never revoked, since its teams would fall. Nor is a key of which the store may not know everything.
@@ -61,7 +61,7 @@ impl Device {
     /// run to their ends, and have not shown the key to be an admin's.
     pub fn retire(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
         let (trust, own) = (self.trust()?, self.key());
-        if *old == own || trust.standing(&own)? != Standing::Trusted {
+        if *old == own || !self.is_replaced(&trust, old)? {
             return Ok(false);
         }
         if trust.is_revoked(old)? {
@@ -70,18 +70,18 @@ impl Device {
         if self.charter().as_charter().is_some_and(|charter| charter.roots.contains(old)) {
             return Ok(false);
         }
-        let grant = trust.live_grant(&own)?.filter(|grant| !grant.chain.contains(old));
-        if let (Some(signer), Some(grant)) = (signer.filter(|signer| signer.key() == *old), grant)
+        if let Some(signer) = signer.filter(|signer| signer.key() == *old)
+            && !trust.best_grant(&own)?.is_some_and(|grant| grant.chain.contains(old))
             && self.was_no_admin(&trust, old)?
         {
             let (network, date) = (self.network(), self.clock().date());
             let body = Body::Revocation(Revocation { key: *old, proof: Proof::Itself });
             let revocation = Author { signer, network, via: network }.sign(date, body)?;
-            let author = Author { signer: &*self.0.identity.signer, network, via: grant.id };
-            let notice = author.sign(date, Body::Notice(Notice { revocation: revocation.clone() }))?;
+            let notice = self.notice_if_trusted(&trust, &revocation)?;
             let mut held = self.0.held_back.0.lock();
             held.retain(|one| one.key != *old);
-            let facts = [revocation, notice].map(|fact| fact.bytes().to_vec());
+            let facts =
+                [Some(revocation), notice].map(|fact| fact.map_or(Vec::new(), |fact| fact.bytes().to_vec()));
             held.push(Held { key: *old, facts, first_witness: None });
             save(&self.0.ledger, &held)?;
             drop(held);
@@ -90,13 +90,24 @@ impl Device {
         Ok(true)
     }
 
+    /// Admins know a device by the latest key that they have enrolled, even once that has fallen. While a request is
+    /// open, the key of the credentials vouches for it, and no other that is known here is of any use.
+    fn is_replaced(&self, trust: &Trust, old: &Key) -> Result<bool, Error> {
+        let last_in_use = self.0.identity.chain.last().and_then(Fact::subject);
+        Ok(trust.standing(&self.key())? != Standing::Unknown
+            || (last_in_use.is_some_and(|last| last != *old) && trust.standing(old)? != Standing::Unknown))
+    }
+
+    fn notice_if_trusted(&self, trust: &Trust, revocation: &Fact) -> Result<Option<Fact>, Error> {
+        let body = Body::Notice(Notice { revocation: revocation.clone() });
+        trust.live_grant(&self.key())?.map(|grant| self.sign(grant.id, body)).transpose()
+    }
+
     /// Puts in force a revocation that another device has [entrusted](crate::ticket::WholeRequest::entrusted) to this
     /// one. It gets a notice, since it would not travel while its key is cut off or unknown, and either can change.
     #[doc(hidden)]
     pub fn release_entrusted(&self, revocation: &Fact) -> Result<(), Error> {
-        let grant = self.trust()?.live_grant(&self.key())?;
-        let body = Body::Notice(Notice { revocation: revocation.clone() });
-        let notice = grant.map(|grant| self.sign(grant.id, body)).transpose()?;
+        let notice = self.notice_if_trusted(&self.trust()?, revocation)?;
         self.keep_with(revocation.clone(), notice).map(drop)
     }
 
@@ -144,7 +155,10 @@ impl Device {
     fn keep_if_no_admin(&self, old: &Key, facts: &[Fact]) -> Result<(), Error> {
         let trust = self.trust()?;
         if !trust.is_revoked(old)? && self.was_no_admin(&trust, old)? {
-            self.keep_all(facts)?;
+            match facts {
+                [revocation] => self.release_entrusted(revocation)?,
+                both => drop(self.keep_all(both)?),
+            }
         }
         Ok(())
     }

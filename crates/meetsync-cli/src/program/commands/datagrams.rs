@@ -1,7 +1,9 @@
 use meetsync::Heard;
+use meetsync::fact::Key;
+use meetsync_admin::UrgentChoice;
 use meetsync_cli::api;
 
-use super::Context;
+use super::{Context, revoking};
 use crate::args::DatagramCommand;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -9,11 +11,26 @@ use crate::input;
 pub fn run(context: &Context, command: DatagramCommand) -> Result<Exit> {
     match command {
         DatagramCommand::Make { key, max_bytes } => {
-            let made = context.client()?.datagram(context.key(&key)?, max_bytes)?;
-            context.output.result(&made, &hex::encode(&made.datagram)).map(|()| Exit::Yes)
+            let key = context.key(&key)?;
+            let made = context.client()?.datagram(key, max_bytes)?;
+            context.output.result(&made, &hex::encode(&made.datagram))?;
+            name_other_keys(context, key).map(|()| Exit::Yes)
         }
         DatagramCommand::Hear { datagram } => hear(context, &datagram),
     }
+}
+
+/// A datagram holds one revocation, and a device that is out of reach may know a stolen tablet by an earlier key.
+fn name_other_keys(context: &Context, key: Key) -> Result<()> {
+    let mut client = context.client()?;
+    let with_earlier = client.export_urgent(&UrgentChoice { keys: vec![key], ..Default::default() });
+    for old in with_earlier.iter().flat_map(|export| &export.revoked).filter(|old| **old != key) {
+        context.output.advise(&format!(
+            "Its device had an EARLIER KEY, which needs a datagram of its own: `meetsync datagram make {old}`"
+        ));
+    }
+    revoking::name_earlier_keys(context, &mut client, key);
+    Ok(())
 }
 
 fn hear(context: &Context, digits: &str) -> Result<Exit> {
@@ -33,5 +50,8 @@ fn hear(context: &Context, digits: &str) -> Result<Exit> {
         }
     };
     context.output.result(&heard, &text)?;
+    if let Heard::Revoked { key } = heard {
+        revoking::name_earlier_keys(context, &mut context.client()?, key);
+    }
     Ok(Exit::of(matches!(heard, Heard::Revoked { .. } | Heard::AlreadyRevoked { .. })))
 }

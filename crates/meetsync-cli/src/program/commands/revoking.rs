@@ -6,11 +6,11 @@ use meetsync::ticket::{Cosigned, Petition, Ticket};
 use meetsync::{CallerError, RevocationPlan, Standing};
 use meetsync_admin::UrgentChoice;
 use meetsync_admin::bundle::{self, Bundle, Paper};
-use meetsync_cli::ClientError;
 use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, RevokeRequest};
+use meetsync_cli::{Client, ClientError};
 use serde_json::json;
 
-use super::{Context, consequences, describe};
+use super::{Context, KeyNames, consequences, describe};
 use crate::args::{Carry, Revoke};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
@@ -52,14 +52,9 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
 
 fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit> {
     let (key, names, mut client) = (request.key, context.names(), context.client()?);
-    // Nothing about them may hold up this revocation, or be reported as its failure.
-    let earlier = client.earlier_keys(key).unwrap_or_else(|error| {
-        tracing::warn!(%error, "could not look for earlier keys of that device");
-        EarlierKeys::default()
-    });
+    let earlier = earlier_keys(&mut client, key);
     if !args.yes {
-        let others =
-            earlier.to_end.iter().map(|old| format!(", and its earlier key {}", names.label(old))).join("");
+        let others = and_earlier(&names, &earlier.to_end);
         context.output.confirm(&format!("Revoke {}{others}? It cannot be undone.", names.label(&key)))?;
     }
     let revocation = client.revoke(request)?;
@@ -78,11 +73,7 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
         text += &format!("\nRevoked its earlier key {}", names.full_label(key));
     }
     for key in &left {
-        text += &format!(
-            "\nIts device had an EARLIER KEY, which is NOT REVOKED: {}\nUnless the device heard of its new key, it \
-             still has that secret. See `meetsync revoke {key:.16} --preview`, and have that key revoked too.",
-            names.full_label(key)
-        );
+        text += &format!("\n{}", not_revoked(&names, key));
     }
     let value =
         json!({ "revoked": true, "revocation": revocation, "earlier_keys": all, "not_revoked": left });
@@ -101,20 +92,70 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
     Ok(Exit::Yes)
 }
 
+/// Nothing about them may hold up a revocation, or be reported as its failure.
+fn earlier_keys(client: &mut Client, key: Key) -> EarlierKeys {
+    client.earlier_keys(key).unwrap_or_else(|error| {
+        tracing::warn!(%error, "could not look for earlier keys of that device");
+        EarlierKeys::default()
+    })
+}
+
+fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
+    keys.iter().map(|old| format!(", and its earlier key {}", names.label(old))).join("")
+}
+
+fn not_revoked(names: &KeyNames, old: &Key) -> String {
+    format!(
+        "Its device had an EARLIER KEY, which is NOT REVOKED: {}\nUnless the device heard of its new key, it still \
+         has that secret. See `meetsync revoke {old:.16} --preview`, and have that key revoked too.",
+        names.full_label(old)
+    )
+}
+
+/// For a revocation that was not signed just now.
+pub fn name_earlier_keys(context: &Context, client: &mut Client, revoked: Key) {
+    let (EarlierKeys { to_end, left }, names) = (earlier_keys(client, revoked), context.names());
+    for old in to_end.iter().chain(&left) {
+        context.output.advise(&format!("{} is revoked. {}", names.label(&revoked), not_revoked(&names, old)));
+    }
+}
+
 fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {
-    let label = context.names().label(&request.key);
+    let (names, mut client) = (context.names(), context.client()?);
+    let EarlierKeys { to_end, mut left } = earlier_keys(&mut client, request.key);
+    let (mut on_paper, mut plans) = (Vec::new(), Vec::new());
+    for key in to_end {
+        // An entrusted revocation stays with the sponsor, who uses it on hearing of this one.
+        match client.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0) {
+            Some(plan) => {
+                on_paper.push(key);
+                plans.push(RevokeRequest { key, plan: Some(plan), cosignatures: Vec::new() });
+            }
+            None => left.push(key),
+        }
+    }
+    let label = names.label(&request.key) + &and_earlier(&names, &on_paper);
     if !yes {
         context.output.confirm(&format!(
             "Make a paper with which anyone can revoke {label}? It cannot be withdrawn."
         ))?;
     }
-    let facts = context.client()?.revoke_later(request)?;
+    let facts: Vec<_> =
+        [request].into_iter().chain(&plans).map(|one| client.revoke_later(one)).flatten_ok().try_collect()?;
     let paper = Paper { bundle: bundle::encode(&facts).map_err(Failure::System)? }.to_text();
     context.output.advise(&format!(
         "Nothing is revoked, and nothing was stored. Whoever gives what follows to `meetsync import` revokes {label}.\n\
          It cannot be withdrawn. Print it, lock it up away from that device, and delete every other copy."
     ));
-    context.output.ticket(&json!({ "revoked": false, "key": request.key, "paper": paper }), &paper, carry)?;
+    for old in &left {
+        let old = names.full_label(old);
+        context
+            .output
+            .advise(&format!("Its device had an EARLIER KEY, which this paper does NOT REVOKE: {old}"));
+    }
+    let all = [&on_paper[..], &left].concat();
+    let value = json!({ "revoked": false, "key": request.key, "paper": paper, "earlier_keys": all, "not_revoked": left });
+    context.output.ticket(&value, &paper, carry)?;
     Ok(Exit::Yes)
 }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use meetsync::platform::with_core_time;
+use tokio::time::sleep;
 
 use super::{Node, threads};
 
@@ -14,8 +15,9 @@ const LEAST_REST: Duration = Duration::from_millis(200);
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
     while changes.changed().await.is_ok() {
-        let (device, started) = (node.device.clone(), Instant::now());
-        match threads::run(move || device.follow_handovers()).await {
+        let device = node.device.clone();
+        let (signed, used) = threads::run(move || with_core_time(|| device.follow_handovers())).await.unzip();
+        match signed {
             Some(Ok(0)) | None => {}
             Some(Ok(facts)) => {
                 tracing::info!(facts, "signed again under the chain that a handover has given")
@@ -23,6 +25,6 @@ pub async fn run(node: Arc<Node>) {
             Some(Err(error)) => tracing::debug!(%error, "could not follow a handover, and will try again"),
         }
         node.worked.notify_one();
-        sleep(LEAST_REST.max(started.elapsed() * REST_PER_WORK)).await;
+        sleep(LEAST_REST.max(used.unwrap_or_default() * REST_PER_WORK)).await;
     }
 }

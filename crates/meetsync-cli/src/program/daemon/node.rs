@@ -144,9 +144,7 @@ impl Node {
         {
             tracing::warn!(%error, "could not note that this device's key is an admin's");
         }
-        if standing == Standing::Trusted
-            && let Err(error) = self.folder.end_retired_keys(&self.device)
-        {
+        if let Err(error) = self.folder.end_retired_keys(&self.device) {
             tracing::warn!(%error, "could not end this device's earlier keys, and will try again");
         }
         Ok(())

@@ -60,16 +60,35 @@ fn one_peer_that_is_no_root_is_not_enough_however_often_it_is_met() {
 }
 
 #[test]
-fn nothing_ends_until_the_new_key_is_trusted() {
+fn nothing_ends_until_the_new_key_is_enrolled() {
     let [root, ..] = roots();
-    let (old, stolen) = (root.enroll("old", Role::Device, "n"), root.enroll("stolen", Role::Admin, "n"));
-    let waiting = Member::without_chain("new", &root.charter);
-    for new in [waiting, stolen.enroll("new", Role::Device, "n"), old.clone()] {
-        let phone = Phone::caught_up(&new).holding(&[old.enrollment(), root.revoke(&stolen)]);
+    let old = root.enroll("old", Role::Device, "n");
+    for new in [Member::without_chain("new", &root.charter), old.clone()] {
+        let phone = Phone::caught_up(&new).holding(&[old.enrollment()]);
         assert!(!retire(&phone, &old));
         meet(&phone, &Phone::caught_up(&root));
         assert_eq!(phone.standing(old.key()), Standing::Trusted);
     }
+}
+
+#[test]
+fn the_old_key_ends_although_the_new_one_has_fallen() {
+    let [root, ..] = roots();
+    let (old, stolen) = (root.enroll("old", Role::Device, "n"), root.enroll("stolen", Role::Admin, "n"));
+    let new = stolen.enroll("new", Role::Device, "n");
+    let fallen = |key| Phone::caught_up(&new).holding(&[old.enrollment(), root.revoke(key)]);
+    assert!(retire(&fallen(&new), &old));
+    let phone = fallen(&stolen);
+    assert!(retire(&phone, &old));
+    assert_eq!(phone.standing(old.key()), Standing::Trusted);
+
+    // It is revoked once the device meets peers again.
+    let back = root.enroll_on(0, new.secret.clone(), Role::Device, scope("n"), Guardians::default());
+    let (phone, peer) = (phone.restart().holding(&[back.enrollment()]), Phone::caught_up(&root));
+    for _ in 0..2 {
+        meet(&phone, &peer);
+    }
+    assert_eq!(peer.standing(old.key()), Standing::Revoked);
 }
 
 #[test]
