@@ -22,4 +22,4 @@ The changes that the twin has not taken are kept in memory. They are tried again
 
 A device whose twin keeps failing wakes every ten seconds.
 
-**Left, as bugs [208](bug-208-a-twin-hides-damage.md) and [209](bug-209-a-bad-sector-of-the-spare.md):** while the twin is behind, an old entry there hides damage to the same slot of the other file. A sector of either file that cannot be read stops all answers, until that file is removed.
+**Fixed later, as bugs [208](bug-208-a-twin-hides-damage.md) and [209](bug-209-a-bad-sector-of-the-spare.md):** while the twin was behind, an old entry there hid damage to the same slot of the other file. A sector of either file that could not be read stopped all answers.

@@ -1,7 +1,5 @@
 # Bug 208: a twin that is behind hides damage to the spare
 
-**Open.**
-
 **Found by:** an independent check of the fix of bug 110, by reading. A check of the fix of bug 168 staged it.
 
 ## How it showed
@@ -16,8 +14,18 @@ A slot that is intact in either file counts as undamaged, and nothing says which
 
 ## Fix
 
-None was tried. Counting all such damage as a loss would undo the fix of bug 110. Each file would need a count of its writes.
+Each file ends with a **stamp** (`store/spare_stamp.rs`): a count of the writes, and a digest of what the spare held after the last. The first file's stamp is *open* from before a write until that is synced. The twin's is written after its slots.
+A start holds the intact slots of either file, and of both together, against the latest stamp. If none of the three matches, something is missing:
+
+- With a closed stamp it had been kept, and is lost. That leaves a mark on the whole network, as damage to both files does, so witnesses that have not heard bring no yes. It also shows a zeroed table, which no slot's checksum can.
+- With an open one a write was cut short. A damaged slot then leads to a catching up, whatever the other file has there.
 
 ## Test
 
-`and_one_whose_twin_still_holds_an_earlier_revocation` in `thieves/spare.rs` is expected to fail, and has a control.
+`and_one_whose_twin_still_holds_an_earlier_revocation` in `thieves/spare.rs` was the expected failure, and is unchanged. `thieves/spare_stamps.rs` asks that no yes follows, with either file behind, and that a power loss at any write leaves no mark. The fix has had no independent check.
+
+## What it cost
+
+Each change to the spare takes five syncs of a file instead of two, and each file is up to 4 KB longer.
+
+**Left:** if the twin is behind and the other file is lost with its stamp, nothing shows that it was ahead. That is the loss of [every copy](bug-69-what-was-ever-held.md). Damage to the only copy, together with a write that was cut short, passes for a torn write.

@@ -1,7 +1,5 @@
 # Bug 209: a sector of the spare that cannot be read stops all answers
 
-**Open.**
-
 **Found by:** an independent check of the fix of bug 110, by reading. A check of the fix of bug 168 staged it.
 
 ## How it showed
@@ -14,9 +12,16 @@ The spare counts as read only once both files are (`store/spare.rs`), and every 
 
 ## Fix
 
-None was tried. The file that cannot be read may be the only one with a revocation, and its failure may pass, so going on without it could turn a refusal into a wrong yes.
-To recover, stop the device and remove the file that the error names. The next start makes it again from the other.
+The file that cannot be read may be the only one with a revocation, and its failure may pass. So a start goes on without it only if that is shown to cost nothing: its [stamp](bug-208-a-twin-hides-damage.md#fix) can be read, which is kept in two sectors, and the other file matches the latest stamp.
+It is then filled with zeros in place, which makes a disk replace the sector, and is written again from the other.
 
 ## Test
 
-The two `a_bad_sector_of_the_spare…` in `thieves/spare.rs` are expected to fail. Their control removes the file.
+The two `a_bad_sector_of_the_spare…` in `thieves/spare.rs` were the expected failures, and are unchanged. `thieves/spare_stamps.rs` has bad sectors while a revocation waits, and shows that the device still waits for one that has the only copy. The fix has had no independent check.
+
+## What it cost
+
+Nothing beyond the stamps.
+
+**Left:** it still answers nothing, with an error that names the file, if no part of that file can be read, or after a second fault: the other file is behind or damaged, or the last write was cut short. With no second disk there is no other file.
+Nothing then shows that the file has no revocation of its own. To recover, stop the device, remove the file, and hand in again what the disk may have declined.

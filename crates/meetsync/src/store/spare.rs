@@ -4,9 +4,10 @@
 //! The file has a table that says which slots are in use, and then the slots. Each holds a length, some bytes
 //! and a checksum. After them come many small slots, each behind its own flag and with room for a key. It is written in place, so a full disk does not stop it.
 //!
-//! What waits here may be nowhere else, so on a second disk the file has a **twin** with the same bytes.
+//! What waits here may be nowhere else, so on a second disk the file has a **twin** with the same bytes. Each of the
+//! two ends with a [`Stamp`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,12 +17,15 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::Store;
-use super::error::{Result, unless_damaged};
+use super::error::{Result, StoreError, unless_damaged};
 use super::files::{self, CHECKSUM_BYTES};
+use super::spare_stamp::{Contents, Stamp};
 use crate::fact::NetworkId;
 use crate::platform::{Disk, File};
 
 pub const SPARE_SLOTS: usize = 257;
+/// It says what was lost.
+pub const MARK_SLOT: usize = 0;
 /// Without a second disk the file lies in the store's folder, and has only so many slots.
 const SLOTS_IN_STORE: usize = 9;
 /// The small slots are numbered on from the others. This one comes first, and is in use if any is, so that a usual
@@ -45,6 +49,8 @@ pub struct SpareFile {
     twin: Option<String>,
     /// The changes that the twin has yet to take.
     owed_to_twin: Mutex<BTreeMap<usize, Option<Vec<u8>>>>,
+    /// The latest stamp, and what both files are to hold.
+    written: Mutex<(Stamp, Contents)>,
     allocated_slots: usize,
     small_slots: usize,
     /// Held for when the process has no descriptor left, which keeps the second copy from taking a revocation too.
@@ -57,6 +63,7 @@ impl Store {
         SpareFile {
             twin: second_disk.is_some().then(|| format!("{name}-twin")),
             owed_to_twin: Mutex::default(),
+            written: Mutex::default(),
             allocated_slots: if second_disk.is_some() { SPARE_SLOTS } else { SLOTS_IN_STORE },
             small_slots: if second_disk.is_some() { SMALL_SLOTS } else { SMALL_SLOTS_IN_STORE },
             disk: second_disk.unwrap_or_else(|| self.disk.clone()),
@@ -85,36 +92,88 @@ impl SpareFile {
         (flag, flag + FLAG_BYTES as u64)
     }
 
+    fn slots_end(&self) -> u64 {
+        self.offsets_of(self.small_slots().end).0
+    }
+
+    fn file_size(&self) -> u64 {
+        if self.twin.is_some() { Stamp::file_size(self.slots_end()) } else { self.slots_end() }
+    }
+
     /// The slots that are in use in either file, each with its bytes unless neither has those intact. A slot comes
-    /// twice if the two differ, since either may be the old one, or if it is damaged in both.
+    /// twice if the two differ, since either may be the old one, or if it is damaged in both. The mark's slot counts as
+    /// damaged in both if the files no longer hold what the last write left.
     pub fn read(&self) -> Result<Slots> {
-        let mut slots = self.read_file(&self.name)?;
-        if let Some(twin) = &self.twin {
-            slots.extend(self.read_file(twin)?);
-        }
-        let intact: BTreeSet<usize> =
-            slots.iter().filter(|(_, bytes)| bytes.is_some()).map(|(slot, _)| *slot).collect();
+        let Some(twin) = &self.twin else { return self.read_file(&self.name)?.1 };
+        let ((own_stamp, own), (twins_stamp, twins)) = (self.read_file(&self.name)?, self.read_file(twin)?);
+        let latest = own_stamp.max(twins_stamp);
+        let is_latest = |slots: &Slots| latest.is_some_and(|stamp| stamp.matches(&contents_of(slots)));
+        // A write that did not end may have left something in that file alone.
+        let adds_nothing =
+            |stamp: Option<Stamp>| stamp.is_some_and(|stamp| !stamp.is_open() || Some(stamp) < latest);
+        let (slots, is_whole) = match (own, twins) {
+            (Ok(own), Ok(twins)) => {
+                let both = [&own[..], &twins].concat();
+                let is_whole = [&own, &twins, &both].into_iter().any(is_latest);
+                (both, is_whole || latest.unwrap_or_default() == Stamp::default())
+            }
+            (Err(error), Ok(slots)) if adds_nothing(own_stamp) && is_latest(&slots) => {
+                self.clear(&self.name, &error);
+                (slots, true)
+            }
+            (Ok(slots), Err(error)) if adds_nothing(twins_stamp) && is_latest(&slots) => {
+                self.clear(twin, &error);
+                (slots, true)
+            }
+            (Err(error), _) | (_, Err(error)) => return Err(error),
+        };
+        let (stamp, mut contents) = (latest.unwrap_or_default(), contents_of(&slots));
         let (whole, mut damaged): (Slots, Slots) = slots.into_iter().partition(|(_, bytes)| bytes.is_some());
-        damaged.retain(|(slot, _)| !intact.contains(slot));
+        if is_whole {
+            damaged.retain(|(slot, _)| !contents.contains_key(slot));
+        } else if !stamp.is_open() {
+            damaged.extend([(MARK_SLOT, None), (MARK_SLOT, None)]);
+            // So that no stamp matches until the mark is written.
+            contents.insert(MARK_SLOT, Default::default());
+        }
+        *self.written.lock() = (stamp, contents);
         Ok(whole.into_iter().unique().chain(damaged).collect())
     }
 
-    fn read_file(&self, name: &str) -> Result<Slots> {
-        let Some(file) = unless_damaged(files::open(&*self.disk, name))? else { return Ok(Vec::new()) };
+    /// Writing a bad sector whole is what makes a disk replace it. This takes no new room.
+    fn clear(&self, name: &str, error: &StoreError) {
+        tracing::warn!(%error, "a file of the spare room for revocations is written again from the other");
+        let clear = || -> Result<()> {
+            let file = self.open(name)?;
+            file.write_at(&vec![0; self.file_size() as usize], 0)?;
+            Ok(file.sync()?)
+        };
+        clear().unwrap_or_else(|error| tracing::warn!(%error, "could not clear it"));
+    }
+
+    fn read_file(&self, name: &str) -> Result<(Option<Stamp>, Result<Slots>)> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, name))? else {
+            return Ok((None, Ok(Vec::new())));
+        };
         self.last_opened.lock().insert(name.into(), file.clone());
+        let stamp = self.twin.as_ref().and_then(|_| Stamp::read(&*file, self.slots_end()));
+        Ok((stamp, self.read_slots(&*file)))
+    }
+
+    fn read_slots(&self, file: &dyn File) -> Result<Slots> {
         let mut slots = Vec::new();
-        for (slot, flag) in files::read(&*file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
+        for (slot, flag) in files::read(file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
             if is_set(flag) {
-                slots.push((slot, parse(slot, &files::read(&*file, offset_of(slot), SLOT_BYTES)?)));
+                slots.push((slot, parse(slot, &files::read(file, offset_of(slot), SLOT_BYTES)?)));
             }
         }
-        let head = files::read(&*file, self.offsets_of(SMALL_SLOTS_HEAD).0, FLAG_BYTES)?;
+        let head = files::read(file, self.offsets_of(SMALL_SLOTS_HEAD).0, FLAG_BYTES)?;
         if !head.first_chunk().is_some_and(is_set) {
             return Ok(slots);
         }
         slots.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
         let small = files::read(
-            &*file,
+            file,
             self.offsets_of(self.small_slots().start).0,
             self.small_slots * SMALL_SLOT_BYTES,
         )?;
@@ -133,7 +192,7 @@ impl SpareFile {
 
     fn allocate_file(&self, name: &str) -> Result<()> {
         let file = self.open(name)?;
-        let (size, whole) = (file.size()?, self.offsets_of(self.small_slots().end).0);
+        let (size, whole) = (file.size()?, self.file_size());
         if size < whole {
             file.write_at(&vec![0; (whole - size) as usize], size)?;
             file.sync()?;
@@ -144,9 +203,25 @@ impl SpareFile {
 
     /// Fills each slot, or frees it. That is durable when it returns.
     pub fn write(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
+        let file = self.open(&self.name)?;
+        if self.twin.is_none() {
+            return self.write_slots(&*file, slots);
+        }
+        let (stamp, mut contents) = self.written.lock().clone();
+        // If this fails, the slots may still be written.
+        self.write_stamp(&*file, stamp.opening(&contents)).ok();
+        self.write_slots(&*file, slots)?;
+        for (slot, bytes) in slots {
+            match bytes {
+                Some(bytes) => contents.insert(*slot, files::checksum(*slot as u64, bytes)),
+                None => contents.remove(slot),
+            };
+        }
+        let stamp = stamp.closing(&contents);
+        self.write_stamp(&*file, stamp)?;
+        *self.written.lock() = (stamp, contents);
         // One after the other, so that a power loss tears only one.
-        self.write_file(&self.name, slots)?;
-        self.owed_to_twin.lock().extend(slots.iter().filter(|_| self.twin.is_some()).cloned());
+        self.owed_to_twin.lock().extend(slots.iter().cloned());
         if let Err(error) = self.update_twin() {
             tracing::warn!(%error, "could not write the twin of the spare room for revocations");
         }
@@ -161,14 +236,20 @@ impl SpareFile {
         let mut owed = self.owed_to_twin.lock();
         if let Some(twin) = self.twin.as_ref().filter(|_| !owed.is_empty()) {
             let slots = owed.clone().into_iter().sorted_by_key(|(slot, _)| *slot == SMALL_SLOTS_HEAD);
-            self.write_file(twin, &slots.collect_vec())?;
+            let (file, stamp) = (self.open(twin)?, self.written.lock().0);
+            self.write_slots(&*file, &slots.collect_vec())?;
+            self.write_stamp(&*file, stamp)?;
             owed.clear();
         }
         Ok(())
     }
 
-    fn write_file(&self, name: &str, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
-        let file = self.open(name)?;
+    fn write_stamp(&self, file: &dyn File, stamp: Stamp) -> Result<()> {
+        stamp.write(file, self.slots_end())?;
+        Ok(file.sync()?)
+    }
+
+    fn write_slots(&self, file: &dyn File, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
         for (slot, bytes) in slots {
             let (flag_at, bytes_at) = self.offsets_of(*slot);
             if let Some(bytes) = bytes {
@@ -196,6 +277,14 @@ impl SpareFile {
         last.insert(name.into(), file.clone());
         Ok(file)
     }
+}
+
+/// Those that are intact. Of two in one slot, the first counts.
+fn contents_of(slots: &Slots) -> Contents {
+    let checksum = |(slot, bytes): &(usize, Option<Vec<u8>>)| {
+        Some((*slot, files::checksum(*slot as u64, bytes.as_ref()?)))
+    };
+    slots.iter().filter_map(checksum).unique_by(|(slot, _)| *slot).collect()
 }
 
 fn is_set(flag: &[u8; FLAG_BYTES]) -> bool {

@@ -313,7 +313,6 @@ fn control_so_does_one_whose_twin_is_behind_and_empty() {
 }
 
 #[test]
-#[should_panic(expected = "it notices no loss")] // Known issue: bug 208.
 fn and_one_whose_twin_still_holds_an_earlier_revocation() {
     assert_damage_shows_beside_a_twin_that_is_behind(true);
 }
@@ -339,13 +338,11 @@ fn control_removing_a_file_of_the_spare_cures_its_bad_sector() {
 }
 
 #[test]
-#[should_panic(expected = "it answers nothing")] // Known issue: bug 209.
 fn a_bad_sector_of_the_spare_stops_no_answer() {
     assert_it_answers_despite_a_bad_sector("", false);
 }
 
 #[test]
-#[should_panic(expected = "it answers nothing")] // Known issue: bug 209.
 fn a_bad_sector_of_the_spares_twin_stops_no_answer() {
     assert_it_answers_despite_a_bad_sector("-twin", false);
 }

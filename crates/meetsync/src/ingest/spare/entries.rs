@@ -10,10 +10,10 @@ use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, Key};
 use crate::ingest::declined::Dropped;
 use crate::store::{
-    Generation, Lineage, Result, SMALL_SLOTS_HEAD, SPARE_SLOTS, SpareFile, Subtree, busiest_subtree,
+    Generation, Lineage, MARK_SLOT, Result, SMALL_SLOTS_HEAD, SPARE_SLOTS, SpareFile, Subtree,
+    busiest_subtree,
 };
 
-const MARK_SLOT: usize = 0;
 const BARE_KEYS_PER_SLOT: usize = 16;
 /// Revocations that were passed over keep one place in so many, or a thief's junk would push them all out.
 const PASSED_OVER_SHARE: usize = 8;
