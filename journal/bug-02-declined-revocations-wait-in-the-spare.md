@@ -76,7 +76,7 @@ One of the tests found a fault in the first draft, which knew a compaction by a 
 ### What a crowd costs
 
 197 KB more of disk, which a start reads only if it is in use. While there are bare keys, maintenance looks each up after a commit.
-A thief on a tight disk can leave bare keys and a mark in its own subtree. Until it is revoked, the device is then no witness there, so no peer can catch up from it. If the device is compacted with a mark, it answers nothing until that is declared. An honest backlog of over a thousand revoked keys on a full disk can leave a mark too.
+A thief on a tight disk can leave bare keys and a mark in its own subtree. Until it is revoked, the device is then no witness there. If the device is compacted with a mark, it answers nothing until that is declared. An honest backlog of over a thousand revoked keys on a full disk can leave a mark too.
 
 Room that is fixed cannot tell any number of revoked keys from the others. So a key under a mark may still get a meeting: refusing the whole subtree would shut out its honest carriers, and with them the cure.
 A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. Both are expected failures in `thieves/spare_overflow.rs` (`under_the_mark`). Damage to the spare is [bug 110](bug-110-one-fault-of-the-spare.md).
@@ -91,7 +91,7 @@ An independent check agrees: a lineage is two numbers of at most ten bytes each,
 
 ## The check of the bare keys and the mark
 
-An independent check broke three things: [damage to the spare](bug-110-one-fault-of-the-spare.md), [the cure of a mark](bug-111-one-word-for-two-things.md), and [catching up beside bare keys](bug-113-no-catching-up-beside-bare-keys.md), which is open.
+An independent check broke three things: [damage to the spare](bug-110-one-fault-of-the-spare.md), [the cure of a mark](bug-111-one-word-for-two-things.md), and [catching up beside bare keys](bug-113-no-catching-up-beside-bare-keys.md).
 A key under a mark is no witness, and a bare key that was passed over gets no yes under another sponsor. Those have tests now.
 
 - That a key which was passed over under a mark gets a yes elsewhere is forced. Fixed room cannot tell it from other new keys, and to refuse all of those would let one thief stop answers outside its subtree.

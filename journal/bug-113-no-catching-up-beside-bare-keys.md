@@ -1,4 +1,4 @@
-# Bug 113: a thief's bare keys keep peers from catching up (open)
+# Bug 113: a thief's bare keys keep peers from catching up
 
 **Found by:** an independent check of the fixes of bugs 2 and 7.
 
@@ -12,12 +12,19 @@ The device is no witness for a bare key, and catching up needs a witness for eve
 
 ## Fix
 
-The peer could catch up and doubt that subtree, as it does a full one. But a doubt covers the whole chain above, and promise 5 says that no device catches up from one that has declined a revocation.
-Revoking the thief ends it, and so does a meeting with any other witness.
+A meeting now also catches a device up if it has agreed on everything, and the witness has vouched for all but subtrees that are narrower than a root's (`only_unvouched` in `meeting/progress.rs`). The agreement still does not cover those, so no yes there rests on it.
+A device that has lost its past doubts the keys at their tops, even those of its own chain, until it meets another witness.
 
-An independent check tried that: [the patch](bug-113-attempt.patch). With it the test below passes, and so do the other tests of the spare, of declined revocations and of full disks.
-It is not applied, for want of time to run the simulator and the history checker on it, and to have it attacked. It also holds for every declined revocation, not only for bare keys, so promise 5 would have to change with it.
+A first draft counted such a meeting as exhaustive for every purpose. By reading, it could then clear a doubt of a key for which it had not vouched, since a doubt names only the top of a subtree, and two witnesses may name different tops.
+So such a meeting counts only for a device that has not caught up. It is no second word, and does not let a device revoke an earlier key.
 
 ## Test
 
-`thieves/spare_overflow.rs::nor_does_one_that_leaves_bare_keys` is an expected failure. It has a control, and a test of the cure.
+`thieves/spare_overflow.rs::nor_does_one_that_leaves_bare_keys` was the expected failure, and is unchanged. `thieves/spare_witness.rs` has the doubts, for bare keys and for a mark.
+The simulator now allows that a device which caught up in such a meeting still doubts those keys after its second witness, as it does for a skipped subtree. Neither that nor the fix has had an independent check.
+
+## What it cost
+
+A fresh key that has caught up so is a witness that has not heard of those revocations, as is any device that had caught up before.
+
+**Left:** such a device still signs no snapshot or bundle. Nobody catches up from it while it is no witness for anything: its mark covers the network, or a key whose revocation it has declined has over 512 enrollments, which a thief can arrange. Any other witness will do.

@@ -12,7 +12,7 @@ use meetsync_testkit::Model;
 
 use super::{End, Link, wire};
 use crate::checks::Items;
-use crate::checks::{Checked, Item, crowds, ensure, with_crowds};
+use crate::checks::{CatchUp, Checked, Item, crowds, ensure, with_crowds};
 use crate::node::Node;
 
 #[derive(Default)]
@@ -72,6 +72,8 @@ impl Link {
         }
         if let Message::LeftOut(Omission::Unvouched, subtrees) = message {
             end.traffic.unvouched.extend(subtrees.0.iter().map(|subtree| subtree.to_vec()));
+            let observer = &mut nodes[end.node].observer;
+            observer.may_doubt_hearsay |= observer.catch_up == CatchUp::Not;
         }
         if let Message::Hearsay(hearsay) = message {
             end.traffic.hearsay = Some(hearsay.clone());

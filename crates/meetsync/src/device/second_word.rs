@@ -56,6 +56,11 @@ impl Device {
     /// none is left. Its own key and root are exempt, and all its own chain if its second copy is whole.
     pub(super) fn catch_up(&self, trust: &Trust, agreement: &Agreement) -> Result<(), Error> {
         let _turn = self.0.catching_up.lock();
+        // A witness that has declined a revocation can be the first, but is no second word.
+        let unvouched = if agreement.is_exhaustive { &[][..] } else { &agreement.only_unvouched };
+        if !unvouched.is_empty() && self.store().is_caught_up() {
+            return Ok(());
+        }
         let is_new = self.store().is_made_with(&self.key());
         self.note_repeated(trust, agreement, is_new && !self.store().is_caught_up())?;
         if self.store().is_confirmed() {
@@ -63,13 +68,14 @@ impl Device {
         }
         // No witness is a second word about a subtree that it has not handed back.
         let witness: Subtree =
-            agreement.skipped.iter().chain(agreement.sources()).copied().unique().collect();
+            unvouched.iter().chain(&agreement.skipped).chain(agreement.sources()).copied().unique().collect();
         let remembers = self.0.ledger.remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
         let own_root = self.own_root(trust)?;
         // A second copy that failed to take a revocation may not show it, so it clears no other keys.
         let is_exempt = |key: &Key| {
-            is_new || *key == self.key() || Some(*key) == own_root || (remembers && own.contains(key))
+            let is_own = *key == self.key() || Some(*key) == own_root || (remembers && own.contains(key));
+            is_new || (is_own && !unvouched.contains(key))
         };
         let still_common = shared_part(before.as_ref().unwrap_or(&witness), &witness);
         let doubted: Subtree = still_common.iter().copied().filter(|key| !is_exempt(key)).collect();

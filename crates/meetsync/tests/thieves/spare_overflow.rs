@@ -316,7 +316,6 @@ fn control_a_thiefs_call_during_a_repair_keeps_nobody_from_catching_up() {
 }
 
 #[test]
-#[should_panic(expected = "nobody can catch up from it")] // Known issue: bug 113.
 fn nor_does_one_that_leaves_bare_keys() {
     let scene = Tablet::new();
     let tablet = after_a_thiefs_call_with(&scene, 10);

@@ -1,0 +1,71 @@
+//! A device catches up from one that has only the bare keys of some revocations, and is told nothing about those keys.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Role};
+use meetsync::{Device, Error, Staleness};
+use meetsync_testkit::network::{give, maintain, settings};
+use meetsync_testkit::{FaultyDisk, Member};
+
+use crate::bulk::{device, dock, says_yes};
+use crate::spare::Tablet;
+use crate::spare_overflow::start_small;
+
+/// A full disk has declined the revocations of so many tablets of one team, and has room again.
+fn after_declining(scene: &Tablet, count: usize) -> (Device, Vec<Member>, Vec<Fact>) {
+    let (net, admin) = (&scene.net, &scene.net.teams[1][0]);
+    let stolen = (0..count).map(|_| net.enroll(admin, Role::Device)).collect_vec();
+    let history = stolen.iter().map(Member::enrollment).collect_vec();
+    drop(scene.set_up(&history));
+    let tablet = start_small(scene);
+    scene.store.fill_up();
+    tablet.add_facts(&stolen.iter().map(|key| net.revoke(admin, key)).collect_vec()).ok();
+    scene.store.make_room();
+    maintain(&tablet);
+    (tablet, stolen, history)
+}
+
+/// With 100 the team is marked.
+#[test]
+fn a_wiped_device_catches_up_but_takes_neither_that_witness_nor_the_thief_for_a_word_on_those_keys() {
+    for count in [12, 100] {
+        let scene = Tablet::new();
+        let (net, (tablet, stolen, history)) = (&scene.net, after_declining(&scene, count));
+        let (disk, thief) = (Arc::new(FaultyDisk::default()), stolen.last().unwrap());
+        let start = || net.restart(disk.clone(), &net.teams[20][3], settings());
+        dock(&start(), &tablet);
+        let wiped = start();
+        dock(&wiped, &tablet);
+        let status = wiped.status().unwrap();
+        assert!(status.caught_up && !status.confirmed && says_yes(&wiped, &net.teams[5][3]));
+        assert!(stolen.iter().all(|key| !says_yes(&wiped, key)));
+
+        dock(&wiped, &device(net, thief, &history));
+        assert!(matches!(wiped.is_trusted(&thief.key()), Err(Error::Stale(Staleness::Unconfirmed { .. }))));
+        dock(&wiped, &device(net, &net.teams[8][4], &history));
+        assert!(wiped.status().unwrap().confirmed);
+    }
+}
+
+#[test]
+fn such_a_witness_is_no_second_word() {
+    let scene = Tablet::new();
+    let (net, (tablet, stolen, history)) = (&scene.net, after_declining(&scene, 100));
+    let (wiped, thief) = (net.new_device(&net.teams[20][3]), stolen.last().unwrap());
+    dock(&wiped, &device(net, thief, &history));
+    dock(&wiped, &tablet);
+    assert!(!wiped.status().unwrap().confirmed && !says_yes(&wiped, thief));
+}
+
+#[test]
+fn nobody_catches_up_from_one_whose_mark_covers_the_network() {
+    let scene = Tablet::new();
+    let (tablet, _, _) = after_declining(&scene, 100);
+    give(&tablet, &[scene.net.depose(3)]);
+    tablet.compact(&mut |_, _| {}).unwrap();
+    maintain(&tablet);
+    let wiped = scene.net.new_device(&scene.net.teams[20][3]);
+    dock(&wiped, &tablet);
+    assert!(!wiped.status().unwrap().caught_up);
+}
