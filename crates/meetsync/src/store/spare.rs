@@ -33,9 +33,9 @@ const SLOTS_IN_STORE: usize = 9;
 pub const SMALL_SLOTS_HEAD: usize = SPARE_SLOTS;
 const SMALL_SLOTS: usize = 4096;
 const SMALL_SLOTS_IN_STORE: usize = 128;
-const SMALL_SLOT_BYTES: usize = 48;
-/// The largest revocation fits.
-const SLOT_BYTES: usize = 1280;
+const SMALL_SLOT_BYTES: usize = 80;
+/// The largest revocation fits, behind its payers.
+const SLOT_BYTES: usize = 1312;
 /// A slot's entry in the table is all ones or all zeros, so that a flipped bit does not change its meaning.
 const FLAG_BYTES: usize = size_of::<u64>();
 const TABLE_BYTES: usize = SPARE_SLOTS * FLAG_BYTES;

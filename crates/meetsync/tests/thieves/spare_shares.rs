@@ -5,12 +5,12 @@ use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::Message;
 use meetsync::{Device, Side};
 use meetsync_testkit::link::meet;
-use meetsync_testkit::network::maintain;
+use meetsync_testkit::network::{give, maintain};
 
 use crate::bulk::{device, dock, later_news, says_yes};
 use crate::by_hand::{Call, last_words};
 use crate::spare::Tablet;
-use crate::spare_overflow::start_small;
+use crate::spare_overflow::{meet_witnesses, start_small};
 
 fn damaged(scene: &Tablet) -> Device {
     drop(scene.damaged("index-"));
@@ -88,4 +88,56 @@ fn control_nor_if_the_thief_also_calls_as_a_stranger() {
 #[test]
 fn nor_after_a_restart_in_between() {
     assert!(!says_yes_after_junk_without_and_with_a_chain(true));
+}
+
+/// The thief calls in each of so many runs of one repair, and a carrier in the last.
+fn says_yes_after_a_thiefs_calls_in(runs: usize) -> bool {
+    let scene = Tablet::new();
+    let (mut tablet, [revocation]) = (damaged(&scene), scene.revocation());
+    for _ in 0..runs {
+        drop(tablet);
+        tablet = start_small(&scene);
+        thief_calls(&scene, &tablet, true, &junk(&scene, 100));
+    }
+    carrier_calls(&scene, &tablet, &revocation);
+    for shows_chain in [false, true] {
+        thief_calls(&scene, &tablet, shows_chain, &junk(&scene, 100));
+    }
+    meet(&device(&scene.net, &scene.net.teams[7][4], &later_news(&scene.net)), &tablet);
+    says_yes_after_the_repair(&scene, &tablet)
+}
+
+#[test]
+fn control_nor_if_the_thief_calls_before_and_after_it() {
+    assert!(!says_yes_after_a_thiefs_calls_in(1));
+}
+
+#[test]
+fn nor_does_each_restart_give_the_thief_a_new_share() {
+    assert!(!says_yes_after_a_thiefs_calls_in(30));
+}
+
+#[test]
+fn nor_on_a_full_disk_where_that_would_mark_another_team() {
+    let scene = Tablet::new();
+    let (net, (_, enrollments, junk)) = (&scene.net, scene.junk());
+    drop(scene.set_up(&enrollments));
+    scene.store.fill_up();
+    for junk in junk.chunks(20) {
+        start_small(&scene).add_facts(junk).ok();
+    }
+    let honest = (1..9).map(|team| net.revoke(&net.teams[team][0], &net.teams[team][4])).collect_vec();
+    let tablet = start_small(&scene);
+    tablet.add_facts(&honest).ok();
+    scene.store.make_room();
+    maintain(&tablet);
+    meet_witnesses(&scene, &tablet, &enrollments);
+    assert!(
+        net.teams[1..9].iter().all(|team| !says_yes(&tablet, &team[4]))
+            && says_yes(&tablet, &net.teams[1][3])
+    );
+    give(&tablet, &honest);
+    maintain(&tablet);
+    let unvouched = tablet.ledger().unvouched_subtrees(tablet.trust().unwrap().view()).unwrap();
+    assert!(unvouched.iter().all(|subtree| subtree.contains(&net.teams[0][4].key())), "{unvouched:?}");
 }

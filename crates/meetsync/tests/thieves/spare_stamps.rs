@@ -12,7 +12,7 @@ use crate::spare_overflow::meet_witnesses;
 
 const SECTOR: usize = 4096;
 /// Behind the table of 257 flags and the mark's slot.
-const IN_FIRST_ENTRY: usize = 257 * 8 + 1280 + 50;
+const IN_FIRST_ENTRY: usize = 257 * 8 + 1312 + 50;
 
 /// The first file, and the twin.
 fn names(scene: &Tablet) -> [String; 2] {

@@ -7,11 +7,9 @@ use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 
+use super::payers::{Payer, Payers};
 use crate::fact::Key;
 use crate::store::Subtree;
-
-/// Strangers share one place in the tree, as deep as a team's device.
-const STRANGERS_DEPTH: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct BareKey {
@@ -26,8 +24,7 @@ pub(super) struct Place {
     pub subtree: Option<Subtree>,
     /// Its revocation was no stranger's junk, so catching up again cannot make up for it.
     pub is_declined: bool,
-    /// `None` stands for all strangers.
-    payers: Vec<Option<Key>>,
+    pub payers: Payers,
     pub slot: Option<usize>,
     pub is_durable: bool,
     /// It has never been written.
@@ -37,8 +34,8 @@ pub(super) struct Place {
 #[derive(Default)]
 pub(super) struct BareKeys {
     pub places: BTreeMap<BareKey, Place>,
-    /// How many places this run has given to each key and those below it.
-    charges: HashMap<Option<Key>, usize>,
+    /// How many places each key and those below it have taken.
+    charges: HashMap<Payer, usize>,
 }
 
 impl BareKey {
@@ -53,8 +50,12 @@ impl BareKey {
 }
 
 impl BareKeys {
-    pub fn load(&mut self, key: BareKey, slot: Option<usize>, is_declined: bool) {
+    pub fn load(&mut self, key: BareKey, slot: Option<usize>, is_declined: bool, payers: Payers) {
         let place = self.places.entry(key).or_default();
+        if place.payers.0.is_empty() {
+            payers.0.iter().for_each(|payer| *self.charges.entry(*payer).or_default() += 1);
+            place.payers = payers;
+        }
         place.is_declined |= is_declined;
         place.slot = slot.or(place.slot);
         (place.is_durable, place.is_new) = (place.slot.is_some(), place.slot.is_none());
@@ -70,37 +71,26 @@ impl BareKeys {
         self.places.get(&BareKey { is_unsorted: false, ..key }).or(self.places.get(&key))
     }
 
-    /// Returns whether it has a place. That is charged to the keys of `payer`, or without one to the strangers.
+    /// Returns whether it has a place.
     ///
     /// As in the disk's reserve, a key fits while more places are left than its payers have taken. So a thief
     /// leaves as many for those beside it as it takes.
-    pub fn insert(
-        &mut self,
-        key: BareKey,
-        subtree: Option<&Subtree>,
-        payer: Option<&Subtree>,
-        cap: usize,
-    ) -> bool {
+    pub fn insert(&mut self, key: BareKey, subtree: Option<&Subtree>, payers: Payers, cap: usize) -> bool {
         if self.place_of(key).is_some() {
             return true;
         }
-        // Nearly every key has the same root, so charging that would only waste places.
-        let payers = match payer {
-            Some(chain) => chain.iter().skip(1).copied().map(Some).collect(),
-            None => vec![None],
-        };
-        let taken: usize = payers.iter().filter_map(|payer| self.charges.get(payer)).sum();
-        if self.places.len() + taken * if payer.is_some() { 1 } else { STRANGERS_DEPTH } >= cap {
+        let taken: usize = payers.0.iter().filter_map(|payer| self.charges.get(payer)).sum();
+        if self.places.len() + taken >= cap {
             return false;
         }
-        payers.iter().for_each(|payer| *self.charges.entry(*payer).or_default() += 1);
+        payers.0.iter().for_each(|payer| *self.charges.entry(*payer).or_default() += 1);
         self.places
             .insert(key, Place { subtree: subtree.cloned(), payers, is_new: true, ..Place::default() });
         true
     }
 
     pub fn remove(&mut self, key: &BareKey) {
-        for payer in self.places.remove(key).into_iter().flat_map(|place| place.payers) {
+        for payer in self.places.remove(key).into_iter().flat_map(|place| place.payers.0) {
             if let Entry::Occupied(charge) = self.charges.entry(payer).and_modify(|charge| *charge -= 1)
                 && *charge.get() == 0
             {

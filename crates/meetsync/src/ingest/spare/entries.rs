@@ -6,6 +6,7 @@ use itertools::Itertools;
 
 use super::bare_keys::{BareKey, BareKeys};
 use super::mark::Mark;
+use super::payers::Payers;
 use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, Key};
 use crate::ingest::declined::Dropped;
@@ -58,6 +59,8 @@ pub(super) struct Entry {
     pub subtree: Option<Subtree>,
     /// The chain that its carrier showed, if it came while the store could not be read.
     pub carrier: Option<Subtree>,
+    /// Who was to pay for its key in the run that wrote it.
+    earlier_payers: Option<Payers>,
     /// Whether it has been held against a readable store and, if it was acknowledged, is stored.
     pub is_examined: bool,
     slot: Option<usize>,
@@ -124,6 +127,7 @@ impl Entry {
             is_examined: subtree.is_some(),
             subtree,
             carrier: None,
+            earlier_payers: None,
             slot: None,
             is_durable: false,
             has_failed: false,
@@ -134,12 +138,20 @@ impl Entry {
         Some(BareKey { key: self.content.key()?, is_unsorted: self.content.why() == Why::Unsorted })
     }
 
+    fn payers(&self) -> Payers {
+        match (&self.subtree, &self.earlier_payers, &self.carrier) {
+            (Some(chain), _, _) | (None, None, Some(chain)) => Payers::on(chain),
+            (None, Some(payers), _) if self.content.why() == Why::Unsorted => payers.clone(),
+            (None, None, None) if !self.is_declined() => Payers::strangers(),
+            // Without a place it would stop answers in the whole network, since its subtree is not known.
+            _ => Payers::default(),
+        }
+    }
+
     /// Returns whether its key has a place among `keys`.
     fn leave_key_in(&self, keys: &mut BareKeys, cap: usize) -> bool {
-        let payer = self.subtree.as_ref().or(self.carrier.as_ref()).cloned();
-        let payer = payer.or((self.content.why() >= Why::Declined).then(Subtree::default));
         let Some(key) = self.bare_key() else { return false };
-        let has_place = keys.insert(key, self.subtree.as_ref(), payer.as_ref(), cap * BARE_KEYS_PER_SLOT);
+        let has_place = keys.insert(key, self.subtree.as_ref(), self.payers(), cap * BARE_KEYS_PER_SLOT);
         keys.places.entry(key).and_modify(|place| place.is_declined |= self.is_declined());
         has_place
     }
@@ -195,18 +207,19 @@ impl Entries {
                 MARK_SLOT => postcard::from_bytes::<Mark>(&bytes).ok().map(|mark| {
                     self.may_have_lost_uncopied = mark.uncopied.is_some();
                     for (key, is_declined) in &mark.unwritten {
-                        self.bare_keys.load(*key, None, *is_declined);
+                        self.bare_keys.load(*key, None, *is_declined, Payers::default());
                     }
                     self.mark.join(mark);
                 }),
                 SMALL_SLOTS_HEAD => Some(()),
-                _ if slot > SMALL_SLOTS_HEAD => {
-                    BareKey::decode(&bytes).map(|key| self.bare_keys.load(key, place, !key.is_unsorted))
-                }
-                _ => Content::decode(&bytes, &is_sound).map(|content| {
-                    // Its carrier is forgotten, and a thief can use up the strangers' share. So nobody pays for it.
-                    let carrier = Some(Subtree::default());
-                    self.list.push(Entry { slot: place, carrier, ..Entry::new(content, None) })
+                _ if slot > SMALL_SLOTS_HEAD => Payers::decode(&bytes).and_then(|(payers, bytes)| {
+                    BareKey::decode(bytes)
+                        .map(|key| self.bare_keys.load(key, place, !key.is_unsorted, payers))
+                }),
+                _ => Payers::decode(&bytes).and_then(|(payers, bytes)| {
+                    let entry = Entry::new(Content::decode(bytes, &is_sound)?, None);
+                    self.list.push(Entry { slot: place, earlier_payers: Some(payers), ..entry });
+                    Some(())
                 }),
             });
             // A damaged slot may have held any key's revocation.
@@ -236,7 +249,9 @@ impl Entries {
     pub fn insert(&mut self, mut entry: Entry) -> Option<Entry> {
         if let Some(held) = self.list.iter().find(|held| held.covers(&entry.content)) {
             // The first to bring it may be a thief, whose share will have no place for its key.
-            if held.content.why() == Why::Unsorted && held.carrier != entry.carrier {
+            if held.content.why() == Why::Unsorted
+                && (held.carrier != entry.carrier || held.earlier_payers.is_some())
+            {
                 entry.leave_key_in(&mut self.bare_keys, self.cap);
             }
             return None;
@@ -366,7 +381,8 @@ impl Entries {
             .collect();
         for (key, place) in self.bare_keys.places.iter_mut().filter(|(_, place)| !place.is_durable) {
             place.slot = place.slot.or_else(|| free.next());
-            changes.extend(place.slot.map(|slot| (slot, Some(key.encode()))));
+            changes
+                .extend(place.slot.map(|slot| (slot, Some([place.payers.encode(), key.encode()].concat()))));
         }
         if changes.iter().any(|(_, bytes)| bytes.is_some()) {
             changes.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
@@ -398,7 +414,8 @@ impl Entries {
         self.list.iter_mut().for_each(|entry| entry.slot = entry.slot.or_else(|| free.next()));
         used.extend(self.list.iter().filter_map(|entry| entry.slot).chain([MARK_SLOT]));
         let unsaved = self.list.iter().filter(|entry| !entry.is_durable);
-        let filled = unsaved.filter_map(|entry| Some((entry.slot?, Some(entry.content.encode()))));
+        let encode = |entry: &Entry| [entry.payers().encode(), entry.content.encode()].concat();
+        let filled = unsaved.filter_map(|entry| Some((entry.slot?, Some(encode(entry)))));
         let freed = self.occupied.range(..SPARE_SLOTS).filter(|slot| !used.contains(slot));
         self.write(&freed.map(|slot| (*slot, None)).chain(filled).collect_vec())?;
         self.list.iter_mut().for_each(|entry| entry.is_durable = entry.slot.is_some());

@@ -10,6 +10,7 @@
 mod bare_keys;
 mod entries;
 mod mark;
+mod payers;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
