@@ -97,3 +97,15 @@ A key under a mark is no witness, and a bare key that was passed over gets no ye
 - That a key which was passed over under a mark gets a yes elsewhere is forced. Fixed room cannot tell it from other new keys, and to refuse all of those would let one thief stop answers outside its subtree.
 - That it gets a meeting is forced only for a mark on the whole network. For a narrower one it is a choice, between a thief's meeting and those of the honest devices beside it.
 - The replaced test in `thieves/spare.rs` is stricter. So are the simulator and the judges about a yes. About refusals they are wider than the rule: with over 256 revocations in a history, `revocation_declined` passes in every run after a tight disk, however few that declined.
+
+## Why the two cases under a mark stay open
+
+A full disk has some fixed room, of `m` bits. Keys cost a thief nothing, so it can show the enrollments and the revocations of any number `n` of them, and a full disk stores none of those enrollments.
+Whatever the device keeps, it is in one of `2^m` states, and each state refuses some share `p` of all possible keys. A state that refuses all `n` random keys does so for a share `p^n` of the thief's choices. So to refuse them all for every choice it needs `2^m * p^n >= 1`, or `p >= 2^(-m/n)`.
+With `n` well above `m`, it refuses nearly every key that it has never seen.
+
+- **A yes under another sponsor.** The device can deny that to all `n` keys only by refusing nearly every key that is enrolled later, under any sponsor. Then one thief stops answers in the whole network. So the yes is forced.
+- **A meeting.** A key under the marked subtree calls with a valid chain that the device has not seen. By the same count it cannot tell a dropped key from an honest newcomer there. An honest team's backlog leaves a mark too, so to refuse both keeps an honest tablet from hearing of any revocation from this carrier, and that tablet then says yes for a thief. A meeting gives the thief the facts, but no yes and no say as a witness, so that is the smaller harm.
+
+A filter in place of the bare keys would hold some thirty times as many in the same room, which is more than either test has. It would only move the bound, and refuse some honest keys on the way, so it was not built.
+The count does not cover a key whose enrollment the device holds, as in `a_key_under_the_mark_gets_no_meeting`. One bit for each enrollment, allocated as the store grows and carried through every compaction and repair, would keep those out. That is not forced, and was not tried.

@@ -23,10 +23,8 @@ When a second carrier brings one that is held, its key gets a place at once, on 
 
 ## What it cost
 
-Each restart can give up to 256 places for keys to junk.
-
-**Left, by reading, with no test:** charges are forgotten at a restart, so over about ten restarts in one repair a thief can fill all the places. A stolen root pays for none, and can at once. What a start found in the slots is then lost, and the device only has to catch up again.
+Charges were still forgotten at a restart, which became [bug 240](bug-240-a-new-share-at-each-restart.md). What a start finds in the slots is now charged to its carrier.
 
 ## The independent check
 
-It read the fix and found no new fault. It agrees with the remainder above, and did not stage it. A cure would have to keep the payers of each key and the carrier of each slot in the file.
+It read the fix and found no new fault. It agreed with that remainder, and did not stage it.

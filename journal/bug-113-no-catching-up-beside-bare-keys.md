@@ -18,13 +18,15 @@ A device that has lost its past doubts the keys at their tops, even those of its
 A first draft counted such a meeting as exhaustive for every purpose. By reading, it could then clear a doubt of a key for which it had not vouched, since a doubt names only the top of a subtree, and two witnesses may name different tops.
 So such a meeting counts only for a device that has not caught up. It is no second word, and does not let a device revoke an earlier key.
 
+A thief could get the same by enrolling one of its bare keys over 512 times, which made the device no witness for anything, even after the thief was revoked. Bare keys no longer have that bound. It saved little: they are looked up once, and each had its own 512.
+
 ## Test
 
-`thieves/spare_overflow.rs::nor_does_one_that_leaves_bare_keys` was the expected failure, and is unchanged. `thieves/spare_witness.rs` has the doubts, for bare keys and for a mark.
+`thieves/spare_overflow.rs::nor_does_one_that_leaves_bare_keys` was the expected failure, and is unchanged. `thieves/spare_witness.rs` has the doubts, for bare keys and for a mark, and the many enrollments.
 The simulator now allows that a device which caught up in such a meeting still doubts those keys after its second witness, as it does for a skipped subtree. Neither that nor the fix has had an independent check.
 
 ## What it cost
 
 A fresh key that has caught up so is a witness that has not heard of those revocations, as is any device that had caught up before.
 
-**Left:** such a device still signs no snapshot or bundle. Nobody catches up from it while it is no witness for anything: its mark covers the network, or a key whose revocation it has declined has over 512 enrollments, which a thief can arrange. Any other witness will do.
+**Left:** such a device still signs no snapshot or bundle. Nobody catches up from it while it is no witness for anything: its mark covers the network or over 16,384 enrollments, or the keys in its slots have over 512 enrollments and are not stored yet. Any other witness will do.

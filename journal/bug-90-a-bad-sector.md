@@ -36,3 +36,11 @@ The sector itself is never written, and if a later start can read it, a repair t
 
 The simulator's seed 483 then failed: after a sector had stopped many starts and repairs, the device went on without an enrollment that it had acknowledged. That breaks the promise that a failed read costs no fact, at least until the sector returns and the device restarts.
 A higher count would only hide it, since no count tells a sector that is gone from one that will be back. So either the device waits, or that promise and the check `Durable` must except a sector that is set aside. A refusal that names the file is the smaller harm, so the wait stays.
+
+## Why no rule for skipping can work
+
+Take two disks with the same store, whose sector has the only copy of an acknowledged fact. On one it never comes back, and on the other it comes back after `n` failed reads. Until then the device sees the same on both.
+If it gets past the sector on the first disk within `n` reads, it does so on the second, and for a time lacks an acknowledged fact because reads failed. `Durable` and the frozen promise D28 forbid that, for every `n`. So the expected failure and that promise cannot both hold while the fact is on the disk only once.
+Peers do not help: without the index the device cannot tell what the sector held, and so not when it has it all back.
+
+Only a second copy of the bytes would do, such as a sector of parity for each stretch of the log. That changes the log's format and adds a write to every commit, and was not tried. No revocation depends on it, since those are kept twice.

@@ -69,3 +69,19 @@ fn nobody_catches_up_from_one_whose_mark_covers_the_network() {
     dock(&wiped, &tablet);
     assert!(!wiped.status().unwrap().caught_up);
 }
+
+#[test]
+fn a_thief_that_enrolls_a_bare_key_over_and_over_keeps_nobody_from_catching_up() {
+    let scene = Tablet::new();
+    let (net, (keys, enrollments, junk)) = (&scene.net, scene.junk());
+    let again = (0..600).map(|_| net.enroll_again(&net.teams[0][4], &keys[9], Role::Subkey).enrollment());
+    drop(scene.set_up(&enrollments[..10].iter().cloned().chain(again).collect_vec()));
+    let tablet = start_small(&scene);
+    scene.store.fill_up();
+    tablet.add_facts(&junk[..10]).ok();
+    scene.store.make_room();
+    maintain(&tablet);
+    let wiped = net.new_device(&net.teams[20][3]);
+    dock(&wiped, &tablet);
+    assert!(wiped.status().unwrap().caught_up && !says_yes(&wiped, &keys[9]));
+}
