@@ -20,9 +20,11 @@ A start holds the intact slots of either file, and of both together, against the
 - With a closed stamp it had been kept, and is lost. That leaves a mark on the whole network, as damage to both files does, so witnesses that have not heard bring no yes. It also shows a zeroed table, which no slot's checksum can.
 - With an open one a write was cut short. A damaged slot then leads to a catching up, whatever the other file has there.
 
+A first draft closed the stamp of a write that followed a failed one. What had landed of that then passed for a loss, so the stamp now stays open until those slots are written again.
+
 ## Test
 
-`and_one_whose_twin_still_holds_an_earlier_revocation` in `thieves/spare.rs` was the expected failure, and is unchanged. `thieves/spare_stamps.rs` asks that no yes follows, with either file behind, and that a power loss at any write leaves no mark. The fix has had no independent check.
+`and_one_whose_twin_still_holds_an_earlier_revocation` in `thieves/spare.rs` was the expected failure, and is unchanged. `thieves/spare_stamps.rs` asks that no yes follows, with either file behind, and that a power loss or an error at any write leaves no mark. The fix has had no independent check.
 
 ## What it cost
 

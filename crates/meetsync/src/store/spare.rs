@@ -7,7 +7,7 @@
 //! What waits here may be nowhere else, so on a second disk the file has a **twin** with the same bytes. Each of the
 //! two ends with a [`Stamp`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
@@ -51,6 +51,8 @@ pub struct SpareFile {
     owed_to_twin: Mutex<BTreeMap<usize, Option<Vec<u8>>>>,
     /// The latest stamp, and what both files are to hold.
     written: Mutex<(Stamp, Contents)>,
+    /// The slots whose last write failed, and may have landed. No stamp is closed until they are written again.
+    unsure: Mutex<BTreeSet<usize>>,
     allocated_slots: usize,
     small_slots: usize,
     /// Held for when the process has no descriptor left, which keeps the second copy from taking a revocation too.
@@ -64,6 +66,7 @@ impl Store {
             twin: second_disk.is_some().then(|| format!("{name}-twin")),
             owed_to_twin: Mutex::default(),
             written: Mutex::default(),
+            unsure: Mutex::default(),
             allocated_slots: if second_disk.is_some() { SPARE_SLOTS } else { SLOTS_IN_STORE },
             small_slots: if second_disk.is_some() { SMALL_SLOTS } else { SMALL_SLOTS_IN_STORE },
             disk: second_disk.unwrap_or_else(|| self.disk.clone()),
@@ -208,6 +211,9 @@ impl SpareFile {
             return self.write_slots(&*file, slots);
         }
         let (stamp, mut contents) = self.written.lock().clone();
+        let mut unsure = self.unsure.lock();
+        let changed: BTreeSet<usize> = slots.iter().map(|(slot, _)| *slot).collect();
+        unsure.extend(&changed);
         // If this fails, the slots may still be written.
         self.write_stamp(&*file, stamp.opening(&contents)).ok();
         self.write_slots(&*file, slots)?;
@@ -218,7 +224,9 @@ impl SpareFile {
             };
         }
         let stamp = stamp.closing(&contents);
+        let stamp = if *unsure == changed { stamp } else { stamp.opening(&contents) };
         self.write_stamp(&*file, stamp)?;
+        unsure.retain(|slot| !changed.contains(slot));
         *self.written.lock() = (stamp, contents);
         // One after the other, so that a power loss tears only one.
         self.owed_to_twin.lock().extend(slots.iter().cloned());

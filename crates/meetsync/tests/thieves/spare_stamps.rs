@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 
 use meetsync::{Device, DiskError, Error};
 use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{give, maintain};
 
 use crate::bulk::says_yes;
@@ -109,5 +110,26 @@ fn a_power_loss_at_any_write_leaves_no_mark() {
             let store = std::sync::Arc::new(FaultyDisk::holding(store.clone()));
             scene.assert_thief_stays_out(&scene.start_on(store, copy));
         }
+    }
+}
+
+/// It may have landed all the same, and the writes after it succeed.
+#[test]
+fn nor_does_one_failed_write_beside_a_twin_that_is_behind() {
+    for step in 0.. {
+        let scene = Tablet::new();
+        let (tablet, (twin, empty)) = (scene.set_up(&[]), scene.copy.image().pop_last().unwrap());
+        scene.store.fill_up();
+        scene.copy.fail_after(step, DiskFault::Error);
+        tablet.add_facts(&scene.revocation()).unwrap();
+        drop(tablet);
+        if !scene.copy.has_failed() {
+            break;
+        }
+        [&scene.store, &scene.copy].into_iter().for_each(FaultyDisk::stop_failing);
+        scene.copy.corrupt(&twin, |bytes| bytes.clone_from(&empty));
+        let tablet = scene.start();
+        give(&tablet, &scene.revocation());
+        scene.assert_thief_stays_out(&tablet);
     }
 }
