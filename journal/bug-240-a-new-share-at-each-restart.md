@@ -22,6 +22,6 @@ A revocation that the store declined, or passed over, is still charged to nobody
 
 ## What it cost
 
-Each file of the spare has 670 KB instead of 530, and its layout has changed. No release has had the earlier one.
+Each file of the spare has 670 KB instead of 530, or 2 KB more with no second disk, and its layout has changed. No release has had the earlier one.
 
 **Left, by reading:** a root pays for nothing, so a stolen root can fill all the places at once. Below the fourth key under the root, a restart forgets which of two siblings took a place, so one can use up what is left to the other.

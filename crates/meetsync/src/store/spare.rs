@@ -38,7 +38,6 @@ const SMALL_SLOT_BYTES: usize = 80;
 const SLOT_BYTES: usize = 1312;
 /// A slot's entry in the table is all ones or all zeros, so that a flipped bit does not change its meaning.
 const FLAG_BYTES: usize = size_of::<u64>();
-const TABLE_BYTES: usize = SPARE_SLOTS * FLAG_BYTES;
 
 type Slots = Vec<(usize, Option<Vec<u8>>)>;
 
@@ -86,12 +85,16 @@ impl SpareFile {
         SMALL_SLOTS_HEAD + 1..SMALL_SLOTS_HEAD + 1 + self.small_slots
     }
 
+    fn offset_of(&self, slot: usize) -> u64 {
+        (self.allocated_slots * FLAG_BYTES + slot * SLOT_BYTES) as u64
+    }
+
     /// Where the flag of `slot` lies, and where its bytes do.
     fn offsets_of(&self, slot: usize) -> (u64, u64) {
         let Some(small) = slot.checked_sub(SPARE_SLOTS) else {
-            return ((slot * FLAG_BYTES) as u64, offset_of(slot));
+            return ((slot * FLAG_BYTES) as u64, self.offset_of(slot));
         };
-        let flag = offset_of(self.allocated_slots) + (small * SMALL_SLOT_BYTES) as u64;
+        let flag = self.offset_of(self.allocated_slots) + (small * SMALL_SLOT_BYTES) as u64;
         (flag, flag + FLAG_BYTES as u64)
     }
 
@@ -165,9 +168,11 @@ impl SpareFile {
 
     fn read_slots(&self, file: &dyn File) -> Result<Slots> {
         let mut slots = Vec::new();
-        for (slot, flag) in files::read(file, 0, TABLE_BYTES)?.as_chunks().0.iter().enumerate() {
+        for (slot, flag) in
+            files::read(file, 0, self.allocated_slots * FLAG_BYTES)?.as_chunks().0.iter().enumerate()
+        {
             if is_set(flag) {
-                slots.push((slot, parse(slot, &files::read(file, offset_of(slot), SLOT_BYTES)?)));
+                slots.push((slot, parse(slot, &files::read(file, self.offset_of(slot), SLOT_BYTES)?)));
             }
         }
         let head = files::read(file, self.offsets_of(SMALL_SLOTS_HEAD).0, FLAG_BYTES)?;
@@ -297,10 +302,6 @@ fn contents_of(slots: &Slots) -> Contents {
 
 fn is_set(flag: &[u8; FLAG_BYTES]) -> bool {
     u64::from_le_bytes(*flag).count_ones() > u64::BITS / 2
-}
-
-fn offset_of(slot: usize) -> u64 {
-    (TABLE_BYTES + slot * SLOT_BYTES) as u64
 }
 
 fn parse(slot: usize, framed: &[u8]) -> Option<Vec<u8>> {
