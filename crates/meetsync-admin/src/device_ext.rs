@@ -75,6 +75,12 @@ pub trait DeviceExt: Borrow<Device> {
         export::export(self.borrow(), after)
     }
 
+    /// The last part of a whole bundle: the revocations of keys with no live enrollment, as a meeting offers them. The
+    /// importer may know a live one.
+    fn export_orphans(&self) -> Result<Vec<Fact>, Error> {
+        export::export_orphans(self.borrow())
+    }
+
     /// Revocations alone, as far as there is room. Each is in force on any device that is handed it.
     fn export_urgent(&self, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
         export::export_urgent(self.borrow(), choice)

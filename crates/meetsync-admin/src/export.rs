@@ -8,13 +8,17 @@ use serde::{Deserialize, Serialize};
 use meetsync::fact::{Fact, Key, file};
 use meetsync::store::{Position, Record, in_fair_order};
 use meetsync::trust::Trust;
-use meetsync::{CallerError, Device, Error};
+use meetsync::{CallerError, Device, Error, Standing};
 
 use crate::bundle;
 
 const PART_BYTES: usize = 1 << 20;
+/// Room for all the orphans that a meeting offers, unless a thief has padded its own.
+const ORPHAN_BYTES: usize = 4 << 20;
 /// After this many in one subtree, its older revocations wait behind those of the subtrees beside it.
 const FAIR_SHARE: u64 = 8;
+/// Half of a QR code.
+const MAX_FIRST_BYTES: usize = 740;
 
 /// One part of a bundle of everything.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +38,7 @@ pub struct ExportPart {
 #[serde(default, deny_unknown_fields)]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct UrgentChoice {
-    /// The revoked keys to tell of. If empty, the admins and devices that were revoked last.
+    /// The revoked keys to tell of. If empty, the admins and devices that were revoked last, and then the orphans.
     pub keys: Vec<Key>,
 
     /// The most that the bundle may weigh. It is never more than 1 MiB.
@@ -85,11 +89,19 @@ pub fn export(device: &Device, after: u64) -> Result<ExportPart, Error> {
     Ok(ExportPart { facts: part.into_iter().unique_by(Fact::id).collect(), next })
 }
 
+pub fn export_orphans(device: &Device) -> Result<Vec<Fact>, Error> {
+    device.trust()?;
+    Ok(device.ledger().orphans_to_carry(ORPHAN_BYTES)?)
+}
+
 pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
     let trust = device.trust()?;
     let named = |key: &Key| trust.revocation(key)?.ok_or(Error::Caller(CallerError::NotRevoked(*key)));
     let mut facts = match &choice.keys[..] {
-        [] => latest(&trust)?,
+        [] => {
+            let all = latest(&trust, device.key())?.into_iter().chain(export_orphans(device)?);
+            all.unique_by(Fact::revoked_key).collect_vec()
+        }
         keys => keys.iter().unique().map(named).try_collect()?,
     };
     let mut bytes = bundle::OVERHEAD_BYTES;
@@ -122,21 +134,28 @@ fn accepted_revocation(trust: &Trust, record: &Record) -> Result<Vec<Fact>, Erro
     Ok(fact.revocation().filter(|_| is_accepted).into_iter().cloned().collect())
 }
 
-/// The revocations of admins and devices that would be trusted without them, the last to arrive first. That
-/// leaves out whatever a revoked thief has revoked among the keys that it made up.
-fn latest(trust: &Trust) -> Result<Vec<Fact>, Error> {
-    let mut entries = Vec::new();
-    for record in trust.view().latest_member_revocations()? {
+/// The revocations of admins and devices that would be trusted without them, or that a live key has signed, the last to
+/// arrive first. That leaves out whatever a revoked thief has revoked among the keys that it made up.
+fn latest(trust: &Trust, own: Key) -> Result<Vec<Fact>, Error> {
+    let (view, mut entries) = (trust.view(), Vec::new());
+    for record in view.latest_member_revocations()? {
         let record = record?;
         if let Some((revocation, key)) = record.fact.revocation().zip(record.fact.revoked_key())
-            && trust.view().is_enrolled(&key)?
+            && (view.is_enrolled(&key)? || trust.standing(&revocation.author())? == Standing::Trusted)
         {
-            let sponsor = trust.view().first_enrollment(&key)?.map(|link| link.chain.clone());
+            let sponsor = view.first_enrollment(&key)?.map(|link| link.chain.clone());
             entries.push((sponsor.unwrap_or_default(), revocation.clone()));
         }
     }
-    Ok(in_fair_order(entries, FAIR_SHARE, |(sponsor, _)| (sponsor, 1))
-        .into_iter()
-        .map(|(_, revocation)| revocation)
-        .collect())
+    let own_last = entries.iter().find(|(_, fact)| fact.author() == own).map(|(_, fact)| fact.id());
+    let in_turns = in_fair_order(entries, FAIR_SHARE, |(sponsor, _)| (sponsor, 1));
+    let mut latest = in_turns.into_iter().map(|(_, revocation)| revocation).collect_vec();
+    // One share fills a QR code, which is mostly made to pass on what this device has just signed. The first place
+    // stays with the last to arrive, unless a thief has padded that.
+    if let Some(place) = latest.iter().position(|fact| Some(fact.id()) == own_last).filter(|place| *place > 0)
+    {
+        let first = usize::from(latest[0].bytes().len() <= MAX_FIRST_BYTES);
+        latest[first..=place].rotate_right(1);
+    }
+    Ok(latest)
 }

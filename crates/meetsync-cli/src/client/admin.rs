@@ -51,6 +51,11 @@ impl Client {
         self.get("/v1/export", api::ExportQuery { after })
     }
 
+    /// What follows those parts.
+    pub fn export_orphans(&mut self) -> Result<Vec<Fact>> {
+        Ok(self.get::<api::FactList>("/v1/export/orphans", ())?.facts)
+    }
+
     pub fn start_bundle(&mut self) -> Result<BundleStart> {
         self.get("/v1/bundles/start", ())
     }

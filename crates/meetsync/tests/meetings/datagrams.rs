@@ -195,3 +195,33 @@ fn in_a_crowd_each_passes_it_on_once_and_few_repeat_it() {
     assert!(devices.iter().all(|device| is_revoked(device, tablet)) && !sent.contains(&0));
     assert!(sent.iter().sum::<usize>() < 12 * radios.len() / 3, "{sent:?}, where each alone would send 12");
 }
+
+#[test]
+fn a_crate_is_announced_also_after_more_old_revocations_than_the_stores_list_holds() {
+    let [root, ..] = roots();
+    let revoked_by = |admin: &Member, name: String| {
+        let device = admin.enroll(&name, Role::Device, "n");
+        [device.enrollment(), admin.revoke(&device)]
+    };
+    let mut facts = Vec::new();
+    let mut admins = Vec::new();
+    for region in 0..4 {
+        let coordinator = root.enroll(&format!("region {region}"), Role::Admin, "n");
+        facts.push(coordinator.enrollment());
+        for team in 0..16 {
+            let admin = coordinator.enroll(&format!("team {region} {team}"), Role::Admin, "n");
+            facts.push(admin.enrollment());
+            facts.extend((0..4).flat_map(|n| revoked_by(&admin, format!("old {region} {team} {n}"))));
+            admins.push(admin);
+        }
+    }
+    let relay = holding(&root, &facts);
+    let mut radio = relay.broadcast(233).unwrap();
+    sending_turns(&mut radio, 2 * ALL_TURNS);
+
+    let news = (0..20).flat_map(|n| revoked_by(&admins[0], format!("crate {n}"))).collect_vec();
+    give(&relay, &news);
+    let sent: HashSet<_> = (0..100).filter_map(|_| radio.next_turn().unwrap()).collect();
+    let heard = sent.iter().map(|datagram| format!("{:?}", relay.hear_datagram(datagram).unwrap()));
+    assert_eq!(heard.unique().count(), 20);
+}

@@ -26,6 +26,9 @@ use crate::output::{self, ProgressDisplay};
 
 /// As text, this much makes a QR code that a phone still reads from a screen.
 const TICKET_BYTES: usize = 1500;
+/// About 500 revocations. They come before their keys' enrollments, so twice as many would make `import` ask.
+const FIRST_PART_BYTES: usize = 100_000;
+const ORPHANS_IN_PART: usize = 1000;
 
 pub fn export(context: &Context, args: &Export) -> Result<Exit> {
     match &args.file {
@@ -75,13 +78,19 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
     let (progress, start) = (ProgressDisplay::start("Exporting"), client.start_bundle()?);
     let mut writer = bundle::Writer::new(to).at(path)?;
     // The urgent revocations come first, so that even a truncated file brings them.
-    writer.part(&client.export_urgent(&UrgentChoice::default())?.facts).at(path)?;
+    let urgent = UrgentChoice { keys: Vec::new(), max_bytes: FIRST_PART_BYTES };
+    writer.part(&client.export_urgent(&urgent)?.facts).at(path)?;
     let (mut next, mut facts) = (Some(0), 0);
     while let Some(after) = next {
         progress.set(after, end);
         let part = client.export(after)?;
         writer.part(&part.facts).at(path)?;
         (next, facts) = (part.next, facts + part.facts.len() as u64);
+    }
+    // Last, so that it has those of keys that were cut off meanwhile.
+    for part in client.export_orphans()?.chunks(ORPHANS_IN_PART) {
+        writer.part(part).at(path)?;
+        facts += part.len() as u64;
     }
     let voucher =
         client.vouch_for_bundle(&BundleEnd { start, contents: writer.contents(), voucher: None })?.voucher;
@@ -168,7 +177,8 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
     if vouchers.contains(&AttestationOutcome::NotCounted) {
         context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");
     }
-    if client.status()?.device.stale.is_some() {
+    // A store that is being repaired has no status, but has kept the revocations.
+    if client.status().is_ok_and(|status| status.device.stale.is_some()) {
         context
             .output
             .advise("This device is still stale: a bundle can be any age, so only a meeting counts.");

@@ -1,7 +1,7 @@
 //! Imports a bundle, asking first if it would fill the disk with junk.
 //!
 //! Anyone can make a key and revoke it, and a revocation is kept for ever. So an import asks before it stores
-//! many revocations of **unknown keys**: those that neither the bundle nor the store enrolls.
+//! many revocations of **unknown keys**: those that neither the store nor the bundle so far enrolls.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -9,7 +9,7 @@ use indicatif::HumanCount;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync_admin::fact_file;
-use meetsync_cli::Client;
+use meetsync_cli::{Client, ClientError};
 
 use super::describe::count;
 use super::facts::AddSummary;
@@ -22,9 +22,8 @@ pub struct Importer {
     pub client: Client,
     pub summary: AddSummary,
     output: Output,
-    /// How many more revocations of unknown keys may be stored. `None` once the operator has agreed to any
-    /// number.
-    room: Option<usize>,
+    /// The unknown keys whose revocations it has stored. `None` once the operator has agreed to any number.
+    strays: Option<HashSet<Key>>,
 }
 
 /// Facts that are stored together, and the revoked keys among them that may be unknown.
@@ -36,23 +35,25 @@ struct Commit<'a> {
 
 impl Importer {
     pub fn new(client: Client, output: Output, yes: bool) -> Self {
-        Self { client, summary: AddSummary::default(), output, room: (!yes).then_some(MAX_UNKNOWN_UNASKED) }
+        Self { client, summary: AddSummary::default(), output, strays: (!yes).then(HashSet::new) }
     }
 
     pub fn add_part(&mut self, part: &[u8], progress: &ProgressDisplay) -> Result<()> {
-        let Some(room) = self.room else { return self.summary.add_part(&mut self.client, part) };
+        if self.strays.is_none() {
+            return self.summary.add_part(&mut self.client, part);
+        }
         let facts = fact_file::entries(part).flatten().collect_vec();
         let suspects = self.unenrolled(facts.iter().filter_map(|fact| revoked_key(fact)).collect())?;
-        if suspects.len() <= room {
+        if self.has_room_for(&suspects) {
             return self.store(part, suspects);
         }
         // Only storing an enrollment shows whether it is valid, so the part goes in several commits.
         let mut commit = Commit::default();
         for next in least_commits(&facts, &suspects.into_iter().collect()) {
-            if !self.has_room_for(commit.suspects.len() + next.suspects.len()) {
+            if !self.has_room_for(&[&commit.suspects[..], &next.suspects].concat()) {
                 let Commit { facts, suspects } = std::mem::take(&mut commit);
                 self.store(&fact_file::encode(facts), suspects)?;
-                if !self.has_room_for(next.suspects.len()) {
+                if !self.has_room_for(&next.suspects) {
                     progress.pause(|| self.ask())?;
                 }
             }
@@ -64,28 +65,41 @@ impl Importer {
 
     /// A part that changes these must be sent again by a later import, to be counted again.
     pub fn misgivings(&self) -> (u64, u64, Option<usize>) {
-        (self.summary.refused, self.summary.pending, self.room)
+        (self.summary.refused, self.summary.pending, self.strays.as_ref().map(HashSet::len))
     }
 
-    fn has_room_for(&self, strays: usize) -> bool {
-        self.room.is_none_or(|room| strays <= room)
+    fn has_room_for(&self, suspects: &[Key]) -> bool {
+        self.strays.as_ref().is_none_or(|strays| {
+            strays.len() + suspects.iter().filter(|key| !strays.contains(key)).count() <= MAX_UNKNOWN_UNASKED
+        })
     }
 
     fn store(&mut self, fact_file: &[u8], suspects: Vec<Key>) -> Result<()> {
         self.summary.add_part(&mut self.client, fact_file)?;
-        let strays = self.unenrolled(suspects)?.len();
-        self.room = self.room.map(|room| room.saturating_sub(strays));
+        // It may have enrolled the strays of an earlier part.
+        if let Some(strays) = &self.strays {
+            let keys = strays.iter().copied().chain(suspects).unique().collect();
+            self.strays = Some(self.unenrolled(keys)?.into_iter().collect());
+        }
         Ok(())
     }
 
     fn unenrolled(&mut self, keys: Vec<Key>) -> Result<Vec<Key>> {
-        Ok(if keys.is_empty() { keys } else { self.client.unenrolled(keys)? })
+        if keys.is_empty() {
+            return Ok(keys);
+        }
+        match self.client.unenrolled(keys.clone()) {
+            // A store that is damaged or cannot be read still keeps the revocations that it is handed.
+            Err(ClientError::Api(_)) => Ok(keys),
+            unenrolled => Ok(unenrolled?),
+        }
     }
 
     fn ask(&mut self) -> Result<()> {
         let what = format!(
-            "bundle has more than {} revocations of keys that nobody is known to have enrolled. Anyone can make such \
-             revocations, and they are never deleted",
+            "bundle has more than {} revocations of keys that nobody is known to have enrolled so far. Anyone can make \
+             such revocations, and they are never deleted. An honest device's bundle has them too if its store was wiped, \
+             or a large branch was cut off",
             HumanCount(MAX_UNKNOWN_UNASKED as u64)
         );
         if self.output.ask(&format!("This {what}. Store them all?"))? != Some(true) {
@@ -94,7 +108,7 @@ impl Importer {
                 "this {what}. The import has stopped, and kept {kept}. To store the rest, add --yes"
             )));
         }
-        self.room = None;
+        self.strays = None;
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ use super::Node;
 
 pub struct EarlierKey {
     pub key: Key,
-    is_revoked: bool,
+    pub is_revoked: bool,
     /// Its device may have erased it long ago, and its team would fall. So a person must name it.
     pub is_admin: bool,
     /// Its revocation of itself.
@@ -30,12 +30,18 @@ pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
     Ok(all_of(node, key)?.into_iter().filter(|old| !old.is_revoked).collect())
 }
 
-/// The revoked ones, the latest first.
-pub fn revoked_of(node: &Node, key: Key) -> Result<Vec<Key>, FolderError> {
-    Ok(all_of(node, key)?.into_iter().filter(|old| old.is_revoked).map(|old| old.key).collect())
+/// The latest first.
+pub fn all_of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
+    let mut found = in_kept_requests(node, key)?;
+    for said in node.device.earlier_keys(key)? {
+        if said.key != node.device.key() && found.iter().all(|old| old.key != said.key) {
+            found.push(look_up(node, said.key, said.was_admin, None)?);
+        }
+    }
+    Ok(found)
 }
 
-fn all_of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
+pub fn in_kept_requests(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
     let (mut found, mut seen, mut to_read) = (Vec::new(), HashSet::from([key, node.device.key()]), vec![key]);
     while let Some(later) = to_read.pop() {
         let Some(whole) = node.folder.kept_request(later)? else { continue };
@@ -47,9 +53,6 @@ fn all_of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
             let entrusted = entrusted.iter().find(|fact| fact.author() == key).cloned();
             found.push(look_up(node, key, was_admin, entrusted)?);
         }
-    }
-    for said in node.device.earlier_keys(key)?.into_iter().filter(|said| seen.insert(said.key)) {
-        found.push(look_up(node, said.key, said.was_admin, None)?);
     }
     Ok(found)
 }
@@ -74,12 +77,14 @@ pub fn end_those_of_revoked_keys(node: &Node, ending: &mut Ending) -> Result<(),
             continue;
         }
         // One device's unreadable request must not keep the others' keys alive.
-        let Ok(earlier) = of(node, key).inspect_err(|error| {
+        let Ok(earlier) = in_kept_requests(node, key).inspect_err(|error| {
             tracing::warn!(%error, "could not look for the earlier keys of {key:.8}, and will try again");
         }) else {
             continue;
         };
-        for revocation in earlier.into_iter().filter(|old| !old.is_admin).filter_map(|old| old.entrusted) {
+        for revocation in
+            earlier.into_iter().filter(|old| !old.is_revoked && !old.is_admin).filter_map(|old| old.entrusted)
+        {
             if node.device.status()?.stale.is_some() {
                 return Ok(());
             }

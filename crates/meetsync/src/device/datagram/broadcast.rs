@@ -18,6 +18,10 @@ use crate::store::{Subtree, View, in_fair_order};
 const DOUBLINGS: u32 = 11;
 /// A repeat is left out if others have sent that revocation so often since the last one.
 const ENOUGH_OVERHEARD: u32 = 2;
+/// The timers that may run for news, besides those of the store's list.
+const MAX_NEWS: usize = 256;
+/// If more revocations than this come within one turn, the earlier ones have only their places in the store's list.
+const MAX_READ: usize = 1024;
 
 /// The revocations of roots, admins and devices that a device passes on over one radio.
 ///
@@ -27,9 +31,14 @@ pub struct Broadcast {
     device: Device,
     max_bytes: usize,
     turn: u64,
-    /// One for each of the [recently revoked](View::recently_revoked) keys. A key joins that list only once, so no
-    /// replay starts a timer, and no thief can push out another's.
+    /// One for each of the [recently revoked](View::recently_revoked) keys, and of the `news`. A key joins those lists
+    /// only once, so no replay starts a timer, and no thief can push out another's.
     timers: HashMap<Key, Timer>,
+    /// The first subtrees of the keys that were revoked since this began, while their timers run. The store's list
+    /// never ages, so in an old network it has room for only a few of one team's.
+    news: Vec<Subtree>,
+    /// The key whose revocation had come last at the previous turn.
+    latest: Option<Key>,
     /// The last turn that went to each subtree with a timer in it.
     served: HashMap<Subtree, u64>,
     random: ChaCha20Rng,
@@ -55,6 +64,8 @@ impl Device {
             max_bytes,
             turn: 0,
             timers: HashMap::new(),
+            news: Vec::new(),
+            latest: None,
             served: HashMap::new(),
             random: ChaCha20Rng::from_seed(self.seed()?),
         };
@@ -72,7 +83,9 @@ impl Broadcast {
             return Ok(None);
         }
         let view = self.device.trust()?.view().clone();
-        let recent = view.recently_revoked()?;
+        self.read_news(&view)?;
+        let news = self.news.iter().filter_map(|first_subtree| first_subtree.last().copied());
+        let recent = view.recently_revoked()?.into_iter().chain(news).unique().collect_vec();
         self.follow(&view, &recent, false)?;
         self.turn += 1;
         // A handover or a second sponsor can bring a key back. Its timer goes on, and so still runs only once.
@@ -117,6 +130,7 @@ impl Broadcast {
     fn take_over_old_news(&mut self) -> Result<(), Error> {
         let view = self.device.trust()?.view().clone();
         let recent = view.recently_revoked()?;
+        self.latest = latest_revoked(&view)?.next().transpose()?;
         let mut placed = Vec::new();
         for key in &recent {
             placed.push((*key, view.first_subtree(key)?.unwrap_or_default()));
@@ -125,6 +139,26 @@ impl Broadcast {
         placed.sort_by_key(|(key, chain)| chain.iter().any(|above| above != key && recent.contains(above)));
         let in_turn = in_fair_order(placed, 1, |(_, chain)| (chain, 1));
         self.follow(&view, &in_turn.into_iter().map(|(key, _)| key).collect_vec(), true)
+    }
+
+    fn read_news(&mut self, view: &View) -> Result<(), Error> {
+        let is_news =
+            |key: &Result<Key, Error>| key.as_ref().ok().is_none_or(|key| Some(*key) != self.latest);
+        let keys: Vec<Key> = latest_revoked(view)?.take_while(is_news).take(MAX_READ).try_collect()?;
+        let mut news = Vec::new();
+        for key in &keys {
+            news.push(view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key])));
+        }
+        let has_stopped = |key: &Key| self.timers.get(key).is_some_and(|timer| timer.due.is_none());
+        news.extend(
+            self.news.drain(..).filter(|first_subtree| !first_subtree.last().is_some_and(has_stopped)),
+        );
+        if news.len() > MAX_NEWS {
+            news = in_fair_order(news, 1, |first_subtree| (first_subtree, 1));
+            news.truncate(MAX_NEWS);
+        }
+        (self.news, self.latest) = (news, keys.first().copied().or(self.latest));
+        Ok(())
     }
 
     /// Starts a timer for each key that is new in `recent`, or has a new substitute, and drops those that have left.
@@ -187,6 +221,14 @@ impl Timer {
         self.due = (self.doublings <= DOUBLINGS).then(|| turn + wait(self.doublings, random));
         self.overheard = Some(0);
     }
+}
+
+/// The revoked roots, admins and devices, the last to arrive first.
+fn latest_revoked(view: &View) -> Result<impl Iterator<Item = Result<Key, Error>>, Error> {
+    Ok(view
+        .latest_member_revocations()?
+        .filter_map_ok(|record| record.fact.revoked_key())
+        .map(|key| Ok(key?)))
 }
 
 /// A number of turns in the second half of the interval.

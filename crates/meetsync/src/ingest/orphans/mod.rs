@@ -13,6 +13,7 @@ mod room;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 pub(crate) use offer::{IN_ALL as ORPHANS_IN_ALL, IN_GROUP as ORPHANS_IN_GROUP, Offered, OrphanOffer};
@@ -80,6 +81,25 @@ impl Ledger {
             Some(offer) => Ok(offer.clone()),
             None => Ok(orphans.offer.insert(offer::choose(view, &orphans.by_key)?.into()).clone()),
         })
+    }
+
+    /// The revocations that a meeting offers, in that order, for a bundle. They end at about `max_bytes`.
+    pub fn orphans_to_carry(&self, max_bytes: usize) -> Result<Vec<Fact>> {
+        let (offer, view) = (self.offered_orphans()?, self.store().view()?);
+        let names = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
+        let (mut facts, mut bytes) = (Vec::new(), 0);
+        for key in names.map(|name| name.key).unique() {
+            if bytes >= max_bytes {
+                break;
+            }
+            if let Some(record) = view.revoking_any(&key)?.next().transpose()?
+                && let Some(revocation) = record.fact.revocation()
+            {
+                bytes += revocation.bytes().len();
+                facts.push(revocation.clone());
+            }
+        }
+        Ok(facts)
     }
 
     /// Of the keys that a peer offers, those that are not revoked here and would have room.

@@ -7,8 +7,8 @@ use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
 use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
 use meetsync_cli::FolderError;
 use meetsync_cli::api::{
-    BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, KeyList, KeysRequest, PrefixQuery, SuccessorQuery,
-    Vouched, VoucherBytes,
+    BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, FactList, KeyList, KeysRequest, PrefixQuery,
+    SuccessorQuery, Vouched, VoucherBytes,
 };
 
 use super::Shared;
@@ -54,6 +54,12 @@ pub async fn successor_roster(State(node): Shared, Query(query): Query<Successor
 #[utoipa::path(get, path = "/v1/export", params(ExportQuery), responses((status = OK, body = ExportPart)))]
 pub async fn export(State(node): Shared, Query(ExportQuery { after }): Query<ExportQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.export(after)?)).await
+}
+
+/// The last part of a whole bundle: the revocations of keys with no live enrollment.
+#[utoipa::path(get, path = "/v1/export/orphans", responses((status = OK, body = FactList)))]
+pub async fn export_orphans(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(FactList { facts: node.device.export_orphans()? })).await
 }
 
 /// What to hand back once every part of a whole bundle has been exported or added.
@@ -117,10 +123,14 @@ fn with_earlier_keys(
     export: &UrgentExport,
     max_bytes: usize,
 ) -> Result<UrgentExport, FolderError> {
+    const MAX_SEARCHED: usize = 16;
     let mut keys = export.revoked.clone();
-    for key in &export.revoked {
-        match earlier_keys::revoked_of(node, *key) {
-            Ok(earlier) => keys.extend(earlier),
+    for (place, key) in export.revoked.iter().enumerate() {
+        // What a sponsor has said takes a search, which is too long for thousands of keys.
+        let look_up =
+            if place < MAX_SEARCHED { earlier_keys::all_of } else { earlier_keys::in_kept_requests };
+        match look_up(node, *key) {
+            Ok(earlier) => keys.extend(earlier.iter().filter(|old| old.is_revoked).map(|old| old.key)),
             Err(error) => tracing::warn!(%error, "could not look for the earlier keys of {key:.8}"),
         }
     }

@@ -80,6 +80,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(admin::successor_roster))
         .routes(routes!(earlier_keys::earlier_keys, earlier_keys::end_earlier_keys))
         .routes(routes!(admin::export))
+        .routes(routes!(admin::export_orphans))
         .routes(routes!(admin::export_urgent))
         .routes(routes!(admin::start_bundle))
         .routes(routes!(admin::checkpoint))

@@ -83,7 +83,7 @@ const showBundle = (key) =>
 
 export const askToImport = ({ kind, revokes, ticket }) =>
   step(kind === "paper" ? "Revoke it for good?" : "Take this revocation?", async () => {
-    const known = await summaries(revokes);
+    const known = await summariesOrKeys(revokes);
     const news = known.filter(({ standing }) => standing !== "revoked");
     if (revokes.length && !news.length)
       return [el("p", "This device knows of it already."), keyList(revokes), actions(cancel("Close"))];
@@ -107,12 +107,15 @@ export const askToImport = ({ kind, revokes, ticket }) =>
         ];
   });
 
+// A store that is being repaired can tell nothing of a key, but keeps its revocation.
+const summariesOrKeys = (keys) => summaries(keys).catch(() => keys.map((key) => ({ key })));
+
 const showImported = (keys, { refusals }) =>
   step(refusals.length ? "Not all of it was taken" : "The revocation is in force here", async () => [
     refusals.length > 0 && banner("bad", "It may be forged or damaged", refusals[0].message),
     rows(
-      (await summaries(keys)).map(({ key, standing }) =>
-        row(who(key), undefined, standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked")),
+      (await summariesOrKeys(keys)).map(({ key, standing }) =>
+        row(who(key), undefined, standing && (standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked"))),
       ),
     ),
     actions(cancel("Done")),

@@ -1,0 +1,28 @@
+# Bug 273: bundles left out the revocation of a key that is cut off
+
+**Found by:** an independent tester of the operator's tools.
+
+## How it showed
+
+A leaver revoked a stolen tablet that her successor had taken over, and was then revoked herself. The root's whole and urgent bundles both lacked the tablet's revocation, so a depot that imported one and met the successor trusted the thief. A root that started again from its own export had lost it too.
+
+## Cause
+
+A bundle had only the revocations of keys with a live enrollment. The fix of [bug 13](bug-13-revocations-left-behind.md) had reached meetings alone.
+
+## Fix
+
+A whole bundle ends with the orphans that a meeting would offer (`export_orphans`, `GET /v1/export/orphans`), and its signature covers them. An urgent one has them after all other revocations, as far as there is room. It keeps a cut-off key's revocation in its place if a trusted key has signed that. `GET /v1/export` is as it was.
+
+## Test
+
+`CutOffKeys` and `StartingAgain` in `processes/test_bundles.py`. Three tests failed before, and four controls passed.
+
+## Tests that were replaced
+
+Two pinned the bug, by demanding that an urgent bundle has no orphan. They now demand that the orphans come after exactly what was there before, and count them: `an_urgent_bundle_fits_its_budget_and_junk_does_not_crowd_it` and `a_notice_that_is_cut_off_is_not_exported_…`.
+
+## What it cost
+
+A bundle carries a revoked thief's orphans, as far as a meeting offers them and 4 MiB at most. With over 1,000 of them `import` asks, after it has stored all else, and the device has caught up only after a yes. So a thief can bring that question about. The bounds of bug 13 hold here too.
+An app that makes a whole bundle through the API must add the new part. The bundle of an earlier release lacks it, and still counts as catching up.

@@ -1,0 +1,23 @@
+# Bug 274: after 256 old revocations, the radio never sent most of a crate's
+
+**Found by:** an independent tester of the clients and connectors.
+
+## How it showed
+
+64 teams had each revoked four tablets in the past. One revoked a crate of 20, and met the relay, which sent 6 to 8 of them. A hearer went on trusting the others.
+
+## Cause
+
+The radio had timers only for the store's list of 256 recently revoked keys. That list never ages, and makes room in the busiest subtree, which was the crate's.
+
+## Fix
+
+At each turn the radio reads the revocations that have come since the last, and keeps a timer for each until its repeats are over. There are 256 of those at most, shared down the tree.
+
+## Test
+
+`a_crate_is_announced_also_after_…` in `meetings/datagrams.rs`. It fails without the fix.
+
+## What it cost
+
+One read in each turn. A thief's flood can now keep 512 timers running and not 256, and still gets only its subtree's share of the turns. After a restart the radio knows only the store's list.
