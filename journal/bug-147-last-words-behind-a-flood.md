@@ -12,20 +12,19 @@ It named only the 2,048 keys that it had last learnt to be revoked. Since the fi
 
 ## Fix
 
-It names 512 more, shared down the tree, out of the last 16,384.
+The first fix named 512 more, shared down the tree, out of the last 16,384. A thief could still push it out with more keys than that.
+Now the 2,048 are followed by up to 6,144 out of **all** its revoked keys. Those with a live enrollment are read from the index of marks and shared down the tree. They take turns with the orphans that a meeting would offer, which are shared in the same way.
+Within one sponsor's share they are drawn by the meeting's salt, so further calls name others.
 
 ## Test
 
-`also_if_a_thiefs_orphans_have_come_since` in `thieves/wrong_yes/cut_off.rs`.
+`also_if_a_thiefs_orphans_have_come_since`, `however_many_revocations_have_come_since` (which was expected to fail, and is unchanged), `a_thief_that_enrolls_and_revokes_more_…` and `further_calls_name_other_keys_…` in `thieves/wrong_yes/cut_off.rs`.
 
 ## What it cost
 
-Up to 4 KB more in a refused call, and up to 16,384 records read where it was 2,048. That was not timed.
-
-## What is left
-
-A thief that has more than that many keys enrolled and revoked still pushes it out. A test is expected to fail. This is not forced: the index could keep a fair list of subkeys, as it does of admins and devices, which was not tried.
+Up to 48 KB more in a refused call. The carrier scans all its marks once in each, after the latest have crossed, and gives way to other meetings meanwhile. That was not timed.
+The bound on one call is what is left of [bug 20](bug-20-a-cut-off-carrier.md#what-is-left).
 
 ## The independent check
 
-The case was run again on real daemons, and passed. The change was read.
+This was of the first fix. The case was run again on real daemons, and passed. The change was read.

@@ -1,87 +1,180 @@
-//! Lets a refused carrier hand over more than its final revocations.
+//! Lets a refused carrier hand over more than its final revocations, and learn that they are stored.
 //!
-//! Those are sent blindly, so they must be few. After them it names the other keys that it has lately learnt to be
-//! revoked, and the refuser asks once for those that it trusts.
+//! Those are sent blindly, so they must be few. After them the two take turns. The carrier ends each of its turns by
+//! naming further revoked keys, or none. The refuser stores all that came before, and asks for those that it trusts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use itertools::Itertools;
 
 use super::codec::{List, ShortId};
-use super::limits::{
-    FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_NAMED, FURTHER_READ, FURTHER_SHARED, FURTHER_WANTED,
-};
+use super::limits::{FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED};
 use super::message::{LastWords, Message};
 use super::transfer::prefix;
-use super::{Host, Result, eager};
+use super::{Host, Result, admission, eager};
 use crate::fact::{Fact, file};
-use crate::store::in_fair_order;
+use crate::store::address::{self, Tier};
+use crate::store::{Position, Subtree, in_fair_order};
 
-/// The carrier's keys to name, besides those of the `sent` messages.
-pub fn further_keys(host: &Host, sent: &[Message]) -> Result<Vec<ShortId>> {
-    let key_of = |message: &Message| match message {
-        Message::Revocation(bytes) => Fact::decode(bytes).ok()?.revoked_key(),
-        _ => None,
-    };
-    let (view, sent) = (host.view()?, sent.iter().filter_map(key_of).collect::<BTreeSet<_>>());
-    let mut keys = view.revoked_keys(0..view.end(), FURTHER_READ)?.into_iter().map(|(_, key)| key);
-    let latest = keys.by_ref().take(FURTHER_NAMED).collect_vec();
-    // The latest can all be one thief's.
-    let earlier = keys.map(|key| Ok((key, view.first_subtree(&key)?.unwrap_or_default())));
-    let earlier = in_fair_order(earlier.collect::<Result<_>>()?, 1, |(_, subtree)| (subtree, 1));
-    let keys = latest.into_iter().chain(earlier.into_iter().map(|(key, _)| key).take(FURTHER_SHARED));
-    Ok(keys.filter(|key| !sent.contains(key)).map(|key| prefix(&key.0)).unique().collect())
+/// The carrier's part.
+pub struct Handing {
+    salt: [u8; 32],
+    /// The keys that it has named, and those of them whose revocations may still be asked for.
+    told: BTreeSet<ShortId>,
+    unserved: BTreeSet<ShortId>,
+    /// Chosen only after the first turn, so that the latest do not wait for that.
+    unnamed: Option<VecDeque<ShortId>>,
 }
 
-/// The carrier's answer to the refuser's request.
-pub fn serve(host: &Host, named: &[ShortId], wanted: &[ShortId]) -> Result<Vec<Message>> {
-    let (view, wanted) = (host.view()?, BTreeSet::from_iter(wanted));
-    let (mut facts, mut bytes) = (Vec::new(), 0);
-    for key in named.iter().filter(|key| wanted.contains(key)).take(FURTHER_WANTED) {
-        let record = view.revoking_any(key)?.next().transpose()?;
-        let Some(revocation) = record.and_then(|record| record.fact.revocation().cloned()) else { continue };
-        bytes += file::entry_bytes(&revocation);
-        if bytes > FURTHER_BYTES {
-            break;
-        }
-        facts.push(revocation);
+impl Handing {
+    /// Also returns the message that follows the final revocations. It names those too, since a refuser may skip some.
+    pub fn begin(host: &Host, salt: [u8; 32]) -> Result<(Self, Message)> {
+        let (view, mut told) = (host.view()?, BTreeSet::new());
+        let latest = view.revoked_keys(0..view.end(), FURTHER_NAMED)?.into_iter();
+        let names = latest.map(|(_, key)| prefix(&key.0)).filter(|key| told.insert(*key)).collect_vec();
+        let handing = Self { salt, told, unserved: names.iter().copied().collect(), unnamed: None };
+        Ok((handing, Message::LastWords(LastWords::Names(List(names)))))
     }
-    let message = |some: &[Fact]| Message::LastWords(LastWords::Revocations(file::encode(some).into()));
-    Ok(facts.chunks(FURTHER_AT_ONCE).map(message).collect())
+
+    /// Its next turn. `None` if it has no more to say, and so all that it has handed over is stored.
+    pub fn answer(&mut self, host: &Host, wanted: &[ShortId]) -> Result<Option<Vec<Message>>> {
+        let (facts, names) = (self.serve(host, wanted)?, self.next_names(host)?);
+        if facts.is_empty() && names.is_empty() {
+            return Ok(None);
+        }
+        let served =
+            facts.chunks(FURTHER_AT_ONCE).map(|some| LastWords::Revocations(file::encode(some).into()));
+        Ok(Some(served.chain([LastWords::Names(List(names))]).map(Message::LastWords).collect()))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let unnamed = self.unnamed.as_ref().map_or(0, VecDeque::len);
+        2 * size_of::<ShortId>() * (self.told.len() + self.unserved.len() + unnamed)
+    }
+
+    /// Each key that was named is served once, so a peer cannot ask without end.
+    fn serve(&mut self, host: &Host, wanted: &[ShortId]) -> Result<Vec<Fact>> {
+        let (view, mut facts, mut bytes) = (host.view()?, Vec::new(), 0);
+        for key in wanted.iter().take(FURTHER_WANTED) {
+            if bytes < FURTHER_BYTES && self.unserved.remove(key) {
+                let record = view.revoking_any(key)?.next().transpose()?;
+                let revocation = record.and_then(|record| record.fact.revocation().cloned());
+                bytes += revocation.as_ref().map_or(0, file::entry_bytes);
+                facts.extend(revocation);
+            }
+        }
+        Ok(facts)
+    }
+
+    fn next_names(&mut self, host: &Host) -> Result<Vec<ShortId>> {
+        let mut unnamed = self.unnamed.take().map_or_else(|| self.choose_earlier(host), Ok)?;
+        let names = unnamed.drain(..unnamed.len().min(FURTHER_NAMED)).collect_vec();
+        self.unserved.extend(&names);
+        self.unnamed = Some(unnamed);
+        Ok(names)
+    }
+
+    /// The latest can all be one thief's. So the others are shared down the tree, and take turns with the orphans.
+    fn choose_earlier(&mut self, host: &Host) -> Result<VecDeque<ShortId>> {
+        let (view, offer) = (host.view()?, host.ledger.offered_orphans()?);
+        let orphans = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
+        let marked = marks_in_fair_order(host, &self.salt)?.into_iter();
+        let marked = marked.map(|at| Ok(view.read(at)?.fact.subject().map(|key| prefix(&key.0))));
+        let most = FURTHER_IN_ALL.saturating_sub(self.told.len());
+        let all = marked.flatten_ok().interleave(orphans.map(|name| Ok(name.key)));
+        all.filter_ok(|key| self.told.insert(*key)).take(most).collect()
+    }
 }
 
-/// The refuser's part.
+/// Where the revoked keys with a live enrollment are recorded. Each call has another order, and so names others.
+fn marks_in_fair_order(host: &Host, salt: &[u8; 32]) -> Result<Vec<Position>> {
+    let (view, mut by_sponsor) = (host.view()?, BTreeMap::<Subtree, Vec<_>>::new());
+    for mut span in [Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()] {
+        while let marks @ [_, ..] = &view.next_marks(&mut span)?[..] {
+            for mark in marks {
+                let lot: ShortId = prefix(blake3::keyed_hash(salt, &mark.id.0).as_bytes());
+                by_sponsor.entry(address::chain_at(&mark.address)).or_default().push((lot, mark.at));
+            }
+            host.yield_turn()?;
+        }
+    }
+    let drawn = by_sponsor.iter().flat_map(|(sponsor, marks)| {
+        marks.iter().k_smallest(FURTHER_IN_ALL).map(move |(lot, at)| (lot, *at, sponsor))
+    });
+    let fair =
+        in_fair_order(drawn.sorted_by_key(|(lot, ..)| *lot).collect(), 1, |(.., sponsor)| (sponsor, 1));
+    Ok(fair.into_iter().map(|(_, at, _)| at).collect())
+}
+
+/// The refuser's part. Only what the peer sends in vain is bounded: a trusted key can be revoked just once.
+pub struct Hearing {
+    names_left: usize,
+    /// The trusted keys that were named and have not come, and how many more revocations this turn may bring.
+    wanted: VecDeque<ShortId>,
+    left: usize,
+    /// The peer has been asked for some, and none of them has come since.
+    is_unanswered: bool,
+    /// After that nothing more is asked for, so a thief can have only one message verified in vain.
+    has_failed: bool,
+}
+
 #[derive(Default)]
-pub enum Hearing {
-    #[default]
-    Closed,
-    AwaitingNames,
-    /// It takes this many more.
-    Taking(usize),
+pub struct Heard {
+    pub reply: Option<Message>,
+    /// How many revocations were new, and what they took of the link.
+    pub new: u64,
+    pub useful_bytes: usize,
 }
 
 impl Hearing {
-    /// Returns the reply, if any, and how many revocations were new.
-    pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<(Option<Message>, u64)> {
-        match (words, std::mem::take(self)) {
-            (LastWords::Names(List(named)), Self::AwaitingNames) => {
-                let mut wanted = eager::still_trusted(host, &named)?;
-                wanted.truncate(FURTHER_WANTED);
-                *self = Self::Taking(wanted.len());
-                Ok((Some(Message::LastWords(LastWords::Want(List(wanted)))), 0))
+    pub fn new() -> Self {
+        let wanted = VecDeque::new();
+        Self { names_left: FURTHER_IN_ALL, wanted, left: 0, is_unanswered: false, has_failed: false }
+    }
+
+    pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
+        match words {
+            LastWords::Names(List(named)) => {
+                Ok(Heard { reply: Some(self.ask(host, &named)?), ..Heard::default() })
             }
-            (LastWords::Revocations(bytes), Self::Taking(left)) => {
-                let entries = file::entries(&bytes).take(left.min(FURTHER_AT_ONCE));
-                let facts = entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()).collect_vec();
-                let left = left - facts.len();
-                let taken = eager::take_revocations(host, facts)?;
-                // The first that is verified in vain ends it, so a thief can have only one message of those verified.
-                if !taken.iter().any(|(_, delivery)| super::admission::is_forged(delivery)) {
-                    *self = Self::Taking(left);
-                }
-                Ok((None, taken.iter().map(|(_, delivery)| delivery.new as u64).sum()))
-            }
-            _ => Ok((None, 0)),
+            LastWords::Revocations(bytes) if !self.has_failed => self.take(host, &bytes),
+            _ => Ok(Heard::default()),
         }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<ShortId>() * self.wanted.capacity()
+    }
+
+    fn ask(&mut self, host: &Host, named: &[ShortId]) -> Result<Message> {
+        self.has_failed |= self.is_unanswered;
+        if self.has_failed {
+            return Ok(Message::Bye);
+        }
+        let named = &named[..named.len().min(self.names_left)];
+        self.names_left -= named.len();
+        self.wanted.extend(eager::still_trusted(host, named)?);
+        let keys = self.wanted.iter().take(FURTHER_WANTED).copied().collect_vec();
+        (self.left, self.is_unanswered) = (keys.len(), !keys.is_empty());
+        Ok(Message::LastWords(LastWords::Want(List(keys))))
+    }
+
+    fn take(&mut self, host: &Host, bytes: &[u8]) -> Result<Heard> {
+        let entries = file::entries(bytes).take(self.left.min(FURTHER_AT_ONCE));
+        let facts = entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()).collect_vec();
+        self.left -= facts.len();
+        // Another meeting may have brought some meanwhile, so each that comes is struck off.
+        let (sent, before) = (facts.iter().filter_map(Fact::revoked_key).collect_vec(), self.wanted.len());
+        self.wanted.retain(|short| !sent.iter().any(|key| key.0.starts_with(short)));
+        self.is_unanswered &= self.wanted.len() == before;
+        let mut heard = Heard::default();
+        for (key, delivery) in eager::take_revocations(host, facts.iter().cloned())? {
+            self.has_failed |= admission::is_forged(&delivery) && !host.view()?.is_revoked(&key)?;
+            heard.new += delivery.new as u64;
+            let fact = facts.iter().find(|fact| fact.revoked_key() == Some(key)).filter(|_| delivery.new > 0);
+            // The size of its name pays for the framing.
+            heard.useful_bytes += fact.map_or(0, |fact| file::entry_bytes(fact) + size_of::<ShortId>());
+        }
+        Ok(heard)
     }
 }

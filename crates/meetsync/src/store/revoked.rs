@@ -1,6 +1,7 @@
 //! Goes through all the revoked keys, in the index alone.
 
-use super::address::{self, Tier};
+use super::Item;
+use super::address::{self, Span, Tier};
 use super::error::Result;
 use super::index::entry::successor;
 use super::index::schema;
@@ -29,16 +30,22 @@ impl View {
         Ok(())
     }
 
+    /// The first few live marks of `span`, which then begins behind them.
+    pub fn next_marks(&self, span: &mut Span) -> Result<Vec<Item>> {
+        let marks = self.items(span, MARKS_AT_ONCE)?;
+        if let Some(last) = marks.last() {
+            span.start = successor(&last.address);
+        }
+        Ok(marks)
+    }
+
     /// The revoked keys that have no live mark: those with no live enrollment, and any that the backlog has yet to mark.
     pub fn revoked_without_marks(&self) -> Result<Vec<Key>> {
         let mut keys = Vec::new();
         self.visit_revoked(0..=u8::MAX, |key| keys.push(key))?;
         let mut is_marked = vec![false; keys.len()];
         for mut span in [Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()] {
-            loop {
-                let marks = self.items(&span, MARKS_AT_ONCE)?;
-                let Some(last) = marks.last() else { break };
-                span.start = successor(&last.address);
+            while let marks @ [_, ..] = &self.next_marks(&mut span)?[..] {
                 for mark in marks {
                     let sponsor = address::chain_at(&mark.address);
                     if !self.has_exact_sums() && self.first_revoked(&sponsor)?.is_some() {

@@ -1,9 +1,10 @@
 //! An honest device whose admin is revoked gets no meeting, but is still a carrier of revocations and still answers.
 
+use itertools::iproduct;
 use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{LastWords, Message, Offer};
-use meetsync::{Outcome, Side};
-use meetsync_testkit::network::{give, is_revoked};
+use meetsync::{Device, Outcome, Side};
+use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::support::{complete, device, dock, says_yes};
@@ -91,16 +92,111 @@ fn also_if_a_thiefs_orphans_have_come_since() {
 }
 
 #[test]
-#[should_panic(expected = "it stayed behind")] // Known issue: bug 147.
 fn however_many_revocations_have_come_since() {
     assert!(is_handed_over_before(16_384), "it stayed behind");
 }
 
-/// A refused peer may send only so much, since it may be the thief.
 #[test]
-#[should_panic(expected = "right: 700")] // Known issue: bug 20.
 fn a_cut_off_carrier_hands_over_more_than_one_call_has_room_for() {
     assert_eq!(handed_over_of(700, Role::Device), 700);
+}
+
+/// They are more than a peer that is not admitted may send in vain.
+#[test]
+fn also_thousands() {
+    assert_eq!(handed_over_of(3000, Role::Subkey), 3000);
+}
+
+/// A cut-off tablet and its peer. Only the first knows that some apps of a phone are revoked. It has since learnt of so many
+/// revoked subkeys of `signer`, which the peer does not trust.
+fn behind_marks(net: &Network, apps: usize, signer: &Member, later: usize) -> (Device, Device, Vec<Fact>) {
+    let phone = &net.teams[10][4];
+    let apps: Vec<Member> = (0..apps).map(|_| net.enroll(phone, Role::Subkey)).collect();
+    let enrollments: Vec<Fact> = apps.iter().map(Member::enrollment).collect();
+    let revocations: Vec<Fact> = apps.iter().map(|app| net.revoke(phone, app)).collect();
+    let carrier = device(net, &net.teams[0][4], &[&enrollments[..], &revocations].concat());
+    let later = (0..later).map(|_| net.enroll(signer, Role::Subkey));
+    give(&carrier, &Vec::from_iter(later.flat_map(|key| [key.enrollment(), net.revoke(signer, &key)])));
+    (carrier, device(net, &net.teams[21][4], &[enrollments, vec![net.depose(0)]].concat()), revocations)
+}
+
+#[test]
+fn a_thief_that_enrolls_and_revokes_more_keys_than_are_named_pushes_out_no_others() {
+    let net = Network::new();
+    let (carrier, peer, revocations) = behind_marks(&net, 100, &net.teams[10][5], 17_000);
+    dock(&carrier, &peer);
+    assert_eq!(count_held(&peer, &revocations), 100);
+}
+
+#[test]
+fn further_calls_name_other_keys_of_one_sponsor() {
+    let net = Network::new();
+    let (carrier, peer, revocations) = behind_marks(&net, 100, &net.teams[10][4], 10_000);
+    let has_all = |_| {
+        dock(&carrier, &peer);
+        count_held(&peer, &revocations) == 100
+    };
+    assert!((0..30).any(has_all));
+}
+
+/// A refused peer may name only so many keys, since it may be the thief.
+#[test]
+#[should_panic(expected = "some stayed behind")] // Known issue: bug 20.
+fn one_call_names_every_key_of_one_sponsor() {
+    let net = Network::new();
+    let (carrier, peer, revocations) = behind_marks(&net, 100, &net.teams[10][4], 10_000);
+    dock(&carrier, &peer);
+    assert!(count_held(&peer, &revocations) == 100, "some stayed behind");
+}
+
+/// The peer is as slow as can be: it reads a flight only when the carrier has nothing more to say.
+#[test]
+fn a_carriers_call_is_not_over_before_its_peer_has_stored_what_it_was_handed() {
+    for (count, role, carrier_dials) in
+        iproduct!([1, 60, 300, 700], [Role::Device, Role::Subkey], [true, false])
+    {
+        let net = Network::new();
+        let admin = &net.teams[10][0];
+        let stolen: Vec<Member> = (0..count).map(|_| net.enroll(admin, role)).collect();
+        let enrollments: Vec<Fact> = stolen.iter().map(Member::enrollment).collect();
+        let revocations: Vec<Fact> = stolen.iter().map(|key| net.revoke(admin, key)).collect();
+        let carrier = device(&net, &net.teams[0][4], &[&enrollments[..], &revocations].concat());
+        let peer = device(&net, &net.teams[21][4], &[enrollments, vec![net.depose(0)]].concat());
+        let sides =
+            if carrier_dials { [Side::Dialer, Side::Listener] } else { [Side::Listener, Side::Dialer] };
+        let (mut call, mut answer) = (carrier.meet(sides[0]).unwrap(), peer.meet(sides[1]).unwrap());
+        let mut reason_if_cut = None;
+        let is_over = |_| {
+            let flight: Vec<u8> = std::iter::from_fn(|| call.transmit()).flatten().collect();
+            if call.is_over() {
+                return true;
+            }
+            reason_if_cut = call.report().reason;
+            answer.receive(&flight);
+            std::iter::from_fn(|| answer.transmit()).for_each(|bytes| call.receive(&bytes));
+            false
+        };
+        assert!((0..20).any(is_over), "it hangs");
+        assert_eq!(count_held(&peer, &revocations), count, "{role:?}, {carrier_dials}");
+        assert!(reason_if_cut.unwrap().contains("call it again"));
+        assert!(!call.finish().reason.unwrap().contains("call it again"));
+    }
+}
+
+#[test]
+fn a_refused_peer_that_names_keys_and_hands_over_none_is_asked_no_more() {
+    let net = Network::new();
+    let (stolen, revocations) = thefts(&net);
+    let victim = device(&net, &net.teams[21][4], &[net.depose(0)]);
+    let channel = channel_of(&net.teams[0][0], Side::Listener).offering(Offer::with_all_features());
+    let named = stolen.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
+    let (names, mut call) =
+        (Message::LastWords(LastWords::Names(named)), Call::over(channel, Side::Listener, &victim));
+    call.say(vec![names; 5]).listen();
+    call.say([Message::LastWords(LastWords::Revocations(file::encode(&revocations).into()))]).listen();
+    let asks =
+        |said: &Message| matches!(said, Message::LastWords(LastWords::Want(keys)) if !keys.0.is_empty());
+    assert_eq!((call.count_heard(asks), count_held(&victim, &revocations)), (1, 0));
 }
 
 #[test]
