@@ -29,8 +29,8 @@ The API's page and row D23 of the frozen promises shorten the rule to "a complet
 | The denial of an unknown key after a cut meeting that counted, once the caller has every live fact and mark that the witness held. The called side was always judged so | The same while it lacks one, after a partial meeting or one that did not count, with the old release, or if the two were equal throughout. And catching up by any cut meeting |
 
 **An independent check found that it is not as strict: the alarm was true.** With a relay that cuts the link at a chosen byte, `cdeb40f1` denies an unknown key after a meeting that it reports as `cut`, and `d65c0dc` never did.
-So the inference above is right, and so is the reading of promise 5.3. But D23 is frozen as it is worded, and the old judge held the caller to the outcome. That is [bug 210](bug-210-a-cut-meeting-denies-an-unknown-key.md), which is open and has a marked test.
-The change stays as that bug's excuse, and must go with its fix. It covers one in ten to one in five of the cut meetings in three real records, and only if the caller then lacks nothing. It serves no other rule.
+So the inference above is right, and so is the reading of promise 5.3. But D23 is frozen as it is worded, and the old judge held the caller to the outcome. That is [bug 210](bug-210-a-cut-meeting-denies-an-unknown-key.md), which has been fixed.
+**The change was taken out again with that fix**, and the test now demands the alarm. It covered one in ten to one in five of the cut meetings in three real records, and only if the caller then lacks nothing. It serves no other rule.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ class Visit:
     start: float  # the earliest at which it can have counted
     end: float  # the latest
     owed: Owed  # what the peer held throughout
-    complete_from: float = math.inf  # from when it may have agreed on every span
+    complete_from: float = math.inf  # from when it may have been complete
     caught_up_from: float = math.inf  # the same, but for subtrees that may be full
 
     def may_catch_up(self):
@@ -63,24 +63,11 @@ def add(history, run, meeting, peer, start, end, outcome):
         return since if since <= end else math.inf
 
     visit = Visit(meeting, peer, start, end, history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew))
-    if outcome in (None, "complete") or outcome == "cut" and may_be_cut_among_orphans(history, run, meeting, peer):
+    if outcome in (None, "complete"):
         visit.complete_from = held_from(visit.owed)
     if outcome in (None, "complete", "partial"):
         visit.caught_up_from = held_from(visit.owed.outside(history.items.fillable))
     run.contacts.append(visit)
-
-
-def may_be_cut_among_orphans(history, run, meeting, peer):
-    """They are compared after every span is agreed, unless the two were equal from the start or one is of the old release.
-
-    This excuses bug 210, and goes when that is fixed.
-    """
-    if not meeting.body.get("witnessed") or run.is_old or peer.is_old:
-        return False
-    before = {each.acknowledged_before(meeting.start - history.skew).mask for each in (run, peer)}
-    after = [each.listed_after(meeting.end + history.skew) for each in (run, peer)]
-    has_crossed = meeting.body.get("facts_received") or meeting.body.get("facts_sent")
-    return bool(has_crossed) or len(before) > 1 or not all(after) or after[0].mask != after[1].mask
 
 
 def awake_by(run, listing):

@@ -1,4 +1,4 @@
-"""A meeting that is cut while the orphans are compared has agreed on every span. That denies an unknown key, and catches nobody up."""
+"""A meeting that is cut while the orphans are compared has agreed on every span. That denies no unknown key, and catches nobody up."""
 import unittest
 
 from ..judge.agreement import UNHEARD
@@ -29,11 +29,9 @@ class CutLate(Witnesses):
 
 
 class CutAmongOrphans(unittest.TestCase):
-    def test_an_unknown_key_may_be_denied(self):
-        self.assertEqual(violations({}, CutLate), {})
-
-    def test_only_if_every_span_can_have_been_agreed_and_orphans_were_to_be_compared(self):
+    def test_an_unknown_key_may_not_be_denied(self):
         for lies in (
+            {},
             {"it brings": []},
             {"the witness has more": ["r1", "rs", "rc"]},
             {"the witness has more": [], "it brings": []},
@@ -44,5 +42,5 @@ class CutAmongOrphans(unittest.TestCase):
             with self.subTest(lies=lies):
                 self.assertIn(UNHEARD, violations(lies, CutLate))
 
-    def test_it_still_catches_nobody_up(self):
+    def test_it_catches_nobody_up(self):
         self.assertIn(CATCH_UP, violations({"b is wiped": True}, CutLate))

@@ -7,7 +7,6 @@ import socket
 import threading
 import unittest
 
-from known_issues import known_issue
 from support import GIVE_UP_SECONDS, NO, ProcessTest
 
 # Less than a revocation, so that some cut falls within the orphan.
@@ -75,7 +74,6 @@ class UnknownKey(CutLinks):
         self.tablet.meet(self.root)
         return outcome, is_denied
 
-    @known_issue(210, "denied after a cut meeting")
     def test_denied_only_after_a_complete_meeting(self):
         # The messages vary in length, so one sweep might step over the place.
         for _ in range(3):
