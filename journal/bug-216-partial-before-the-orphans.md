@@ -1,6 +1,6 @@
 # Bug 216: a meeting is called partial before any orphan has crossed
 
-**Open.** **Found by:** reading, beside the fix of bug 177. An independent check staged it.
+**Found by:** reading, beside the fix of bug 177. An independent check staged it.
 
 ## How it showed
 
@@ -9,12 +9,21 @@ On real daemons, one side held 450 new enrollments of one team, and an orphan of
 
 ## Cause
 
-The orphans cross once the leader has stopped asking, and `Exchange::owes_orphans` owes none before that.
+The orphans cross once the leader has stopped asking, and `Exchange::owes_orphans` owed none before that.
 
-## What is left
+## Fix
 
-No fix was tried, for lack of time. Owing them from the start would call most meetings that end early `cut`, and the same flag decides which revocations count as shared with the peer.
+Such a meeting is now cut, unless the two are known to hold the same orphans. Once something but not all is agreed, each side tells a fingerprint of its orphans (`Held`), and tells it again whenever a sponsor's fall or an enrollment changes them.
+
+A first try told it only when a few subtrees were left. It then waited behind a flood, and `a_meeting_that_is_cut_inside_a_flood_ends_partial` failed. Two simpler rules were rejected. Swapping the orphans earlier would let a revoked thief's flood slow honest facts. Comparing all revoked keys would call every meeting cut that ends inside a flood of revocations.
+
+The list of orphans is now kept up to date during a meeting. So a sponsor's fall is followed through the keys below it, and only one with over 1,024 of those has all marks scanned again. Before, each revoked device did.
 
 ## Test
 
-`a_partial_meeting_brings_an_orphan_…` in `thieves/carried/midway.rs` is expected to fail.
+`a_partial_meeting_brings_an_orphan_…` in `thieves/carried/midway.rs`, which was expected to fail, and is unchanged. `a_meeting_that_ends_early_is_partial_only_if_…` beside it demands that a meeting is still partial if the orphans are the same. `frozen/wire/orphans.rs` has the new message.
+
+## What it cost
+
+One small message each way in most meetings in which something differs. The first of those after a start scans the marks, which only one with differing revocations did. That was not timed.
+A meeting that ends early is `cut` if the orphans differ, even if only in a thief's. It keeps what crossed, and its agreements count as before.

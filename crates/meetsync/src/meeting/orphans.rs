@@ -3,6 +3,7 @@
 //! The follower tells the leader a fingerprint of its revoked keys. If the leader never has the same, there is a
 //! **round**: each side names its orphans, and asks for those that it lacks. No answer rests on an orphan until its key
 //! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
+//! One that ends before the round is partial only if the two have told each other that they hold the same orphans.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -35,6 +36,10 @@ pub struct OrphanSwap {
     /// What the leader's would be if only this meeting's orphans had come since. `None` once others are known to have.
     expected: Option<Fingerprint>,
     rounds: usize,
+    /// Before the first round: a fingerprint of this side's orphans, the last that it has told, and the peer's.
+    held: Option<Fingerprint>,
+    held_as_told: Option<Fingerprint>,
+    held_by_peer: Option<Fingerprint>,
     /// The leader has heard something since it last considered a further round.
     has_news: bool,
     round: Option<Round>,
@@ -91,6 +96,9 @@ impl OrphanSwap {
             at_last_round: None,
             expected: None,
             rounds: 0,
+            held: None,
+            held_as_told: None,
+            held_by_peer: None,
             has_news: false,
             round: None,
             offer: Arc::default(),
@@ -130,6 +138,19 @@ impl OrphanSwap {
         self.has_news && !self.is_needless && self.rounds < MAX_ROUNDS
     }
 
+    /// Whether it is known before any round that neither side lacks an orphan of the other.
+    pub fn is_none_lacking(&self) -> bool {
+        self.is_needless || (self.held.is_some() && self.held == self.held_by_peer)
+    }
+
+    /// Takes this side's orphans anew, from the first time that this `is_due`.
+    pub fn review(&mut self, host: &Host, is_due: bool) -> Result<()> {
+        if !self.is_needless && self.rounds == 0 && (self.held.is_some() || is_due) {
+            self.held = Some(self.salted(&host.ledger.orphans_digest()?));
+        }
+        Ok(())
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let in_round = self.round.as_ref().map_or(0, |round| {
             let in_lots: usize = round.lots.iter().map(|lot| lot.names.len() + lot.unheard.len()).sum();
@@ -142,6 +163,9 @@ impl OrphanSwap {
     /// Adds what is due to `outgoing`. Call it after the other messages have been made.
     pub fn poll(&mut self, host: &Host, rest: Rest, outgoing: &mut Vec<Message>) -> Result<()> {
         self.has_news &= !matches!(rest, Rest::Complete);
+        if std::mem::replace(&mut self.held_as_told, self.held) != self.held {
+            outgoing.splice(..0, self.held.map(OrphanMessage::Held).map(Message::Orphans));
+        }
         let mut say = |message| outgoing.push(Message::Orphans(message));
         match (self.side, rest) {
             _ if self.is_needless => {}
@@ -188,6 +212,10 @@ impl OrphanSwap {
                 self.followers = Some(theirs);
                 Vec::new()
             }
+            (OrphanMessage::Held(theirs), _) => {
+                self.held_by_peer = Some(theirs);
+                Vec::new()
+            }
             (OrphanMessage::Same, Side::Dialer) if self.round.is_none() => {
                 self.is_needless = true;
                 Vec::new()
@@ -213,8 +241,11 @@ impl OrphanSwap {
     }
 
     fn fingerprint(&self, host: &Host) -> Result<Fingerprint> {
-        let digest = host.ledger.revoked_digest(&host.view()?)?;
-        Ok(blake3::keyed_hash(&self.salt, &digest).as_bytes().as_chunks().0[0])
+        Ok(self.salted(&host.ledger.revoked_digest(&host.view()?)?))
+    }
+
+    fn salted(&self, digest: &[u8; 32]) -> Fingerprint {
+        blake3::keyed_hash(&self.salt, digest).as_bytes().as_chunks().0[0]
     }
 
     /// Makes this side's offer, without the first names that either side has given already.

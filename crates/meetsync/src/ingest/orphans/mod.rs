@@ -10,7 +10,7 @@ mod offer;
 mod pages;
 mod room;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -41,8 +41,9 @@ pub(super) struct OrphanCache {
 struct Orphans {
     as_of: LogPoint,
     by_key: BTreeMap<Key, Orphan>,
-    /// Made when it is first needed.
+    /// Each is made when it is first needed.
     offer: Option<Arc<OrphanOffer>>,
+    digest: Option<[u8; 32]>,
 }
 
 struct Orphan {
@@ -70,6 +71,17 @@ impl Ledger {
     /// A digest of the keys that are revoked in `view`, or in a later one.
     pub(crate) fn revoked_digest(&self, view: &View) -> Result<[u8; 32]> {
         RevokedDigest::update(&mut self.orphans.digest.lock(), view)
+    }
+
+    /// A digest of those of them that are orphans.
+    pub(crate) fn orphans_digest(&self) -> Result<[u8; 32]> {
+        self.with_orphans(|_, orphans| {
+            Ok(*orphans.digest.get_or_insert_with(|| {
+                let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 orphans");
+                orphans.by_key.keys().for_each(|key| _ = hasher.update(&key.0));
+                hasher.finalize().into()
+            }))
+        })
     }
 
     pub(crate) fn heard_pages(&self) -> &HeardPages {
@@ -163,8 +175,12 @@ impl Ledger {
         let orphans = match kept.take().filter(|kept| kept.as_of.generation == view.generation()) {
             Some(mut orphans) => orphans.update(&view).map(|()| orphans)?,
             None => {
-                let mut orphans =
-                    Orphans { as_of: LogPoint::of(&view), by_key: BTreeMap::new(), offer: None };
+                let mut orphans = Orphans {
+                    as_of: LogPoint::of(&view),
+                    by_key: BTreeMap::new(),
+                    offer: None,
+                    digest: None,
+                };
                 orphans.add(&view, view.revoked_without_marks()?).map(|()| orphans)?
             }
         };
@@ -182,21 +198,22 @@ impl Orphans {
             if let Some(key) = enrollment?.fact.subject()
                 && self.by_key.remove(&key).is_some()
             {
-                self.offer = None;
+                (self.offer, self.digest) = (None, None);
                 // That enrollment may have been cut off since.
                 self.add(view, [key])?;
             }
         }
         let new = view.revoked_keys(since..view.end(), MOST_READ)?;
-        let mut may_have_cut_off = new.len() == MOST_READ;
+        let mut fallen = Vec::new();
         for (_, key) in &new {
-            may_have_cut_off = may_have_cut_off || (may_sponsor(view, key)? && view.is_enrolled(key)?);
+            fallen.extend((may_sponsor(view, key)? && view.is_enrolled(key)?).then_some(*key));
         }
-        if may_have_cut_off {
+        if !fallen.is_empty() || new.len() == MOST_READ {
             self.offer = None;
-            self.add(view, view.revoked_without_marks()?)
-        } else {
-            self.add(view, new.into_iter().map(|(_, key)| key))
+        }
+        match revoked_below(view, fallen)?.filter(|_| new.len() < MOST_READ) {
+            Some(below) => self.add(view, new.into_iter().map(|(_, key)| key).chain(below)),
+            None => self.add(view, view.revoked_without_marks()?),
         }
     }
 
@@ -214,10 +231,28 @@ impl Orphans {
                 is_member: link.enrollment().role != Role::Subkey,
             });
             self.by_key.insert(key, Orphan { signer, revoked_at: record.at, enrolled });
-            self.offer = None;
+            (self.offer, self.digest) = (None, None);
         }
         Ok(())
     }
+}
+
+/// The revoked keys below `sponsors`. `None` if going through the index is quicker.
+fn revoked_below(view: &View, mut sponsors: Vec<Key>) -> Result<Option<Vec<Key>>> {
+    let (mut seen, mut revoked, mut read) = (BTreeSet::new(), Vec::new(), 0);
+    while let Some(sponsor) = sponsors.pop() {
+        for record in view.enrollments_by(&sponsor)? {
+            read += 1;
+            if read > MOST_READ {
+                return Ok(None);
+            }
+            if let Some(key) = record?.fact.subject().filter(|key| seen.insert(*key)) {
+                revoked.extend(view.is_revoked(&key)?.then_some(key));
+                sponsors.push(key);
+            }
+        }
+    }
+    Ok(Some(revoked))
 }
 
 fn may_sponsor(view: &View, key: &Key) -> Result<bool> {

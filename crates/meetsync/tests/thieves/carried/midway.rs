@@ -64,7 +64,6 @@ fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {
 
 /// The link goes while another team's backlog crosses.
 #[test]
-#[should_panic(expected = "a partial meeting has left it behind")] // Known issue: bug 216.
 fn a_partial_meeting_brings_an_orphan_from_outside_the_subtrees_that_it_names() {
     let net = Network::new();
     let (admin, busy) = (&net.teams[0][0], &net.teams[9][0]);
@@ -79,4 +78,39 @@ fn a_partial_meeting_brings_an_orphan_from_outside_the_subtrees_that_it_names() 
     });
     let is_promised = report.outcome == Outcome::Partial && report.unsettled == [busy.key()];
     assert!(!is_promised || is_revoked(&taker, &stolen), "a partial meeting has left it behind");
+}
+
+/// As above, at any cut. In one case the orphan is made by a revocation that crosses in the same meeting.
+#[test]
+fn a_meeting_that_ends_early_is_partial_only_if_the_two_hold_the_same_orphans() {
+    let net = Network::new();
+    let (admin, busy) = (&net.teams[0][0], &net.teams[9][0]);
+    let stolen = net.enroll(admin, Role::Device);
+    let (orphan, fall) = (net.revoke(admin, &stolen), net.depose(0));
+    let backlog = (0..600).map(|_| net.enroll(busy, Role::Device).enrollment()).collect_vec();
+    let cases = [
+        (vec![orphan.clone()], vec![orphan.clone()], true),
+        (vec![orphan.clone()], Vec::new(), false),
+        (Vec::new(), vec![orphan.clone()], false),
+        (vec![stolen.enrollment(), orphan], vec![fall], false),
+    ];
+    for (at_holder, at_taker, are_same) in cases {
+        both_ways(|order| {
+            let mut was_partial = false;
+            for mut budget in (10_000..70_000).step_by(10_000) {
+                let holder = device(&net, &net.teams[20][4], &[&backlog[..], &at_holder].concat());
+                let taker = device(&net, &net.teams[21][4], &at_taker);
+                let [dialer, listener] = order([&holder, &taker]);
+                let reports = meet_through(dialer, listener, |to, bytes| {
+                    let passed = bytes.len().min(budget);
+                    budget -= passed;
+                    to.receive(&bytes[..passed]);
+                });
+                let is_partial = reports.iter().any(|report| report.unsettled == [busy.key()]);
+                assert!(!is_partial || (is_revoked(&holder, &stolen) && is_revoked(&taker, &stolen)));
+                was_partial |= is_partial;
+            }
+            assert!(was_partial || !are_same, "no meeting was partial");
+        });
+    }
 }

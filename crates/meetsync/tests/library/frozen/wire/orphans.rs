@@ -12,7 +12,7 @@ fn they_are_still_written_and_read_in_the_same_way() {
     let page = OrphanMessage::Page { signers: signers.clone(), keys: keys.clone() };
     let (chosen, further) = (List(vec![*b"some tag"]), List(vec![(*b"next tag", 200)]));
     let names = OrphanMessage::Names { signers, keys, chosen, further };
-    let frozen: [(OrphanMessage, &[u8]); 8] = [
+    let frozen: [(OrphanMessage, &[u8]); 9] = [
         (OrphanMessage::Fingerprint(*b"its fingerprint."), b"\x00its fingerprint."),
         (OrphanMessage::Same, b"\x01"),
         (names, b"\x02\x01a signer\x01some key\xac\x02\x01some tag\x01next tag\xc8"),
@@ -21,6 +21,7 @@ fn they_are_still_written_and_read_in_the_same_way() {
         (OrphanMessage::Done { is_disk_full: true }, b"\x05\x01"),
         (OrphanMessage::WantPages(List(vec![*b"some tag"])), b"\x06\x01some tag"),
         (page, b"\x07\x01a signer\x01some key\xac\x02"),
+        (OrphanMessage::Held(*b"its fingerprint."), b"\x08its fingerprint."),
     ];
     assert_eq!(usize::from(variants::<OrphanMessage>(&[])), frozen.len());
     for (message, bytes) in frozen {
