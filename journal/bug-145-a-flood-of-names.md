@@ -40,7 +40,12 @@ A long offer takes one more round trip for each 32 pages that are lacking, and 8
 ## What is left
 
 A device that meets ever new peers, each with another part of a flood, completes no short meeting on the poor link. A test is expected to fail. One longer meeting, or a few with the same peer, end the refusal. A restart forgets the pages.
-This is not shown to be forced. Leaving out the names for a room that is full was rejected, since the hearer may hold the key's enrollment although the giver does not.
+This is a refusal, and no wrong answer: a meeting that leaves names unheard is not complete. Since the fix of [bug 210](bug-210-a-cut-meeting-denies-an-unknown-key.md) it also holds up the denial of an unknown key.
+
+**That some link is too poor is forced, but not that this one is.** A complete meeting must find out whether any of the giver's n orphans is of a key that the hearer holds a dead enrollment of. A thief can choose both sets, anew for each device, and neither travels.
+That is the question whether two sets are disjoint, which takes a number of bits in proportion to n, also with chance. The link of the test carries about 10 bytes for each of the 2,048 names, the opening included, and a name takes 18.
+Names of 4 bytes with no signer might fit, and were not built. A thief could match such a name with a key that the hearer knows to be revoked, and so hide a revocation. Salting them would end the remembered pages, and without the signer a hearer cannot tell what it has room for.
+Leaving out the names for a room that is full was rejected, since the hearer may hold the key's enrollment although the giver does not.
 
 ## The independent check
 

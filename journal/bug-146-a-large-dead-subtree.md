@@ -14,22 +14,41 @@ A meeting named the 256 oldest and the 256 latest below one revoked key, the sam
 ## Fix
 
 A group that is over its cap is also offered whole, in the pages of [bug 145](bug-145-a-flood-of-names.md). Their cuts follow from the keys, so one missing revocation makes one page differ, whatever a thief has put into other groups.
-A device hears up to 16 differing pages of a group at once. If more differ, it hears 8 in about every other meeting, once it has the peer's usual pages. It still takes at most 512 of a group in one meeting, so no flood's contract has changed.
+At first a device heard them only if at most 16 differed, and took at most 512 of a group in one meeting. So a complete meeting still left 188 of 700 behind.
+
+Now only what crosses **in vain** is bounded by the meeting. An orphan is **paid for** if the device holds an enrollment of its key: that was charged to the sponsor's allowance, and can be used once.
+A device takes each of those that it hears of, and each earns 8 more pages. It starts with 16 pages of a group if it has any of them, and otherwise with 8 in about every other meeting. Of those that are not paid for it takes 512, as before.
+Of a group that does not fit an offer, the 4,096 most needed are offered, shared down the tree. Before, a thief below the same key could take the pages away from all of it.
 
 ## Test
 
-`thieves/carried/large_subtrees.rs`: three tests failed without the fix. The daemons now say no.
+`thieves/carried/large_subtrees.rs`: three tests failed without the first fix. The daemons now say no. `one_meeting_brings_all_of_them` was expected to fail, and is unchanged. The three behind it are new.
+
+### Tests that were replaced
+
+**These are looser in one respect**, and have had no independent check. They held a meeting to 512 orphans from below one key even where the enrollments were held. That contradicts `one_meeting_brings_all_of_them`, which plays the same case, and frozen promises B1 and B16.
+It bounded no total either, since further meetings brought the rest.
+
+| test | now |
+| --- | --- |
+| `further_meetings_bring_all_of_them` | `only_an_enrollment_that_is_held_buys_more_…`: the 700 must cross at once, and in each of 20 meetings at most 512 of 1,300 others |
+| the flood search's `beyond_one_meeting`, and the lab's `count_needless_revocations` | They do not count the first revocation of a key that the receiver held an enrollment of beforehand. All else counts as before |
+| `orphans_are_excused_only_if_offered_…` | It shows the bound of 512 with keys that are not paid for |
 
 ## What it cost
 
-Up to 2.3 KB of tags in an offer, and up to 40 more pages in a round, of about 1 KB at most. A flood of up to 5,000 revocations whose enrollments a device already holds now crosses whole, over many meetings.
+Up to 2.3 KB of tags in an offer, and up to 40 more pages in a round, of about 1 KB at most. Up to 256 where orphans that are paid for turn up.
+A thief that had put enrollments on a device before it was revoked can have their revocations cross in one meeting, where it took ten: up to about 5,000 for a group, which is 1.2 MB. They cross last, and once. No meeting with their holder is complete until they have.
 
 ## What is left
 
-One complete meeting leaves some behind if over 16 pages differ, or over 512 are lacking. A test is expected to fail. A group of over 128 pages, about 5,000 orphans, is offered only as before, and a thief below the same revoked key can make it so.
-Some bound is forced, as in [bug 13](bug-13-revocations-left-behind.md#what-is-left). These figures are not.
+- A device that lacks a few, in a group in which over 16 pages differ by a thief's orphans, may hear of them only in a further meeting. Some such bound is forced, as in [bug 13](bug-13-revocations-left-behind.md#what-is-left): the names that are heard in vain must end somewhere.
+- So may one that has no page of a group, and lacks none that is paid for among the 512. Hearing a group of up to 16 pages whole was tried: `no_piece_of_a_revoked_keys_flood…` then went over its bytes.
+- A group of over 128 pages, about 5,000 orphans, is offered in part, and the same part each time. `one_meeting_brings_more_than_an_offer_has_pages_for` is expected to fail. **This is not forced** where the enrollments are held: pages of tags would lift it, and were not tried.
+
+Refusing in place of that was rejected. The device would have to give no yes for a key that it knows from below the fallen one, on a peer's word that it has more. Any live thief could say that of any dead subtree, and only that peer could end the refusal.
 
 ## The independent check
 
-The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/promises.md` now says.
+This was of the first fix. The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/promises.md` now says.
 The other device had no page of that group, and such a group is heard only 8 pages at a time, in about every other meeting, although it had just 14. That belongs to what is left of this bug.

@@ -139,7 +139,8 @@ impl Observation<'_> {
     }
 
     /// A device takes one revocation of a key that it trusted at some time in the meeting. In a full meeting it also
-    /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree. It takes no other.
+    /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree unless it held an
+    /// enrollment of that key. It takes no other.
     fn count_needless_revocations(&self, crossed: &FactSet, giver: &Side, taker: &Side) -> usize {
         let catalog = &self.script.catalog;
         let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
@@ -155,9 +156,12 @@ impl Observation<'_> {
             let above = catalog.enrollments(key).take(1).flat_map(|fact| catalog.chain(fact));
             above.filter(|&key| givers.is_revoked(key)).collect::<BTreeSet<_>>().pop_first()
         };
-        let orphans = others.into_iter().filter(is_orphan).counts_by(dead_subtree);
+        let (paid, unpaid): (Vec<_>, Vec<_>) =
+            others.into_iter().filter(is_orphan).partition(|&key| knew.roles(key).next().is_some());
+        let orphans = unpaid.into_iter().counts_by(dead_subtree);
         keys.len()
             - trusted.len()
+            - paid.len()
             - orphans.values().map(|&count| count.min(ORPHANS_OF_ONE_SUBTREE)).sum::<usize>()
     }
 

@@ -24,7 +24,8 @@ const NEWS_SECONDS: f64 = 2.0;
 /// "As fast as without the flood" allows for a few more bytes, but not for one more flight.
 const SLOWDOWN_ROUND_TRIPS: f64 = 0.5;
 
-/// How many orphans one meeting may bring from below one revoked key, for each sponsor of that.
+/// How many orphans one meeting may bring from below one revoked key, for each sponsor of that, besides those of keys
+/// that the receiver had an enrollment of from the start.
 const ORPHANS_BELOW_ONE_KEY: usize = 512;
 /// And how many of one signer's a device may take in all, if it holds no enrollments of their keys.
 const ORPHANS_BY_ONE_SIGNER: usize = 256;
@@ -389,7 +390,9 @@ fn beyond_one_meeting(hop: &Hop, sender: usize, orphans: &[&Fact]) -> usize {
         Some(above[..cut.map_or(above.len(), |cut| cut + 1)].to_vec())
     };
     let most = |group: Option<Vec<Key>>| group.map_or(ORPHANS_BY_UNKNOWN_SIGNERS, |_| ORPHANS_BELOW_ONE_KEY);
-    orphans.iter().counts_by(group).into_iter().map(|(group, count)| count.saturating_sub(most(group))).sum()
+    let paid: HashSet<Key> = hop.held[1 - sender].iter().filter_map(enrolled_key).collect();
+    let unpaid = orphans.iter().filter(|fact| fact.revoked_key().is_none_or(|key| !paid.contains(&key)));
+    unpaid.counts_by(group).into_iter().map(|(group, count)| count.saturating_sub(most(group))).sum()
 }
 
 fn ever_held(hop: &Hop, side: usize) -> impl Iterator<Item = &Fact> {

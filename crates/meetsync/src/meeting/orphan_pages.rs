@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 use itertools::Itertools;
 
 use super::codec::{List, ShortId};
-use super::limits::{MAX_ORPHAN_PAGES, NEAR_PAGES, PAGES_BLINDLY};
+use super::limits::{MAX_ORPHAN_PAGES, NEAR_PAGES, PAGES_AT_ONCE, PAGES_BLINDLY, PAGES_FOR_PAID_ORPHAN};
 use super::transfer::prefix;
 use super::{Failure, Result};
 use crate::ingest::{HeardPages, ORPHANS_IN_ALL, ORPHANS_IN_GROUP, Offered, OrphanOffer, Page};
@@ -18,6 +18,32 @@ pub struct Lot {
     kind: Kind,
 }
 
+/// The pages of large groups that are heard only if orphans that are paid for turn up. Each of those comes only once.
+#[derive(Default)]
+pub struct Reserve {
+    groups: VecDeque<Vec<ShortId>>,
+    earned: usize,
+}
+
+impl Reserve {
+    pub fn note_paid(&mut self, orphans: usize) {
+        self.earned += orphans * PAGES_FOR_PAID_ORPHAN;
+    }
+
+    /// The groups take turns.
+    pub fn next_lot(&mut self) -> Option<Lot> {
+        let mut unheard = Vec::new();
+        while unheard.len() < self.earned.min(PAGES_AT_ONCE)
+            && let Some(mut group) = self.groups.pop_front()
+        {
+            unheard.extend(group.pop());
+            self.groups.extend((!group.is_empty()).then_some(group));
+        }
+        self.earned -= unheard.len();
+        (!unheard.is_empty()).then(|| Lot { names: Vec::new(), unheard, kind: Kind::PartOfGroup })
+    }
+}
+
 #[derive(Default)]
 enum Kind {
     #[default]
@@ -28,7 +54,7 @@ enum Kind {
 }
 
 impl Lot {
-    /// How many of them may be asked for. A large group gets no more of one meeting than any other.
+    /// How many that are not paid for may be asked for. A large group gets no more of one meeting than any other.
     pub fn most_wanted(&self, asked: &BTreeSet<ShortId>) -> usize {
         let asked_here = || self.names.iter().filter(|name| asked.contains(&name.key)).count();
         match self.kind {
@@ -66,7 +92,7 @@ pub fn plan(
     first: Vec<Offered>,
     chosen: &[ShortId],
     further: &[(ShortId, u8)],
-) -> Result<VecDeque<Lot>> {
+) -> Result<(VecDeque<Lot>, Reserve)> {
     if chosen.len().max(further.len()) > MAX_ORPHAN_PAGES {
         return Err(Failure::Protocol("it offers too many orphans"));
     }
@@ -96,15 +122,14 @@ pub fn plan(
         let tags = group.iter().map(|(tag, _)| *tag).collect_vec();
         (lot_of(&tags), tags.len())
     });
-    let mut near = 2 * NEAR_PAGES;
+    let (mut near, mut reserve) = (2 * NEAR_PAGES, Reserve::default());
     for (mut lot, pages) in groups.sorted_by_key(|(lot, _)| lot.unheard.len()) {
-        if lot.unheard.len() < pages && lot.unheard.len() <= near.min(NEAR_PAGES) {
-            (near, lot.kind) = (near - lot.unheard.len(), Kind::WholeGroup);
-        } else {
-            lot.unheard.truncate(blindly);
-            (blindly, lot.kind) = (blindly - lot.unheard.len(), Kind::PartOfGroup);
-        }
+        let left = if lot.unheard.len() < pages { &mut near } else { &mut blindly };
+        let rest = lot.unheard.split_off(lot.unheard.len().min(NEAR_PAGES).min(*left));
+        *left -= lot.unheard.len();
+        lot.kind = if rest.is_empty() { Kind::WholeGroup } else { Kind::PartOfGroup };
+        reserve.groups.extend((!rest.is_empty()).then_some(rest));
         lots.push_back(lot);
     }
-    Ok(lots)
+    Ok((lots, reserve))
 }

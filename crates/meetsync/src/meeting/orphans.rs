@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::codec::{List, ShortId};
 use super::limits::{ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE};
 use super::message::{Message, OrphanMessage};
-use super::orphan_pages::{self, Lot, pack, tag, unpack};
+use super::orphan_pages::{self, Lot, Reserve, pack, tag, unpack};
 use super::parameters::Parameters;
 use super::{Failure, Host, Result, Side};
 use crate::fact::{Fact, file};
@@ -66,6 +66,7 @@ struct Round {
     /// The peer's names that are still to be gone through, and how many pages of the first lot are on their way.
     lots: VecDeque<Lot>,
     pages_awaited: usize,
+    reserve: Reserve,
     wanted: VecDeque<ShortId>,
     /// The keys of the last `Want`, and how many more revocations may come for them.
     awaited: BTreeSet<ShortId>,
@@ -277,8 +278,8 @@ impl OrphanSwap {
         }
         let round = self.round.as_mut().filter(|round| !round.has_heard_names).ok_or(Failure::OUT_OF_TURN)?;
         let known = (&*self.offer, host.ledger.heard_pages());
-        (round.has_heard_names, round.lots) =
-            (true, orphan_pages::plan(&self.salt, known, first, chosen, further)?);
+        round.has_heard_names = true;
+        (round.lots, round.reserve) = orphan_pages::plan(&self.salt, known, first, chosen, further)?;
         replies.push(self.ask_on(host)?);
         Ok(replies)
     }
@@ -356,6 +357,7 @@ impl OrphanSwap {
         if let Some(round) = self.round.as_mut().filter(|_| stops) {
             round.wanted.clear();
             round.lots.clear();
+            round.reserve = Reserve::default();
         }
         is_last.then(|| self.ask_on(host)).into_iter().collect()
     }
@@ -372,7 +374,7 @@ impl OrphanSwap {
         let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
         round.awaited.clear();
         while round.wanted.is_empty() {
-            let Some(mut lot) = round.lots.pop_front() else {
+            let Some(mut lot) = round.lots.pop_front().or_else(|| round.reserve.next_lot()) else {
                 round.is_done = true;
                 return Ok(OrphanMessage::Done { is_disk_full: self.is_disk_full });
             };
@@ -385,8 +387,10 @@ impl OrphanSwap {
             let new = lot.names.iter().filter(|name| !self.asked.contains(&name.key));
             let new = new.unique_by(|name| name.key).copied().collect_vec();
             if !new.is_empty() {
-                round.wanted = host.ledger.wanted_orphans(&new)?.into();
-                round.wanted.truncate(lot.most_wanted(&self.asked));
+                let wanted = host.ledger.wanted_orphans(&new)?;
+                round.reserve.note_paid(wanted.paid.len());
+                let unpaid = wanted.unpaid.into_iter().take(lot.most_wanted(&self.asked));
+                round.wanted = wanted.paid.into_iter().chain(unpaid).collect();
                 self.asked.extend(&round.wanted);
             }
         }

@@ -154,24 +154,27 @@ fn only_the_senders_answer_about_a_named_key_is_excused() {
 fn orphans_are_excused_only_if_offered_and_within_their_bounds() {
     let puppet = |number| THIEF.member().recruit_on(0, &format!("puppet {number}")[..], Role::Device);
     let puppets = (0..=ORPHANS_BELOW_ONE_KEY).map(puppet).collect_vec();
-    let excess = |count: usize, are_known: bool, serials: u32| {
+    let thief = THIEF.member();
+    let excess = |count: usize, are_known: bool, is_one_signer: bool, serials: u32| {
         let mut hop = hop(100, 500);
         hop.held.iter_mut().for_each(|held| held.push(revocation_of(THIEF)));
         for puppet in &puppets[..count] {
             hop.held[GIVER].push(puppet.enrollment());
             hop.held[TAKER].extend(are_known.then(|| puppet.enrollment()));
             hop.meetings[0].offered_to[TAKER].insert(puppet.key());
-            let revocations = (0..serials).map(|serial| THIEF.member().revoke_on(serial, puppet, &[]));
+            let signer = if is_one_signer { &thief } else { puppet };
+            let revocations = (0..serials).map(|serial| signer.revoke_on(serial, puppet, &[]));
             cross(&mut hop, GIVER, 600, &revocations.collect_vec());
         }
         breaches(hop)
     };
     let one = [(Objective::CutOffFacts, 1.0)];
-    for (most, are_known) in [(ORPHANS_BY_ONE_SIGNER, false), (ORPHANS_BELOW_ONE_KEY, true)] {
-        assert_eq!(excess(most, are_known, 1), []);
-        assert_eq!(excess(most + 1, are_known, 1), one);
+    for (most, is_one_signer) in [(ORPHANS_BY_ONE_SIGNER, true), (ORPHANS_BELOW_ONE_KEY, false)] {
+        assert_eq!(excess(most, false, is_one_signer, 1), []);
+        assert_eq!(excess(most + 1, false, is_one_signer, 1), one);
+        assert_eq!(excess(most + 1, true, is_one_signer, 1), []);
     }
-    assert_eq!(excess(1, true, 2), one);
+    assert_eq!(excess(1, true, true, 2), one);
 }
 
 #[test]

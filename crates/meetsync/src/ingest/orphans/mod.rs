@@ -59,6 +59,13 @@ struct Enrolled {
     is_member: bool,
 }
 
+/// The first bytes of the keys to ask a peer for. One is paid for if an enrollment of it is held.
+#[derive(Default)]
+pub(crate) struct OrphansWanted {
+    pub paid: Vec<[u8; 8]>,
+    pub unpaid: Vec<[u8; 8]>,
+}
+
 /// What came of the orphans that a peer sent.
 #[derive(Default)]
 pub(crate) struct OrphansTaken {
@@ -114,20 +121,17 @@ impl Ledger {
         Ok(facts)
     }
 
-    /// Of the keys that a peer offers, those that are not revoked here and would have room.
-    pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<Vec<[u8; 8]>> {
+    /// Of the keys that a peer offers, those that are not revoked here, and are paid for or would have room.
+    pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<OrphansWanted> {
         self.with_orphans(|view, orphans| {
-            let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), Vec::new());
+            let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), OrphansWanted::default());
             for Offered { key, signer } in offered {
-                let is_wanted = match view.key_with_prefix(key)? {
-                    Some(enrolled) => !view.is_revoked(&enrolled)?,
-                    None if view.revoking_any(key)?.next().transpose()?.is_some() => false,
-                    None => {
-                        let root = view.roots().iter().find(|root| root.0.starts_with(signer)).copied();
-                        room.take(root.or(view.key_with_prefix(signer)?))?
-                    }
-                };
-                wanted.extend(is_wanted.then_some(*key));
+                if let Some(enrolled) = view.key_with_prefix(key)? {
+                    wanted.paid.extend((!view.is_revoked(&enrolled)?).then_some(*key));
+                } else if view.revoking_any(key)?.next().transpose()?.is_none() {
+                    let root = view.roots().iter().find(|root| root.0.starts_with(signer)).copied();
+                    wanted.unpaid.extend(room.take(root.or(view.key_with_prefix(signer)?))?.then_some(*key));
+                }
             }
             Ok(wanted)
         })

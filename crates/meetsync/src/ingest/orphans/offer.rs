@@ -2,7 +2,7 @@
 //!
 //! They are grouped by the highest revoked key above them, or else by their signer. Each group has a cap, so a revoked
 //! thief's flood costs a meeting little, and the groups share the list down the tree. A group that is over
-//! its cap is offered whole besides, in pages of which a peer hears only a few in one meeting.
+//! its cap is offered whole besides, in pages of which a peer hears only a few in vain.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -22,13 +22,15 @@ pub(crate) const IN_ALL: usize = 4096;
 const NAMED_FIRST: usize = 32;
 /// The pages of all large groups. One group may have half, which is about 5,000 orphans.
 const FURTHER_PAGES: usize = 256;
+/// Of a group that does not fit, the most needed are offered. The second figure fits whatever keys a thief has chosen.
+const PARTS_OF_GROUP: [usize; 2] = [4096, 2048];
 
 #[derive(Default)]
 pub(crate) struct OrphanOffer {
     /// The most needed of the chosen. If there are no `chosen` pages, these are all.
     pub first: Vec<Offered>,
     pub chosen: Vec<Page>,
-    /// All the orphans of each group that is over its cap.
+    /// The orphans of each group that is over its cap: all of them, if they fit.
     pub further: Vec<Vec<Page>>,
     pub keys: BTreeSet<[u8; 8]>,
 }
@@ -98,10 +100,12 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
     let large = groups.iter().filter(|(group, all)| all.len() > most(group)).collect();
     let mut left = FURTHER_PAGES;
     for (_, all) in in_fair_order(large, 1, |(group, _)| (group, 1)) {
-        let whole = pages::cut(all.iter().map(Placed::name));
-        if whole.len() <= left.min(FURTHER_PAGES / 2) {
-            left -= whole.len();
-            offer.further.push(whole);
+        let part = |most| pages::cut(choose_in_group(all, most).map(|placed| placed.name()));
+        let whole = std::iter::once(pages::cut(all.iter().map(Placed::name)));
+        let fits = |pages: &Vec<Page>| pages.len() <= left.min(FURTHER_PAGES / 2);
+        if let Some(pages) = whole.chain(PARTS_OF_GROUP.into_iter().map(part)).find(fits) {
+            left -= pages.len();
+            offer.further.push(pages);
         }
     }
     let names = offer.pages().flat_map(|page| page.names.iter()).chain(&offer.first);

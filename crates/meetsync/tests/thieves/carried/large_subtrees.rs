@@ -1,5 +1,6 @@
 //! A coordinator falls, with more honest revocations below it than a meeting names.
 
+use itertools::Itertools;
 use meetsync::Device;
 use meetsync::fact::{Fact, Role};
 use meetsync_testkit::link::both_ways;
@@ -62,7 +63,6 @@ fn nor_does_a_thiefs_flood_beside_it_keep_that_one_behind() {
 }
 
 #[test]
-#[should_panic(expected = "some stayed behind")] // Known issue: bug 146.
 fn one_meeting_brings_all_of_them() {
     let region = Region::new(700);
     let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));
@@ -71,11 +71,53 @@ fn one_meeting_brings_all_of_them() {
 }
 
 #[test]
-fn further_meetings_bring_all_of_them() {
-    let region = Region::new(700);
-    let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));
-    for _ in 0..20 {
-        assert!(complete(&carrier, &peer)[1].facts_received <= 512);
+fn also_if_they_are_thousands_or_lie_in_many_pages() {
+    let region = Region::new(4000);
+    let all = &region.revocations;
+    let scattered = all.iter().enumerate().filter(|(place, _)| !(1800..1860).contains(place));
+    for held in [Vec::new(), scattered.map(|(_, fact)| fact.clone()).collect()] {
+        both_ways(|order| {
+            let (carrier, peer) = (region.holder(20, all), region.holder(22, &held));
+            let [dialer, listener] = order([&carrier, &peer]);
+            complete(dialer, listener);
+            assert_eq!(count_held(&peer, all), all.len());
+            assert!(complete(dialer, listener).iter().all(|report| report.bytes_sent < 1500));
+        });
     }
-    assert_eq!(count_held(&peer, &region.revocations), 700);
+}
+
+/// They belong to one of the fallen coordinator's admins, and are more than an offer has pages for.
+#[test]
+fn a_thief_below_the_same_key_does_not_keep_the_others_behind() {
+    let region = Region::new(1000);
+    let (net, all, thief) = (&region.net, &region.revocations, &region.net.teams[0][4]);
+    let (carrier, peer) = (region.holder(20, all), region.holder(22, &[]));
+    let puppets = (0..7000).map(|_| net.enroll(thief, Role::Subkey));
+    give(&carrier, &puppets.flat_map(|key| [key.enrollment(), net.revoke(thief, &key)]).collect_vec());
+    complete(&carrier, &peer);
+    assert_eq!(count_held(&peer, all), all.len());
+}
+
+/// The peer holds the enrollments of 700, and of the others none.
+#[test]
+fn only_an_enrollment_that_is_held_buys_more_than_the_bound_of_a_meeting() {
+    let region = Region::new(2000);
+    let (net, (paid, unpaid)) = (&region.net, region.revocations.split_at(700));
+    let history = [&region.common[..700], &region.common[2000..]].concat();
+    let (carrier, peer) = (region.holder(20, &region.revocations), device(net, &net.teams[22][4], &history));
+    for _ in 0..20 {
+        let before = count_held(&peer, unpaid);
+        complete(&carrier, &peer);
+        assert!(count_held(&peer, unpaid) - before <= 512);
+        assert_eq!(count_held(&peer, paid), 700);
+    }
+}
+
+#[test]
+#[should_panic(expected = "some stayed behind")] // Known issue: bug 146.
+fn one_meeting_brings_more_than_an_offer_has_pages_for() {
+    let region = Region::new(6500);
+    let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));
+    complete(&carrier, &peer);
+    assert!(count_held(&peer, &region.revocations) == 6500, "some stayed behind");
 }
