@@ -22,6 +22,7 @@ A new revocation of a trusted key no longer counts against the 256 KiB that a st
 ## Test
 `thieves/wrong_yes/cut_off.rs`, `thieves/limits.rs`, and the scene `cut-off-carrier`. The tests of 300 revocations and of another's subkey were expected failures before the names, and that of 700 before the turns.
 `a_carriers_call_is_not_over_before_…` shows the race without a clock: the peer reads nothing until the carrier is silent.
+On real daemons whose every `fsync` was held for 25 ms, `cut-off-carrier` gave 43 yeses before, and none in three runs after. The call then takes 10 s, since each final revocation is a commit.
 
 ### Tests that were replaced
 `limits::last_words` demanded that the 33rd valid revocation be dropped. It now demands that of the 225th, and `forged_last_words` that nothing is read after 32 forged ones.
@@ -38,7 +39,7 @@ One call names 8,192 keys. A carrier that knows more may leave out a key of a sp
 **Some bound is forced**, though not this figure. A refused peer may be the thief, so it may send only B bits in vain, and is told nothing of which keys are trusted unless it names them (D13). Let it hold many more than B revocations that the refuser has no use for, and one that it lacks.
 It cannot tell which one that is, so for some choice it has said nothing of it when the bits are used up. Nor can the refuser stop answering because a peer says that it had more: every revoked thief could say so.
 
-A refuser of an earlier release never says that it has stored them. The daemon waits up to 2 s for that one to hang up, as before.
+A call that is cut or times out may still end before the peer has stored them, as in [bug 78](bug-78-a-cut-meeting.md). A refuser of an earlier release never says that it has stored them. The daemon waits up to 2 s for that one to hang up, as before.
 
 ## The independent check
 This was of the first 224, before the names were added.
