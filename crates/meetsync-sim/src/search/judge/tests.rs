@@ -162,7 +162,7 @@ fn orphans_are_excused_only_if_offered_and_within_their_bounds() {
             hop.held[GIVER].push(puppet.enrollment());
             hop.held[TAKER].extend(are_known.then(|| puppet.enrollment()));
             hop.meetings[0].offered_to[TAKER].insert(puppet.key());
-            let signer = if is_one_signer { &thief } else { puppet };
+            let signer = if is_one_signer { thief } else { puppet };
             let revocations = (0..serials).map(|serial| signer.revoke_on(serial, puppet, &[]));
             cross(&mut hop, GIVER, 600, &revocations.collect_vec());
         }
