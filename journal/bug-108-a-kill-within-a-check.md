@@ -18,6 +18,7 @@ The healing took the device for running, saw it dead in its first call, and neve
 ## Test
 
 That seed fails without the change, and passes with it. It is not in the suite, since its story changes with the sources.
+`a_device_that_has_died_unseen_is_started_again` in the simulator's `fleet/healing.rs` stages that state directly. A later change has `mend` look for a death before its first start too, and the test was seen to fail with both taken out.
 
 An independent check read the change, and found it as strict: only a halted disk stops a device there, and the same is demanded of it afterwards.
 

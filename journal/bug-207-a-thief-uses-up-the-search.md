@@ -31,7 +31,8 @@ So each remnant is rebuilt by itself, usually in one try, and the limits of 256 
 ## Test
 
 In `library/store/faults/only_copies.rs`, both `a_thief_cannot_use_up_the_search_…` and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` pass unchanged. They were expected failures.
-Beside them are 5 MB of remnants in short runs, a second repair, a member whose own sponsor stays lost, rosters with no cards, and a compaction. The runs with real daemons that first showed it were not made again.
+Beside them are 5 MB of remnants in short runs, a second repair, a member whose own sponsor stays lost, rosters with no cards, and a compaction. Each fails if no remnants are looked for, and those for the member and the compaction also fail without just their own rule. So does `a_record_with_a_false_hint_…` in `library/store/packing.rs`.
+2,100 fresh seeds with wide damage passed. The runs with real daemons that first showed it were not made again.
 
 The planted roster in the unit test of `store/log/correction.rs` has got hints, so that it still has the shape of a record.
 
@@ -41,7 +42,7 @@ The larger records made `nor_is_more_in_memory_after_any_commit_on_the_way` fail
 
 ## What it cost
 
-4 bytes for a subkey's enrollment, and 100 for a roster of 16. With a third of the facts such rosters, that is about **35 bytes a fact** more than 263, by reckoning. It was not measured at full size. Format 14 has changed, so stores of its earlier, unreleased form cannot be read.
+4 bytes for a subkey's enrollment, and 100 for a roster of 16. With 3 million facts as generated, a store now takes **292 bytes a fact, against 258**: 205 in the log, 85 in the index and 1 in the card files. Format 14 has changed, so stores of its earlier, unreleased form cannot be read, nor can worlds that the lab has cached in that form.
 A remnant whose enrollment never comes back costs a pass over the gaps behind it at each new enrollment, until a compaction.
 
 ## Limits

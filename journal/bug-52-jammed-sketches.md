@@ -20,6 +20,8 @@ A draft moved what could still be read from a jammed sketch. It was not taken: i
 
 The three in `meetings/stalls/jammed_sketches.rs` pass unchanged. The roster crosses in 3, 3 and 5 meetings, against 1 with ordinary ids.
 
+All three were seen to fail again when no cut search was remembered.
+
 ## What it cost
 
 See bug 53. A jam still costs those meetings. They must be between the same two devices, with no restart of the one that listens; a longer meeting does it at once.

@@ -34,6 +34,8 @@ This caused [bug 190](bug-190-a-search-that-never-lets-go.md). Since then a sear
 
 In `meetings/stalls/honest_backlog.rs`, `seven_hundred_differing_facts_cross_on_the_poor_link` passes unchanged. New are one test for the first meeting and one for very short meetings.
 
+The one for the first meeting was seen to fail without the limit of 384, and the one for very short meetings when no cut search was remembered.
+
 ## What it cost
 
 After a slow opening, a difference of over 384 takes a round trip or two more. So does the meeting after one that was cut in vain. Up to about 1 MB of memory, which a restart forgets.

@@ -29,6 +29,8 @@ That last test found that our first version took a new flipped bit at the end of
 
 At full size, `Repair.test_it_ends_though_each_run_lasts_ten_seconds` passes. With the first 16 KB of the log lost, so that all 3 million facts were verified, a repair took 19 runs of 10 s, in 31 MB and under 50 descriptors. No conversion was run at full size.
 
+With the note never read, `and_in_many_short_ones`, the test of limited reads and the one for conversions were seen to fail. The other two passed: they guard against faults of the fix.
+
 ## What it cost
 
 Three more syncs for each flush of these jobs. A store has more tables after them, until maintenance has merged those.

@@ -21,6 +21,8 @@ Maintenance and repair tried only the widest merge that is due (`store/maintenan
 In `library/store/faults/maintenance.rs`, the two that were expected to fail pass unchanged, and `and_though_no_run_is_long_enough_for_the_widest_merge` is new.
 `Merges` in `full_size/test_short_runs.py`, outside the test command, is the first case, and passes.
 
+The new one was seen to fail without the rule for more than 16 inputs.
+
 ## What it cost
 
 Narrow merges write some entries once more. A single merge still begins again at each start: one that outlasts every run is never done, and wastes the rest of each run. Nothing waits for it.

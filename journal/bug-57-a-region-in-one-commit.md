@@ -33,7 +33,20 @@ At full size, with the first 16 KB of the log lost, 2.6 million facts waited. Al
 A question, and `status`, wait for the release: seconds for a region, and minutes if most of the store had waited. If the disk fills up halfway, the device answers nothing until it has room.
 What is released after a meeting's commit is not passed on in that meeting, and answers about it may need another one.
 
-**Left:** an audit still keeps about 120 bytes for each fact. Moving that to the disk was not tried. `Memory` in `full_size/test_short_runs.py`, outside the test command, is expected to fail.
+## The audit
+
+It kept every fact's id, key and row at once, about 120 bytes each. But whether a fact is valid and live depends only on its chain and on the revoked keys. So it now keeps just those, and reads the log four times (`audit/mod.rs` in `meetsync-admin`):
+to verify it, for the facts that others are signed under, for the ids, and for the keys and teams. The ids are dropped before the keys are read. The rules and the digests are as they were.
+
+`an_audit_keeps_few_bytes_for_each_fact` in the simulator's `tests/audit_memory.rs` allows 60 bytes a fact. A first form of it, which compared two sizes, measured 120 before the fix.
+`Memory` in `full_size/test_short_runs.py` is no longer expected to fail. With 3 million facts, a daemon's peak was 172 MB, against 454 MB, and all counts and digests were the same.
+
+That audit took 128 s against 111, in a debug build on a loaded machine. The memory still grows with the store, by about 45 bytes a fact, and by more for each fact that a thief's facts name as their `via`.
+
+## Seen to fail
+
+Parts of the fix were taken out in turn. With no bound on a commit, the tests of the memory and of a question between two commits failed. If questions did not wait, or no marker was written, the one with a kill at each step did.
+`a_meeting_that_brings_the_enrollment_…` and `a_release_ends_in_many_short_runs_…` passed each time. They guard against faults of the fix, and do not show the bug.
 
 ## The independent check
 

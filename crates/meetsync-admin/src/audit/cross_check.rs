@@ -1,16 +1,14 @@
 //! Comparing the index, and the verdicts that are read from it, with the audit's own.
 
-use std::collections::HashSet;
 use std::fmt::{Debug, Display};
 
 use itertools::Itertools;
 
 use super::MAX_DISAGREEMENTS;
-use super::numbering::Number;
-use super::valid_set::{Says, ValidSet};
+use super::facts::{FactRow, Facts, Kind};
+use super::valid_set::ValidSet;
 use super::verdicts::Verdicts;
-use meetsync::Standing;
-use meetsync::fact::Role;
+use meetsync::fact::FactId;
 use meetsync::platform::in_parallel;
 use meetsync::store::sums::{Counts, Digest, Sketch, Sum, Totals};
 use meetsync::store::{Result, View, address};
@@ -23,21 +21,16 @@ const SAMPLE_IN_TEAM: usize = 16;
 const CONFLICTS_COMPARED: usize = 1024;
 
 /// Reads all of the index, and checks that it lists and sums exactly the live facts and the marks.
-pub fn index(view: &View, set: &ValidSet, verdicts: &Verdicts, threads: usize) -> Result<Vec<String>> {
+pub fn index(view: &View, facts: &Facts, threads: usize) -> Result<Vec<String>> {
     let listed = view.read_whole_index()?;
-    let ids = &set.ids.values()[1..];
-    let live = ids.iter().zip(&verdicts.live[1..]).filter(|(_, live)| **live).map(|(id, _)| *id);
-    let items = live.chain(verdicts.marks(set)).collect_vec();
-    let mut totals = Totals::default();
-    let sum_share = |ids: &[_]| {
-        let mut totals = Totals::default();
-        ids.iter().for_each(|id| totals.insert(id));
-        totals
-    };
-    in_parallel(threads, &items, sum_share).iter().for_each(|share| totals.add(share));
+    let is_held = |row: &&FactRow| !matches!(row.kind, Kind::Charter | Kind::Pending);
+    let live =
+        |rows: &[FactRow]| sum(rows.iter().filter(is_held).filter(|row| row.is_live).map(|row| &row.id));
+    let mut totals = sum(facts.marks.iter());
+    in_parallel(threads, &facts.rows, live).iter().for_each(|share| totals.add(share));
 
     let mut found = Findings::default();
-    found.compare("the number of valid facts", view.len(), ids.len() as u64);
+    found.compare("the number of valid facts", view.len(), facts.rows.iter().filter(is_held).count() as u64);
     // While maintenance is still marking a key's slots, the sums are known to be behind.
     if view.has_exact_sums() {
         let is_right =
@@ -48,11 +41,18 @@ pub fn index(view: &View, set: &ValidSet, verdicts: &Verdicts, threads: usize) -
             && agrees::<Digest>(view, &totals)?;
         found.compare("whether the sums are theirs", sums_agree, true);
     }
-    found.0.extend(check_each(threads, &sample(ids.iter(), SAMPLE).collect_vec(), |id, found| {
+    let ids = sample(|| facts.rows.iter().filter(is_held), SAMPLE).map(|row| row.id).collect_vec();
+    found.0.extend(check_each(threads, &ids, |id, found| {
         found.compare(format_args!("whether the fact {id} is held"), view.get(id)?.is_some(), true);
         Ok(())
     })?);
     Ok(found.0)
+}
+
+fn sum<'a>(ids: impl Iterator<Item = &'a FactId>) -> Totals {
+    let mut totals = Totals::default();
+    ids.for_each(|id| totals.insert(id));
+    totals
 }
 
 fn agrees<S: Sum + Default + PartialEq>(view: &View, totals: &Totals) -> Result<bool> {
@@ -61,36 +61,25 @@ fn agrees<S: Sum + Default + PartialEq>(view: &View, totals: &Totals) -> Result<
 
 /// Asks for the standing of every key that was ever more than a subkey, and of a sample of the rest.
 pub fn keys(trust: &Trust, set: &ValidSet, verdicts: &Verdicts, threads: usize) -> Result<Vec<String>> {
-    let devices = set.rows.iter().filter_map(|row| match row.says {
-        Says::Enrollment { key, terms } if set.terms[terms].role != Role::Subkey => Some(key),
-        _ => None,
-    });
-    let roots = set.charter.roots.iter().filter_map(|root| set.keys.find(root));
-    let others = sample(0..set.keys.values().len() as Number, SAMPLE);
-    let known: HashSet<Number> = set
-        .rows
-        .iter()
-        .filter_map(|row| if let Says::Enrollment { key, .. } = row.says { Some(key) } else { None })
-        .collect();
-    let keys = roots.chain(devices).chain(others).sorted_unstable().dedup().collect_vec();
-    check_each(threads, &keys, |&number, found| {
-        let expected = match (verdicts.revoked[number as usize], verdicts.trusted[number as usize]) {
-            (true, _) => Standing::Revoked,
-            (false, true) => Standing::Trusted,
-            (false, false) if known.contains(&number) => Standing::CutOff,
-            (false, false) => Standing::Unknown,
-        };
-        let key = set.keys[number];
+    let devices = verdicts.keys().filter(|known| known.was_ever_a_device());
+    let enrolled = devices.chain(sample(|| verdicts.keys(), SAMPLE)).map(|known| known.key);
+    // In order, so that every audit of a store asks the same.
+    let revoked = set.revoked.iter().sorted_unstable().collect_vec();
+    let revoked = sample(|| revoked.iter(), SAMPLE).map(|key| **key);
+    let keys = enrolled.chain(revoked).sorted_unstable().dedup().collect_vec();
+    check_each(threads, &keys, |&key, found| {
+        let expected = verdicts.standing(&verdicts.find(key));
         found.compare(format_args!("the standing of {key}"), trust.standing(&key)?, expected);
         Ok(())
     })
 }
 
 /// Asks about every team that has a valid roster, live or not.
-pub fn teams(trust: &Trust, set: &ValidSet, verdicts: &Verdicts, threads: usize) -> Result<Vec<String>> {
-    let teams = set.teams.values().iter().zip(0..).collect_vec();
+pub fn teams(trust: &Trust, verdicts: &Verdicts, threads: usize) -> Result<Vec<String>> {
+    let teams = verdicts.teams.values().iter().zip(0..).collect_vec();
+    let strangers = sample(|| verdicts.keys(), 2).map(|known| known.key).collect_vec();
     check_each(threads, &teams, |&(team, number), found| {
-        let expected = verdicts.team(set, number, trust.view())?;
+        let expected = verdicts.team(number, trust.view())?;
         let in_force = trust.apparent_roster(team)?.map(|roster| (roster.version, roster.members));
         found.compare(format_args!("the roster of {team}"), &in_force, &expected.in_force);
 
@@ -100,10 +89,9 @@ pub fn teams(trust: &Trust, set: &ValidSet, verdicts: &Verdicts, threads: usize)
         found.compare(format_args!("the conflicts of {team}"), conflicts, highest);
 
         let members = expected.in_force.as_ref().map_or(&[][..], |(_, members)| members);
-        let strangers = sample(set.keys.values().iter(), 2);
-        let ours =
-            sample(members.iter(), SAMPLE_IN_TEAM).chain(sample(expected.allowed.iter(), SAMPLE_IN_TEAM));
-        for key in ours.chain(strangers).unique() {
+        let ours = sample(|| members.iter(), SAMPLE_IN_TEAM)
+            .chain(sample(|| expected.allowed.iter(), SAMPLE_IN_TEAM));
+        for key in ours.chain(&strangers).unique() {
             let allowed = trust.looks_allowed(key, team)?;
             found.compare(
                 format_args!("whether {key} may act for {team}"),
@@ -127,9 +115,8 @@ impl Findings {
 }
 
 /// Up to `count` items, evenly spaced.
-fn sample<I: ExactSizeIterator>(items: I, count: usize) -> impl Iterator<Item = I::Item> {
-    let step = items.len().div_ceil(count).max(1);
-    items.step_by(step)
+fn sample<I: Iterator>(items: impl Fn() -> I, count: usize) -> impl Iterator<Item = I::Item> {
+    items().step_by(items().count().div_ceil(count).max(1))
 }
 
 fn check_each<T: Sync>(

@@ -1,26 +1,34 @@
 //! The audit: everything worked out again from the log alone, and compared with what the device says.
 //!
 //! It shares no code with the library's trust rules and asks nothing of the index until it has its own answers, so a
-//! mistake in either shows as a disagreement. It keeps about 120 bytes for each fact.
+//! mistake in either shows as a disagreement.
+//!
+//! It reads the log four times: to verify it, for the facts that others are signed under, for the ids, and for the keys
+//! and teams. So it never keeps more than about 45 bytes for each fact.
 
 mod cross_check;
+mod distinct;
+mod facts;
 mod numbering;
 mod valid_set;
 mod verdicts;
 
+use std::collections::HashSet;
 use std::panic::resume_unwind;
 use std::thread;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use meetsync::fact::{self, FactId};
-use meetsync::store::{Record, Records, Result, View};
-use meetsync::{CallerError, Device, Error};
-use valid_set::{Says, ValidSet};
+use facts::{Facts, Kind};
+use meetsync::fact;
+use meetsync::store::{Position, Record, Records, Result, View};
+use meetsync::{CallerError, Device, Error, Standing};
+use valid_set::ValidSet;
 use verdicts::Verdicts;
 
 /// So many bytes of facts are verified at a time.
-const BATCH_BYTES: usize = 4 << 20;
+const BATCH_BYTES: usize = 1 << 20;
 const MAX_DISAGREEMENTS: usize = 32;
 
 /// What an audit found. Digests are in hex, and do not depend on the order in which facts came.
@@ -69,51 +77,68 @@ pub fn audit(device: &Device, progress: &mut dyn FnMut(u64, u64)) -> Result<Audi
     let trust = device.trust()?;
     let (view, threads) = (trust.view(), device.settings().verify_threads.max(1));
     let mut set = ValidSet::new(device.charter()).ok_or(CallerError::BadCharter)?;
-    let mut disagreements = read_log(view, device.network(), threads, &mut set, progress)?;
-    let verdicts = Verdicts::of(&set);
-    let (audit, in_index) = side_by_side(
-        || summarize(&set, &verdicts, view),
-        || cross_check::index(view, &set, &verdicts, threads),
-    );
-    disagreements.extend(in_index?);
+    let (log, mut disagreements) = verify_log(view, threads, &mut set, progress)?;
+    log.records().try_for_each(|record| set.offer(&record?, view))?;
+
+    let facts = Facts::of(&set, &log)?;
+    disagreements.extend(cross_check::index(view, &facts, threads)?);
+    let (counted, accepted_digest) = summarize_facts(facts);
+
+    let verdicts = Verdicts::of(&set, &log, &counted)?;
     disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
-    disagreements.extend(cross_check::teams(&trust, &set, &verdicts, threads)?);
+    disagreements.extend(cross_check::teams(&trust, &verdicts, threads)?);
     disagreements.truncate(MAX_DISAGREEMENTS);
     device.ledger().check_second_copy_soon();
-    Ok(Audit { disagreements, ..audit? })
+    let counted = Audit { disagreements, revoked_keys: set.revoked.len() as u64, ..counted };
+    Ok(summarize_verdicts(counted, accepted_digest, &verdicts, view)?)
 }
 
-/// Offers every well-signed record to `set`, and tells of those that should never have been stored.
-fn read_log(
-    view: &View,
-    network: FactId,
+/// The log, without the records that should never have been stored.
+struct WellSigned<'a> {
+    view: &'a View,
+    forged: HashSet<Position>,
+    /// How many were not stored as pending.
+    in_force: usize,
+}
+
+impl WellSigned<'_> {
+    fn records(&self) -> impl Iterator<Item = Result<Record>> {
+        self.view.records().filter_ok(|record| !self.forged.contains(&record.at))
+    }
+}
+
+/// Shows every well-signed fact to `set`, and tells of the others.
+fn verify_log<'a>(
+    view: &'a View,
     threads: usize,
     set: &mut ValidSet,
     progress: &mut dyn FnMut(u64, u64),
-) -> Result<Vec<String>> {
-    let mut records = view.records();
-    let mut disagreements = Vec::new();
+) -> Result<(WellSigned<'a>, Vec<String>)> {
+    let (mut records, network) = (view.records(), set.network);
+    let (mut log, mut disagreements) = (WellSigned { view, forged: HashSet::new(), in_force: 0 }, Vec::new());
     let mut batch = next_batch(&mut records)?;
-    let mut verified: Vec<Record> = Vec::new();
-    while !(batch.is_empty() && verified.is_empty()) {
+    while !batch.is_empty() {
         let done = records.position();
-        // While one batch is verified, this thread judges the one before and reads the one after.
-        let facts: Vec<_> = batch.iter().map(|record| record.fact.clone()).collect();
-        let judge_and_read = || {
-            verified.drain(..).try_for_each(|record| set.offer(record, view))?;
-            next_batch(&mut records)
+        // While one batch is verified, this thread reads the one after.
+        let facts = batch.iter().map(|record| record.fact.clone()).collect_vec();
+        let verify = || {
+            let checks = fact::verify_on(threads, network, &facts).into_iter().enumerate();
+            checks.filter_map(|(place, check)| Some((place, check.err()?))).collect_vec()
         };
-        let (next, checks) = side_by_side(judge_and_read, || fact::verify_on(threads, network, &facts));
-        for (record, check) in std::mem::replace(&mut batch, next?).into_iter().zip(checks) {
-            match check {
-                Ok(_) => verified.push(record),
-                Err(error) => disagreements.push(format!("the stored fact {} is {error}", record.fact.id())),
-            }
+        let (next, failures) = side_by_side(|| next_batch(&mut records), verify);
+        for (place, error) in failures {
+            log.forged.insert(batch[place].at);
+            disagreements.push(format!("the stored fact {} is {error}", batch[place].fact.id()));
+        }
+        for record in batch.iter().filter(|record| !log.forged.contains(&record.at)) {
+            set.see(&record.fact);
+            log.in_force += usize::from(!record.pending);
         }
         disagreements.truncate(MAX_DISAGREEMENTS);
+        batch = next?;
         progress(done, view.end());
     }
-    Ok(disagreements)
+    Ok((log, disagreements))
 }
 
 fn next_batch(records: &mut Records) -> Result<Vec<Record>> {
@@ -127,53 +152,69 @@ fn next_batch(records: &mut Records) -> Result<Vec<Record>> {
     Ok(batch)
 }
 
-fn summarize(set: &ValidSet, verdicts: &Verdicts, view: &View) -> Result<Audit> {
-    let count = |flags: &[bool]| flags.iter().filter(|flag| **flag).count() as u64;
-    let saying = |is: fn(&Says) -> bool| set.rows.iter().filter(|row| is(&row.says)).count() as u64;
+/// What the ids alone tell, and the accepted digest so far.
+fn summarize_facts(facts: Facts) -> (Audit, blake3::Hasher) {
     let (mut valid_digest, mut accepted_digest) = (blake3::Hasher::new(), blake3::Hasher::new());
-    for fact in set.ids.ascending() {
-        valid_digest.update(&set.ids[fact].0);
-        if verdicts.live[fact as usize] {
-            accepted_digest.update(&set.ids[fact].0);
+    for row in facts.valid() {
+        valid_digest.update(&row.id.0);
+        if row.is_live {
+            accepted_digest.update(&row.id.0);
         }
     }
-    for key in
-        set.keys.ascending().filter(|key| verdicts.revoked[*key as usize] && verdicts.enrolled[*key as usize])
-    {
-        accepted_digest.update(&set.keys[key].0);
+    let counted = Audit {
+        facts: facts.valid().count() as u64,
+        enrollments: facts.count(Kind::Enrollment),
+        revocations: facts.count(Kind::Revocation),
+        rosters: facts.count(Kind::Roster),
+        live_facts: facts.valid().filter(|row| row.is_live).count() as u64,
+        pending_facts: facts.count(Kind::Pending),
+        valid_digest: valid_digest.finalize().to_string(),
+        trusted_keys: 0,
+        revoked_keys: 0,
+        teams: 0,
+        conflicts: 0,
+        accepted_digest: String::new(),
+        verdicts_digest: String::new(),
+        disagreements: Vec::new(),
+    };
+    (counted, accepted_digest)
+}
+
+fn summarize_verdicts(
+    counted: Audit,
+    mut accepted_digest: blake3::Hasher,
+    verdicts: &Verdicts,
+    view: &View,
+) -> Result<Audit> {
+    let with = |standing| verdicts.keys().filter(move |known| verdicts.standing(known) == standing);
+    for known in with(Standing::Revoked).filter(|known| known.is_enrolled()) {
+        accepted_digest.update(&known.key.0);
     }
 
-    let mut verdicts_digest = blake3::Hasher::new();
-    verdicts_digest.update(&count(&verdicts.trusted).to_be_bytes());
-    for key in set.keys.ascending().filter(|key| verdicts.trusted[*key as usize]) {
-        verdicts_digest.update(&set.keys[key].0);
+    let (mut verdicts_digest, trusted_keys) = (blake3::Hasher::new(), with(Standing::Trusted).count() as u64);
+    verdicts_digest.update(&trusted_keys.to_be_bytes());
+    for known in with(Standing::Trusted) {
+        verdicts_digest.update(&known.key.0);
     }
     let (mut teams, mut conflicts) = (0, 0);
-    for team in set.teams.ascending() {
-        let verdict = verdicts.team(set, team, view)?;
+    for team in verdicts.teams.ascending() {
+        let verdict = verdicts.team(team, view)?;
         if verdict.in_force.is_some() || !verdict.conflicts.is_empty() {
             teams += 1;
             conflicts += verdict.conflicts.len() as u64;
-            let bytes = postcard::to_stdvec(&(&set.teams[team], verdict)).map_err(std::io::Error::other)?;
+            let bytes =
+                postcard::to_stdvec(&(&verdicts.teams[team], verdict)).map_err(std::io::Error::other)?;
             verdicts_digest.update(&bytes);
         }
     }
 
     Ok(Audit {
-        facts: set.rows.len() as u64,
-        enrollments: saying(|says| matches!(says, Says::Enrollment { .. })),
-        revocations: saying(|says| matches!(says, Says::Revocation { .. })),
-        rosters: saying(|says| matches!(says, Says::Roster)),
-        live_facts: count(&verdicts.live),
-        pending_facts: set.pending_count() as u64,
-        trusted_keys: count(&verdicts.trusted),
-        revoked_keys: count(&verdicts.revoked),
+        trusted_keys,
         teams,
         conflicts,
-        valid_digest: valid_digest.finalize().to_string(),
         accepted_digest: accepted_digest.finalize().to_string(),
         verdicts_digest: verdicts_digest.finalize().to_string(),
-        disagreements: Vec::new(),
+        ..counted
     })
 }
 

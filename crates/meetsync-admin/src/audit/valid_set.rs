@@ -1,157 +1,133 @@
-//! Which facts are valid: the table of facts in `docs/trust.md`, applied to records in any order.
+//! Which facts are valid, and which live: the table of facts in `docs/trust.md`, applied to records in any order.
+//!
+//! That depends only on a fact's chain and on the revoked keys. So it keeps just those, and judges each fact anew.
 
 use std::collections::{HashMap, HashSet};
 
-use super::numbering::{Number, Numbering};
 use meetsync::fact::limits::MAX_CHAIN;
 use meetsync::fact::{Body, Charter, Fact, FactId, Key, Proof, Role, Scope};
 use meetsync::store::{Position, Record, Result, View};
 
-const CHARTER: Number = 0;
-
-/// The valid facts, numbered so that each comes after its `via`.
 pub struct ValidSet {
     pub charter: Charter,
-    pub ids: Numbering<FactId>,
-    /// One for each of `ids`.
-    pub rows: Vec<Row>,
-    pub keys: Numbering<Key>,
-    pub teams: Numbering<Scope>,
-    pub terms: Numbering<GrantTerms>,
-    pub rosters: Vec<RosterRow>,
-    /// The keys that notices revoke, whether or not those are valid.
-    pub noticed: HashSet<Number>,
-    /// Pending facts, by their `via`.
-    waiting: HashMap<FactId, Vec<(FactId, Position)>>,
+    pub network: FactId,
+    /// Whole only once it has [seen](Self::see) every record.
+    pub revoked: HashSet<Key>,
+    /// The ids that any fact has as its `via`.
+    named: HashSet<FactId>,
+    /// The valid facts among those.
+    vias: HashMap<FactId, Via>,
+    /// The named facts that wait, by their own `via`.
+    waiting: HashMap<FactId, Vec<Position>>,
 }
 
-/// A valid fact, with numbers for all that it speaks of.
-#[derive(Clone, Copy)]
-pub struct Row {
-    pub author: Number,
-    /// The charter, for a revocation.
-    pub via: Number,
-    pub says: Says,
+struct Via {
+    valid: Valid,
+    /// `None` unless it is an enrollment.
+    gives: Option<(Key, Role, Scope)>,
 }
 
-#[derive(Clone, Copy)]
-pub enum Says {
-    Charter,
-    Enrollment { key: Number, terms: Number },
-    Revocation { key: Number },
-    Notice,
-    Roster,
-    Unknown,
+pub enum Judgement {
+    Pending,
+    Invalid,
+    Valid(Valid),
 }
 
-/// What an enrollment gives. Many share the same.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct GrantTerms {
-    pub role: Role,
-    scope: Scope,
-}
-
-pub struct RosterRow {
-    pub fact: Number,
-    pub team: Number,
-    pub version: u64,
-    pub members: blake3::Hash,
-    pub at: Position,
+pub struct Valid {
+    /// The authors from a root down to its own. A revocation has none.
+    pub chain: Vec<Key>,
+    pub is_live: bool,
 }
 
 impl ValidSet {
     pub fn new(charter: &Fact) -> Option<Self> {
-        let (mut ids, mut keys) = (Numbering::new(), Numbering::new());
-        let body = charter.as_charter()?.clone();
-        ids.number(&charter.id());
-        for root in &body.roots {
-            keys.number(root);
-        }
+        let (revoked, named, vias, waiting) = Default::default();
         Some(Self {
-            charter: body,
-            ids,
-            rows: vec![Row { author: keys.number(&charter.author()), via: CHARTER, says: Says::Charter }],
-            keys,
-            teams: Numbering::new(),
-            terms: Numbering::new(),
-            rosters: Vec::new(),
-            noticed: HashSet::new(),
-            waiting: HashMap::new(),
+            charter: charter.as_charter()?.clone(),
+            network: charter.id(),
+            revoked,
+            named,
+            vias,
+            waiting,
         })
     }
 
-    /// Takes a well-signed record. `log` is only for reading again those that had to wait.
-    pub fn offer(&mut self, record: Record, log: &View) -> Result<()> {
-        if let Body::Notice(notice) = record.fact.body()
-            && let Some(key) = self.revoked_by(&notice.revocation)
-        {
-            self.noticed.insert(self.keys.number(&key));
-        }
-        let mut woken = self.consider(&record);
-        while let Some((_, at)) = woken.pop() {
+    /// Takes a well-signed fact, in the first pass. A notice revokes whether or not it is valid.
+    pub fn see(&mut self, fact: &Fact) {
+        self.named.extend(fact.via());
+        let revoked = match fact.body() {
+            Body::Notice(notice) => self.revoked_by(&notice.revocation),
+            _ => self.revoked_by(fact).filter(|_| fact.via().is_none()),
+        };
+        self.revoked.extend(revoked);
+    }
+
+    /// Takes a well-signed record, in the second pass. `log` is only for reading again those that had to wait.
+    pub fn offer(&mut self, record: &Record, log: &View) -> Result<()> {
+        let mut woken = self.consider(record);
+        while let Some(at) = woken.pop() {
             woken.extend(self.consider(&log.read(at)?));
         }
         Ok(())
     }
 
-    pub fn pending_count(&self) -> usize {
-        self.waiting.values().flatten().map(|(id, _)| id).collect::<HashSet<_>>().len()
-    }
-
-    /// Returns the facts that were waiting for this one, if it is valid and new.
-    fn consider(&mut self, Record { fact, at, .. }: &Record) -> Vec<(FactId, Position)> {
-        if let Some(missing) = fact.via().filter(|id| self.ids.find(id).is_none()) {
-            self.waiting.entry(missing).or_default().push((fact.id(), *at));
-        } else if self.ids.find(&fact.id()).is_none()
-            && let Some(row) = self.row_if_valid(fact)
-        {
-            let number = self.ids.number(&fact.id());
-            self.rows.push(row);
-            if let Some(roster) = fact.as_roster() {
-                let members: Vec<_> = roster.members.iter().map(|member| member.0).collect();
-                let (team, members) = (self.teams.number(&roster.team), blake3::hash(members.as_flattened()));
-                self.rosters.push(RosterRow {
-                    fact: number,
-                    team,
-                    version: roster.version,
-                    members,
-                    at: *at,
-                });
+    /// Returns the facts that were waiting for this one, if it is named, valid and new.
+    fn consider(&mut self, Record { fact, at, .. }: &Record) -> Vec<Position> {
+        if !self.named.contains(&fact.id()) {
+            return Vec::new();
+        }
+        match self.judge(fact) {
+            Judgement::Pending => {
+                fact.via().into_iter().for_each(|via| self.waiting.entry(via).or_default().push(*at))
             }
-            return self.waiting.remove(&fact.id()).unwrap_or_default();
+            Judgement::Invalid => {}
+            Judgement::Valid(valid) => {
+                let gives = fact.as_enrollment().map(|new| (new.key, new.role, new.scope.clone()));
+                self.vias.insert(fact.id(), Via { valid, gives });
+                return self.waiting.remove(&fact.id()).unwrap_or_default();
+            }
         }
         Vec::new()
     }
 
-    fn row_if_valid(&mut self, fact: &Fact) -> Option<Row> {
-        let Some(via) = fact.via() else {
-            let key = self.revoked_by(fact)?;
-            let says = Says::Revocation { key: self.keys.number(&key) };
-            return Some(Row { author: self.keys.number(&fact.author()), via: CHARTER, says });
+    /// For a well-signed fact. It is final once every record has been [offered](Self::offer).
+    pub fn judge(&self, fact: &Fact) -> Judgement {
+        let valid = match fact.via() {
+            None => self.revoked_by(fact).map(|_| Valid { chain: Vec::new(), is_live: false }),
+            Some(via) if via == self.network => {
+                let charter = Valid { chain: Vec::new(), is_live: true };
+                let is_root = self.charter.roots.contains(&fact.author());
+                self.valid_under(&charter, Role::Admin, &Scope::ALL, fact).filter(|_| is_root)
+            }
+            Some(via) => match self.vias.get(&via) {
+                None => return Judgement::Pending,
+                Some(Via { valid, gives: Some((key, role, scope)) }) if *key == fact.author() => {
+                    self.valid_under(valid, *role, scope, fact)
+                }
+                Some(_) => None,
+            },
         };
-        let (author, via) = (self.keys.find(&fact.author())?, self.ids.find(&via)?);
-        let given = self.terms_of(via, fact.author())?;
-        let says = match fact.body() {
-            Body::Charter(_) | Body::Revocation(_) => return None,
+        valid.map_or(Judgement::Invalid, Judgement::Valid)
+    }
+
+    /// For a fact whose `via` gives its author that role and scope.
+    fn valid_under(&self, via: &Valid, role: Role, scope: &Scope, fact: &Fact) -> Option<Valid> {
+        let chain = [&via.chain[..], &[fact.author()]].concat();
+        let is_valid = match fact.body() {
+            Body::Charter(_) | Body::Revocation(_) => false,
             Body::Enrollment(new) => {
                 let may_give_role =
-                    matches!((given.role, new.role), (Role::Admin, _) | (Role::Device, Role::Subkey));
-                let chain: Vec<Key> = self.chain(via).chain([fact.author()]).collect();
+                    matches!((role, new.role), (Role::Admin, _) | (Role::Device, Role::Subkey));
                 let fits = chain.len() <= MAX_CHAIN
                     && !chain.contains(&new.key)
                     && !self.charter.roots.contains(&new.key);
-                (may_give_role && given.scope.holds(&new.scope) && fits).then_some(())?;
-
-                let terms = GrantTerms { role: new.role, scope: new.scope.clone() };
-                Says::Enrollment { key: self.keys.number(&new.key), terms: self.terms.number(&terms) }
+                may_give_role && scope.holds(&new.scope) && fits
             }
-            Body::Notice(notice) => self.revoked_by(&notice.revocation).map(|_| Says::Notice)?,
-            Body::Roster(roster) => {
-                (given.role == Role::Admin && given.scope.holds(&roster.team)).then_some(Says::Roster)?
-            }
-            _ => Says::Unknown,
+            Body::Notice(notice) => self.revoked_by(&notice.revocation).is_some(),
+            Body::Roster(roster) => role == Role::Admin && scope.holds(&roster.team),
+            _ => true,
         };
-        Some(Row { author, via, says })
+        is_valid.then(|| Valid { chain, is_live: via.is_live && !self.revoked.contains(&fact.author()) })
     }
 
     /// The key of a well-signed revocation, if it has one of the valid forms.
@@ -185,24 +161,5 @@ impl ValidSet {
             }
         };
         is_valid.then_some(key)
-    }
-
-    /// What the fact `enrollment` gives `key`, if it enrolls that key.
-    fn terms_of(&self, enrollment: Number, key: Key) -> Option<GrantTerms> {
-        match self.rows[enrollment as usize].says {
-            Says::Charter if self.charter.roots.contains(&key) => {
-                Some(GrantTerms { role: Role::Admin, scope: Scope::ALL })
-            }
-            Says::Enrollment { key: enrolled, terms } if self.keys[enrolled] == key => {
-                Some(self.terms[terms].clone())
-            }
-            _ => None,
-        }
-    }
-
-    /// The authors from a valid fact up to a root.
-    fn chain(&self, fact: Number) -> impl Iterator<Item = Key> {
-        let facts = std::iter::successors(Some(fact), |fact| Some(self.rows[*fact as usize].via));
-        facts.take_while(|fact| *fact != CHARTER).map(|fact| self.keys[self.rows[fact as usize].author])
     }
 }

@@ -406,3 +406,31 @@ proptest! {
         phone.sound_audit();
     }
 }
+
+/// No signature covers them, so a planted record could otherwise cover a true one with them.
+#[test]
+fn a_record_with_a_false_hint_is_not_read_even_under_a_good_checksum() {
+    let fixture = Fixture::new();
+    let roster = fixture.facts.iter().find(|fact| fact.as_roster().is_some()).unwrap();
+    let members = roster.as_roster().unwrap().members.iter().flat_map(|key| &key.0[..6]);
+    let hints = roster.via().unwrap().0[..4].iter().chain(members).copied().collect_vec();
+    let (name, image) =
+        (tamper::locate(&*fixture.phone.disk, roster).0, tamper::contents(&*fixture.phone.disk));
+    let segment = u64::from_str_radix(name.strip_prefix("facts-").unwrap(), 16).unwrap();
+    let at = image[&name].windows(hints.len()).position(|it| it == hints).unwrap();
+    let end = at + hints.len();
+    let checksum = |log: &[u8], start: usize| {
+        crc32fast::hash(&[&(segment + start as u64).to_le_bytes(), &log[start..end]].concat()).to_le_bytes()
+    };
+    let start =
+        (0..at).rfind(|start| image[&name][end..].starts_with(&checksum(&image[&name], *start))).unwrap();
+    for (byte, change) in (at..end).map(|byte| (byte, 1)).chain([(at, 0)]) {
+        let mut image = image.clone();
+        let log = image.get_mut(&name).unwrap();
+        log[byte] ^= change;
+        let good = checksum(log, start);
+        log[end..][..good.len()].copy_from_slice(&good);
+        let phone = Phone::on(tamper::disk_with(image), &fixture.root, settings());
+        assert_eq!(phone.fact(&roster.id()).is_ok_and(|held| held.is_some()), change == 0, "byte {byte}");
+    }
+}
