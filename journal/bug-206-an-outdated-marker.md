@@ -25,7 +25,7 @@ Any search that fails now counts as cut short, so answers, exports and snapshots
 ## Test
 
 In `library/store/faults/lost_sponsors.rs`, `and_with_the_marker_of_an_earlier_release` passes unchanged. Beside it are `and_although_the_note_of_an_earlier_release_is_put_back` and `and_although_reads_fail_at_that_start`. All three were seen to fail without the fix.
-The run with a real daemon that first showed it was not made again.
+The first case was staged again eight times with a real daemon and 5,500 enrollments, and no fact stayed pending. Those runs had no control on the earlier code.
 
 ## What it cost
 
