@@ -176,6 +176,7 @@ impl Meeting {
             let mut report = session.finish();
             if report.outcome == Outcome::Cut && report.reason.is_none() {
                 report.reason = why_over.or(self.inbox.lock().ended).map(String::from);
+                report.fault.get_or_insert(Fault::Link);
             }
             *self.report.lock() = report;
         }

@@ -6,11 +6,11 @@ use std::thread;
 
 use meetsync::fact::{FactId, Guardians, Role, SecretKey, Signer};
 use meetsync::platform::MemoryDisk;
-use meetsync::{Device, Outcome, Platform, Settings, Side, WhenStale};
+use meetsync::{Device, Fault, Outcome, Platform, Settings, Side, WhenStale};
 use meetsync_testkit::Member;
 use meetsync_testkit::network::open_caught_up;
 
-use super::{MAX_QUEUED_BYTES, Meeting};
+use super::{MAX_QUEUED_BYTES, Meeting, Packets};
 
 fn secret(number: u32) -> SecretKey {
     SecretKey::from_seed(FactId::of(&number.to_le_bytes()).0)
@@ -75,4 +75,42 @@ fn a_peer_cannot_fill_memory_while_the_app_is_not_looking() {
         meeting.receive(vec![0; 1 << 20]);
     }
     assert_eq!(meeting.finish().bytes_received, MAX_QUEUED_BYTES as u64);
+}
+
+/// Both sides run in turns, and never wait. Each step of the phone finds `piece` more bytes of the root's.
+fn phone_cut_after(steps: usize, piece: usize) -> (Meeting, u64) {
+    let (root, phone) = pair(50);
+    let (mut root, phone) =
+        (root.meet(Side::Dialer).unwrap(), Meeting::new(phone.meet(Side::Listener).unwrap(), 185));
+    let (mut on_air, mut arrived) = (Vec::new(), 0);
+    for step in 0..=steps {
+        on_air.extend(std::iter::from_fn(|| root.transmit()).flatten());
+        let bytes: Vec<u8> =
+            on_air.drain(..if step == steps { on_air.len() } else { on_air.len().min(piece) }).collect();
+        arrived += bytes.len() as u64;
+        phone.receive(bytes);
+        if step < steps {
+            let mut packets = Packets { meeting: &phone, written: None };
+            phone.running.lock().as_mut().unwrap().driver.step(&mut packets);
+            packets.written.inspect(|packet| root.receive(packet));
+        }
+    }
+    (phone, arrived)
+}
+
+#[test]
+fn finishing_in_the_middle_of_a_frame_keeps_all_that_has_arrived() {
+    for steps in (1..120).step_by(7) {
+        let (phone, arrived) = phone_cut_after(steps, 37);
+        let report = phone.finish();
+        assert_eq!(report.bytes_received, arrived, "after {steps} steps");
+        assert_ne!(report.fault, Some(Fault::Peer), "{report:?}");
+    }
+}
+
+#[test]
+fn a_link_that_goes_is_the_links_fault() {
+    let (phone, _) = phone_cut_after(2, 37);
+    phone.link_closed();
+    assert_eq!(phone.finish().fault, Some(Fault::Link));
 }

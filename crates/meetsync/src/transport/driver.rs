@@ -134,8 +134,11 @@ impl Driver {
         &self.session
     }
 
-    /// The meeting, to finish it.
-    pub fn into_session(self) -> Session {
+    /// The meeting, to finish it. It has been given all that was read, so bytes that were not can follow.
+    pub fn into_session(mut self) -> Session {
+        if !self.received.is_empty() {
+            self.session.receive(&self.received);
+        }
         self.session
     }
 

@@ -87,6 +87,11 @@ impl AddressEntry {
         matches!(self.last, Some(Attempt::Refused | Attempt::Unreachable))
     }
 
+    /// The news may be the enrollment of a peer that was refused. But on a radio a refusal may be a stranger's bait.
+    pub fn may_take_news(&self) -> bool {
+        !self.has_failed() || (self.last == Some(Attempt::Refused) && self.sighting().is_none())
+    }
+
     pub fn queue(&self) -> DialQueue {
         match self.source {
             AddressSource::Heard(Sighting { beacon: Some(_), .. }) => DialQueue::HeardWithBeacon,

@@ -236,7 +236,7 @@ impl Schedule {
             }
             if has_revoked && entry.hint() != Hint::Same {
                 entry.bring_forward(now);
-            } else if has_grown && !entry.has_failed() {
+            } else if has_grown && entry.may_take_news() {
                 entry.bring_forward(now + SHORTEST_PAUSE);
             }
         }

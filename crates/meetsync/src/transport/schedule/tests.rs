@@ -410,3 +410,13 @@ fn the_pause_after_dialing_a_strangers_bait_does_not_outlast_the_address() {
     schedule.heard("bait", None);
     assert_eq!(start_all(&mut schedule), ["bait"], "any other device would dial it at once");
 }
+
+#[test]
+fn other_facts_go_soon_to_a_peer_that_was_refused_since_they_may_enroll_it() {
+    for (attempt, is_soon) in [(Attempt::Refused, true), (Attempt::Unreachable, false)] {
+        let (mut schedule, clock) = with_one_peer();
+        pauses(&mut schedule, &clock, &[attempt; 8]);
+        schedule.update(holdings(1, &[]));
+        assert_eq!(wait(&mut schedule) == Some(SHORTEST_PAUSE), is_soon);
+    }
+}

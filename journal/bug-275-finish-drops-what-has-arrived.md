@@ -1,0 +1,23 @@
+# Bug 275: the bindings' `finish` dropped revocations that had arrived
+
+**Found by:** an independent tester of the clients and connectors.
+
+## How it showed
+
+An app ran the documented loop over a slow radio, whose send failed. 13 revocations had been given to `receive`. After `finish` the app held 5, and said yes for the other 8. The report could also blame the honest peer, and a link that went gave no fault at all.
+
+## Cause
+
+The driver keeps the start of a frame until the rest comes. `finish` threw that away with the driver, and then gave the session the bytes that followed, which began in the middle of a frame.
+
+## Fix
+
+`Driver::into_session` hands the session what it has read. A cut meeting with no fault of its own has the link's, as in the daemon.
+
+## Test
+
+`finishing_in_the_middle_of_a_frame_…` and `a_link_that_goes_…` in the bindings' `meeting/tests.rs`. Both fail without the fix.
+
+## What it cost
+
+Nothing.
