@@ -3,6 +3,7 @@ import math
 from collections import Counter
 from itertools import accumulate
 
+from . import unread
 from .history import DAMAGE, Run
 from .items import State
 from .travel import runs_with_own_facts
@@ -110,7 +111,9 @@ def may_be_true(history, trust, event):
         return event["id"] not in history.views or event["id"] in catalog.revocations.get(event["key"], ())
     if event["event"] == "roster_conflict":
         bodies = map(catalog.body, filter(trust.holds, catalog.rosters.get(event["team"], ())))
-        return len({frozenset(body["members"]) for body in bodies if body["version"] == event["version"]}) > 1
+        read = [{frozenset(body["members"])} for body in bodies if body["version"] == event["version"]]
+        rosters = read + unread.listings(history, trust, event["team"], event["version"])
+        return len(rosters) > 1 and len(set().union(*rosters)) > 1
     return True
 
 

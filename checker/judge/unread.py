@@ -32,6 +32,15 @@ def revoked_keys(history, trust):
     return {call.args["key"] for call in calls if call.op == "revocations"}
 
 
+def listings(history, trust, team, version):
+    """The lists of members that the unread facts which `trust` holds may give for that roster. Each fact gives one at most."""
+    def lists(calls):
+        asked = (call.args for call in calls if call.op == "rosters")
+        return {frozenset(args["members"]) for args in asked if args["team"] == team and args.get("version") in (None, version)}
+
+    return [each for id, calls in origins(history).items() if trust.holds(id) and (each := lists(calls))]
+
+
 def may_be_dropped(history, id, is_revoked):
     """Whether an unread fact may be cut off. Of a revocation's two facts only the notice can, and its key must stay revoked."""
     catalog = history.catalog

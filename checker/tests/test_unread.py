@@ -2,7 +2,8 @@
 import unittest
 
 from ..judge.durability import DURABLE
-from .story import enrollment, page, revocation
+from ..judge.feeds import EVENTS
+from .story import enrollment, page, revocation, roster
 from .test_witnesses import violations
 from .witnesses import FIRST, Witnesses
 
@@ -49,6 +50,24 @@ class UnreadRevocation(Witnesses):
         self.start("t", *FIRST, "unread", label="afterwards")
 
 
+class UnreadRoster(Witnesses):
+    KIT = [*Witnesses.KIT, {**roster("rj", 1, "T"), "body": {"kind": "roster", "team": "j", "version": 1, "members": ["T"]}}]
+
+    def chapters(self):
+        return (self.conflict,)
+
+    def conflict(self):
+        """t is killed as it signs a roster that conflicts with one that is known, and nobody reads it back."""
+        self.start("t", *FIRST, "rj")
+        asked = {"team": "j", "version": 1, "members": [], **self.said("it asked for", {})}
+        self.note("request", n=-1, run=self.runs["t"], op="rosters", args=asked)
+        self.note("reply", n=-1, body=None)
+        held = ["rj", *self.said("it holds", ["unread"])]
+        self.start("t", *FIRST, *held)
+        self.call("t", "events", {"events": [{"event": "roster_conflict", "team": "j", "version": 1}]}, after=held[-1])
+        self.follow("t")
+
+
 class Unread(unittest.TestCase):
     NOTICE = "revocations", revocation("rs", "T", "S"), {"key": "S"}
 
@@ -71,3 +90,10 @@ class Unread(unittest.TestCase):
         for lies in {"the key": "S"}, {"facts afterwards": page(*FIRST)}:
             with self.subTest(lies=lies):
                 self.assertIn(DURABLE, violations(lies, UnreadRevocation))
+
+    def test_a_conflict_may_be_with_an_unread_roster_only_if_a_request_could_have_signed_that(self):
+        self.assertNotIn(EVENTS, violations({}, UnreadRoster))
+        others = ({"it asked for": other} for other in ({"team": "k"}, {"version": 2}, {"members": ["T"]}))
+        for lies in {"it holds": []}, *others:
+            with self.subTest(lies=lies):
+                self.assertIn(EVENTS, violations(lies, UnreadRoster))
