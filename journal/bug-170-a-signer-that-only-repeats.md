@@ -1,6 +1,6 @@
 # Bug 170: a snapshot does not say whose word its signer repeats
 
-**Open.** **Found by:** the fix of [bug 103](bug-103-one-word-counts-twice.md), by reading, and then shown.
+**Found by:** the fix of [bug 103](bug-103-one-word-counts-twice.md), by reading, and then shown.
 
 ## How it showed
 
@@ -12,8 +12,24 @@ An attestation has the signer's key and signature, and no `Hearsay`.
 
 ## Fix
 
-None was tried, for want of time. The attestations of snapshots and bundles would have to carry those keys. To sign none while a device repeats anyone would stop an admin that has met one peer from starting its team.
+**Whatever carries a device's word carries whose word that is.** An attestation now ends in the keys that its signer would name in a `Hearsay`, and the signature covers them, so a carrier cannot cut them off. The reader counts them as part of the signer's chain (`Attestation::sources`).
+A new key that starts from its sponsor's file, and a snapshot of the same machine, note no signer. They too repeat those keys now. The keys are read before the facts are, so a second word that comes meanwhile clears none.
 
 ## Test
 
-`comeback/hearsay.rs`: `a_snapshot_by_a_fresh_key_that_only_repeats_the_thief`, which is expected to fail.
+`comeback/hearsay.rs`: `a_snapshot_by_a_fresh_key_that_only_repeats_the_thief`, which showed it, and `a_carrier_cannot_take_those_keys_out_…`. With real processes, `GoBetween` in `test_one_word.py`: all four failed without the fix.
+
+## Tests that were changed
+
+| test | why | now |
+| --- | --- | --- |
+| the simulator's `provided_by` | Only the signer's chain could wait for a second word | Also the keys that the snapshot names as repeated |
+| `checker/judge/readiness.py`: `provided_by` | The same | Also the chains of those who had provisioned the signer |
+
+Neither they nor the fix have had an independent check.
+
+## What it cost
+
+- 32 bytes for each key, and none if the signer repeats nobody. `vouch_for_bundle` gives a `Vec<u8>`.
+- An earlier release takes the facts of a bundle that names keys, but does not catch up from it. A second signature for it would have let a carrier cut the keys off.
+- A device with no past also waits for a second word about those keys.

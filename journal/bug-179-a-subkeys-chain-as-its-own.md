@@ -22,7 +22,14 @@ If the first is a subkey's, the chain that it was opened with counts (`own_chain
 
 Nothing. An independent check only read the fix. The given chain is what a wiped device goes by too. A device that is opened with no chain still takes the subkey's.
 
-## What is left
+## A former sponsor
 
-A snapshot that lacks a device's enrollment, and has a live one of its key as a device or an admin, still makes that chain its own. That needs the key's consent to that sponsor (`nor_does_an_admin_that_once_had_the_key_…` is expected to fail).
-It is not forced. Always taking the given chain was not tried: a daemon saves its best chain, which a former sponsor can choose.
+A snapshot that lacked a device's enrollment, and had a live one of its key as a device or an admin, still made that chain its own. The device then said yes for that sponsor's thief.
+
+Now a device that has only a snapshot or a bundle in place of its past goes by the given chain, until its wait for a second word ends. `Device::credentials` keeps that chain meanwhile, while it is live, or a daemon would save the former sponsor's and start with it.
+Always to take the given chain would be worse: a daemon saves its best chain, which a former sponsor can choose.
+
+`nor_does_an_admin_that_once_had_the_key_…` showed it, and now also tries a higher role, the device's own root, and a restart with the saved credentials. It was not run on real daemons, and has had no independent check.
+The cost: a device that is promoted during that wait saves its new chain only afterwards.
+
+Once the wait has ended, the first chain counts again. So it does after a snapshot of the same machine, which begins no wait. That sponsor has a live enrollment of the key, by its consent, and is then believed after a boot like [any admin of its own](bug-17-coming-back.md#what-is-left).

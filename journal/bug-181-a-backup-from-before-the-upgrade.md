@@ -10,12 +10,27 @@ A tablet was backed up under `d65c0dc`, was upgraded, and heard that its admin i
 
 A [seal](bug-17-coming-back.md) shows that a folder is a copy, and an earlier release wrote none. So such a backup is treated like an image of the disk: every witness needs a second word but those on the device's own chain.
 
-## Why it is open
+## Fix
 
-The backup has the very bytes of a folder that is being upgraded. To doubt it is to doubt every upgraded device, and a fleet that upgrades together would then have no confirmed witness. The files' times might tell the two apart on some file systems. That was not tried.
+**A file that was born after it was last written is a copy** (`File::is_copy`). `cp -a` and `tar`, which the field guide uses, leave that sign.
+A store whose manifest has it has lost its past, and a second copy that has it remembers nothing. The store looks before it converts, and the next manifest that it writes records the loss, so no kill comes between.
 
-Take new backups after the upgrade, and keep `store.revocations/` through a restore.
+## What is still open
+
+A restore that sets new times, as `cp -r` does, one from hard links, and a file system without times of birth. Such a folder has the bytes of one that is being upgraded, and its times are like those of one that was provisioned just before.
+
+A rule that ignores the times must treat both alike. Take a team that is alone with its admin, and upgrades. Its tablets read the same bytes as the restored one, and the admin sends what her thief would. To refuse there is to refuse about every upgraded device's own chain. In a network with one coordinator no witness lies outside that chain, so every device would refuse everything until it is declared current.
+That is the twin of [an image](bug-17-coming-back.md#what-is-left). A rule that weighs how close the times lie to each other is not ruled out. It was not built, since each false alarm takes a witness from a fleet that is upgrading.
 
 ## Test
 
-`OldBackup` in `processes/test_two_faults.py` is expected to fail, and its control passes. It leaves the seals out of a backup, since the suite has no earlier release.
+`OldBackup` in `processes/test_two_faults.py`: four ways to restore failed without the fix, and `test_without_seals_and_with_new_times` is expected to fail. It leaves the seals out of a backup, since the suite has no earlier release.
+With a real `d65c0dc`, three ways to restore gave a yes before the fix and a refusal after it, also after a restart. `cp -r` still gave the yes, and a plain upgrade cost no answer.
+
+## Tests whose set-up was changed
+
+The recorder's `disk.copy` and the `conversion` drill copied stores that have no seal, so that they would pass for originals. They now set new times too. `RestoredAdminWithNoSeals` dates its manifest ahead, so that still nothing shows the copy. No assertion has changed. Neither this nor the fix has had an independent check.
+
+## What it cost
+
+A folder that was moved under an earlier release, and whose manifest has not been written since, must catch up again after the upgrade.

@@ -12,7 +12,7 @@ A fresh key takes over what its first witness repeats, and then that witness's c
 
 ## Fix
 
-The list is cut to 18 before duplicates are dropped (`Agreement::sources_that_fit`). The witness's chain comes last, and so always stays.
+The list is cut to 18 before duplicates are dropped (now `Hearsay::that_fit`, which drops none). The witness's chain comes last, and so always stays.
 
 ## Test
 
@@ -24,7 +24,7 @@ Nothing.
 
 ## What is left
 
-By reading: a thief can still fill the list, so that its key drops out at a further fresh key whose first witness is that one. That is the limit of 18 keys in bug 103.
+By reading: a thief can still fill the list, so that its key drops out at a further fresh key whose first witness is that one. That is [bug 221](bug-221-a-thief-drops-out-further-on.md).
 
 ## The independent check
 

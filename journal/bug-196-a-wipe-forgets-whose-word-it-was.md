@@ -1,6 +1,6 @@
 # Bug 196: a wipe forgets whose word a fresh key repeats
 
-**Open.** **Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md), with real processes. That fix did not cause it.
+**Found by:** an independent check of the fix of [bug 103](bug-103-one-word-counts-twice.md), with real processes. That fix did not cause it.
 
 ## How it showed
 
@@ -10,11 +10,19 @@ A fresh key met only a thief. It lost its store but not the second copy, and too
 
 With a whole second copy a device is taken to have forgotten nothing, so the signer is not noted. But the keys that it repeated were kept only beside the store.
 
+The same happened to a fresh key that was wiped before it had heard anyone: its empty second copy was whole.
+
 ## Fix
 
-None was tried, for want of time. The second copy's seal would have to keep those keys, and give them back after a wipe.
+As for [bug 170](bug-170-a-signer-that-only-repeats.md): the second copy speaks for a lost store, so its seal says whose word it holds. It has the repeated keys, and whether the device has never caught up. In that case the next witness or signer is still the first (`Ledger::has_heard_nobody`).
+The same seal says that the copy remembers, so the one cannot be lost without the other. It says "has heard nobody" until the keys are written, so a kill between the two costs only a meeting.
+
 To note the signer for every such device would be simpler, but a snapshot alone would then no longer bring a fleet back (`WholeSecondCopy`).
 
 ## Test
 
-`processes/test_one_word.py`: the two `test_a_fresh_key_that_was_wiped_and_took_…`, which are expected to fail, and their control.
+`processes/test_one_word.py`: the three `test_a_fresh_key_that_was_wiped_…` that take a snapshot or a bundle failed without the fix. It has had no independent check.
+
+## What it cost
+
+A field in the seal. The second copy's is renewed when the keys change, and at the first catching up.

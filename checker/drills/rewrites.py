@@ -51,7 +51,7 @@ class Rewrite:
 
     def copy_template(self):
         shutil.rmtree(self.folder, ignore_errors=True)
-        shutil.copytree(self.template, self.folder)
+        shutil.copytree(self.template, self.folder, copy_function=shutil.copy)  # files that keep their times would show the copy
         if not self.starts_old:  # the earlier release has no seals, and so does not take the copy for a backup
             command(self.options.program, self.folder, "declare-current", "--yes")
         os.sync()

@@ -107,9 +107,19 @@ def doubted(history, run, peers, may_repeat=False):
 
 def provided_by(history, run):
     """The keys on the chains of the devices from whose snapshots it was provisioned. Those are no word about themselves."""
-    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] < run.start)
-    signers = (item["source"] for item in events if item["event"] == "provisioned")  # None for the founder
-    return {key for signer in signers for key in (lineage(history.catalog, history.keys[signer]) if signer else history.catalog.roots)}
+    return signers_before(history, run.device, run.start)
+
+
+def signers_before(history, device, time):
+    """A signer that was provisioned itself may only repeat its own snapshot's."""
+    keys = set()
+    for item in history.timelines[device]:
+        if not isinstance(item, Run) and item["t"] < time and item["event"] == "provisioned":
+            if signer := item["source"]:  # None for the founder
+                keys |= signers_before(history, signer, item["t"]).union(lineage(history.catalog, history.keys[signer]))
+            else:
+                keys.update(history.catalog.roots)
+    return keys
 
 
 def sources(history, peer):

@@ -29,7 +29,7 @@ def remove(folder):
 def copy(source, folder, config=None):
     aside = folder.with_name(folder.name + ".new")
     shutil.rmtree(aside, ignore_errors=True)
-    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock"))
+    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock"), copy_function=shutil.copy)  # files that keep their times would show a kit to be a copy
     if config:
         (aside / "config.toml").write_text(config)
     for path in [*aside.rglob("*"), aside]:

@@ -3,7 +3,7 @@ use std::borrow::Borrow;
 use meetsync::fact::{Fact, Key, Scope};
 use meetsync::{Device, Error};
 
-use crate::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash, StoreCheckpoint, vouching};
+use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
     Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverProgress, Inspector,
     Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, explain, export, listing, preview, rescue,
@@ -102,7 +102,7 @@ pub trait DeviceExt: Borrow<Device> {
         &self,
         start: &BundleStart,
         contents: &ContentsHash,
-    ) -> Result<Option<[u8; ATTESTATION_BYTES]>, Error> {
+    ) -> Result<Option<Vec<u8>>, Error> {
         vouching::vouch_for_bundle(self.borrow(), start, contents)
     }
 
@@ -112,7 +112,7 @@ pub trait DeviceExt: Borrow<Device> {
         &self,
         start: &BundleStart,
         contents: &ContentsHash,
-        attestation: &[u8; ATTESTATION_BYTES],
+        attestation: &[u8],
     ) -> Result<bool, Error> {
         vouching::catch_up_from_bundle(self.borrow(), start, contents, attestation)
     }

@@ -16,13 +16,16 @@ pub struct SnapshotInfo {
     pub charter: Fact,
     /// The device that signed that the snapshot holds all that it had, if any did.
     pub vouched_by: Option<Key>,
+    /// The keys whose word that device only repeated.
+    pub repeats: Vec<Key>,
 }
 
 impl SnapshotInfo {
     /// Reads it from a snapshot's files, without reading the facts.
     pub fn read(snapshot: Arc<dyn Disk>) -> Result<Self, Error> {
         let snapshot = Snapshot::open(snapshot)?;
-        let vouched_by = Attestation::of(&snapshot)?.map(|attestation| attestation.signer);
-        Ok(Self { charter: snapshot.charter().clone(), vouched_by })
+        let (vouched_by, repeats) =
+            Attestation::of(&snapshot)?.map(|it| (it.signer, it.repeats.to_vec())).unzip();
+        Ok(Self { charter: snapshot.charter().clone(), vouched_by, repeats: repeats.unwrap_or_default() })
     }
 }

@@ -1,6 +1,6 @@
 //! Vouching for a whole bundle, and catching up from one.
 
-use meetsync_admin::bundle::{ATTESTATION_BYTES, BundleStart, ContentsHash};
+use meetsync_admin::bundle::{BundleStart, ContentsHash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -33,10 +33,10 @@ pub struct Vouched {
     pub voucher: Option<VoucherBytes>,
 }
 
-/// A key and its signature, in hex.
+/// A key, its signature, and the keys whose word it only repeats, in hex.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[schema(value_type = String)]
-pub struct VoucherBytes(#[serde(with = "hex")] pub [u8; ATTESTATION_BYTES]);
+pub struct VoucherBytes(#[serde(with = "hex")] pub Vec<u8>);
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CaughtUp {

@@ -1,6 +1,7 @@
 """A device moves: killed at each `fsync` in turn, which needs strace; after a restore; and under a passphrase."""
 
 import itertools
+import os
 import shutil
 import subprocess
 import unittest
@@ -138,6 +139,8 @@ class RestoredAdminWithNoSeals(RestoredAdmin):
         super().setUp()
         for seal in list((self.home / "backup").rglob("seal")):
             seal.unlink()
+        # Otherwise the restored file would be born after its last write.
+        os.utime(self.home / "backup/store/manifest", (2**32, 2**32))
 
     @known_issue(28, "her team is cut off")
     def test_nor_does_her_second_peer(self):

@@ -5,7 +5,6 @@ import unittest
 import zlib
 from pathlib import Path
 
-from known_issues import known_issue
 from test_comeback import Fleet
 
 
@@ -48,6 +47,35 @@ def after_a_wipe(hears_thief):
         hears_thief(fleet, name)
 
     return hear_twice
+
+
+def after_a_wipe_on_its_first_day(hears_thief):
+    """It loses its store before it has heard anyone, and keeps a second copy that is whole and empty."""
+
+    def hear(fleet, name):
+        fleet.ok(name, "status")
+        fleet.shell(f"rm -r {name}/store")
+        hears_thief(fleet, name)
+
+    return hear
+
+
+def from_a_go_between(save, load, *options, is_its_sponsor=False):
+    """It starts from a file that another fresh key wrote, which has met only the thief."""
+
+    def hear(fleet, name):
+        request = fleet.ok("between", "join", fleet.ok("root", "invite")["invitation"])["request"]
+        fleet.ok("between", "accept", fleet.ok("root", "enroll", request, "--role", "admin", "--scope", "north", "--even-if-stale", "--yes")["welcome"])
+        by_meeting(fleet, "between")
+        if is_its_sponsor:
+            fleet.shell(f"rm -r {name}")
+            request = fleet.ok(name, "join", fleet.ok("between", "invite")["invitation"])["request"]
+            fleet.ok(name, "accept", fleet.ok("between", "enroll", request, "--even-if-stale", "--yes")["welcome"])
+        fleet.ok("between", save, stick := f"{fleet.scratch.name}/stick")
+        fleet.ok(name, load, stick, *options)
+        fleet.serve(name)
+
+    return hear
 
 
 def story(relay_is_fresh, hears_thief):
@@ -97,13 +125,31 @@ class OneThiefsWord(unittest.TestCase):
     def test_control_a_fresh_key_that_was_wiped_and_met_the_thief_again(self):
         self.assertEqual(story(True, after_a_wipe(by_meeting)), "stale")
 
-    @known_issue(196, "'trusted' == 'trusted'")
     def test_a_fresh_key_that_was_wiped_and_took_the_thiefs_snapshot(self):
         self.assertNotEqual(story(True, after_a_wipe(by_snapshot)), "trusted")
 
-    @known_issue(196, "'trusted' == 'trusted'")
     def test_a_fresh_key_that_was_wiped_and_took_the_thiefs_bundle(self):
         self.assertNotEqual(story(True, after_a_wipe(by_bundle)), "trusted")
+
+    def test_a_fresh_key_that_was_wiped_before_it_heard_anyone(self):
+        for how in by_snapshot, by_bundle:
+            self.assertEqual(story(True, after_a_wipe_on_its_first_day(how)), "stale")
+
+
+class GoBetween(unittest.TestCase):
+    def test_its_snapshot(self):
+        for is_fresh in True, False:
+            self.assertEqual(story(is_fresh, from_a_go_between("snapshot", "provision")), "stale")
+
+    def test_its_bundle(self):
+        for is_fresh in True, False:
+            self.assertEqual(story(is_fresh, from_a_go_between("export", "import")), "stale")
+
+    def test_its_snapshot_on_the_same_machine(self):
+        self.assertEqual(story(True, from_a_go_between("snapshot", "provision", "--same-machine")), "stale")
+
+    def test_its_snapshot_for_a_key_that_it_has_enrolled(self):
+        self.assertEqual(story(True, from_a_go_between("snapshot", "provision", is_its_sponsor=True)), "stale")
 
 
 class WholeSecondCopy(unittest.TestCase):
@@ -144,7 +190,7 @@ class MetAgain(unittest.TestCase):
         self.assertEqual(met_again("rm -r driver/store driver/store.revocations"), "trusted")
 
 
-def crowded(further_keys):
+def crowded(further_keys, further_relays=()):
     """The thief's puppet is a fresh key's first witness, and says that it repeats the thief and then `further_keys`."""
     with Fleet("depot") as fleet:
         for name, sponsor, role in ("thief", "root", "admin"), ("puppet", "thief", "device"):
@@ -155,6 +201,8 @@ def crowded(further_keys):
         fleet.ok("root", "revoke", fleet.key("thief"), "--yes")
         fleet.meet("depot", "root")
         fleet.enroll("new")
+        for name in further_relays:
+            fleet.enroll(name)
         fleet.stop("root")
         keys = [bytes.fromhex(fleet.key("thief")), *(os.urandom(32) for _ in range(further_keys))]
         note = bytes([len(keys)]) + b"".join(bytes([len(key)]) + key for key in keys) + bytes(1)
@@ -163,9 +211,14 @@ def crowded(further_keys):
         fleet.serve("new")
         fleet.meet("puppet", "new")
         assert keys[-1] in Path(fleet.scratch.name, "new/store/sources").read_bytes()
+        last = "new"
+        for name in further_relays:
+            fleet.serve(name)
+            fleet.meet(last, name)
+            last = name
         fleet.serve("depot")
         fleet.meet("thief", "depot")
-        fleet.meet("new", "depot")
+        fleet.meet(last, "depot")
         return fleet.check("depot", "thief")
 
 
@@ -175,6 +228,9 @@ class Crowded(unittest.TestCase):
 
     def test_the_thief_does_not_push_its_own_key_out(self):
         self.assertEqual(crowded(17), "stale")
+
+    def test_nor_some_fresh_keys_further_on(self):
+        self.assertEqual(crowded(14, ["second", "third"]), "stale")
 
 
 def from_an_old_stick(*peers):

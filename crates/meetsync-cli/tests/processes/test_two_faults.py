@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import subprocess
+import time
 import unittest
 
 from known_issues import known_issue
@@ -86,7 +88,7 @@ class KnownKey(ProcessTest):
 
 
 class OldBackup(ProcessTest):
-    def assert_its_stolen_admin_stays_out(self, has_seals):
+    def assert_its_stolen_admin_stays_out(self, has_seals, restore="rm -r tablet && cp -a backup tablet"):
         root = self.founder().serve()
         admin, _ = root.sponsor("admin", "--role", "admin"), root.sponsor("other")
         admin.meet(root)
@@ -94,18 +96,34 @@ class OldBackup(ProcessTest):
         for device in admin, tablet:
             device.meet(root)
         left_out = None if has_seals else shutil.ignore_patterns("seal")
+        time.sleep(0.02)  # a birth is dated only to the kernel's tick
         shutil.copytree(tablet.dir, self.home / "backup", ignore=left_out)
+        # The upgrade writes both anew.
+        for path in tablet.dir / "store/manifest", *tablet.dir.glob("store.revocations/revocations-*"):
+            shutil.copy(path, self.home / "anew")
+            (self.home / "anew").rename(path)
         root.ok("revoke", admin.key, "--yes")
         tablet.run("meet", root.address)
         self.assertEqual(tablet.standing(admin.key), "revoked")
-        shutil.rmtree(tablet.dir)
-        shutil.copytree(self.home / "backup", tablet.dir)
+        subprocess.run(restore, shell=True, check=True, cwd=self.home)
         tablet.serve().meet(admin.serve())
         self.assertNotEqual(tablet.run("check", admin.key).returncode, YES, "the thief is trusted")
 
-    @known_issue(181, "the thief is trusted")
     def test_without_seals_as_from_an_earlier_release(self):
         self.assert_its_stolen_admin_stays_out(has_seals=False)
+
+    def test_without_seals_and_moved_back(self):
+        self.assert_its_stolen_admin_stays_out(False, "rm -r tablet && mv backup tablet")
+
+    def test_without_seals_and_unpacked(self):
+        self.assert_its_stolen_admin_stays_out(False, "rm -r tablet/* && tar -C backup -cf - . | tar -C tablet -xf -")
+
+    def test_without_seals_and_written_over_files_whose_seals_stay(self):
+        self.assert_its_stolen_admin_stays_out(False, "cp -a backup/. tablet/")
+
+    @known_issue(181, "the thief is trusted")
+    def test_without_seals_and_with_new_times(self):
+        self.assert_its_stolen_admin_stays_out(False, "rm -r tablet && cp -r backup tablet")
 
     def test_control_with_them(self):
         self.assert_its_stolen_admin_stays_out(has_seals=True)

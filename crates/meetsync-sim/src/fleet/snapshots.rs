@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::{Platform, Provenance, provision};
+use meetsync_admin::SnapshotInfo;
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::DiskFault;
 
@@ -22,8 +23,12 @@ impl Fleet {
             Some(Err(error)) => return source.excuse(fault_count, &error),
             None => return Ok(()),
         }
+        // What the signer says that it only repeats, as a peer does in a meeting.
+        let repeated =
+            SnapshotInfo::read(Arc::new(snapshot.clone())).map(|it| it.repeats).unwrap_or_default();
         let (mut promised, is_corrupted) = (source.observer.clone(), source.is_corrupted);
-        let signers = promised.model.member_chains(source.member.key()).flatten().collect::<Vec<_>>();
+        let mut signers = promised.model.member_chains(source.member.key()).flatten().collect::<Vec<_>>();
+        signers.extend(repeated);
         let provenance = *pick(&mut self.rng, &[Provenance::ThisMachine, Provenance::Outside]);
         let target = &mut self.nodes[target];
         target.wipe();

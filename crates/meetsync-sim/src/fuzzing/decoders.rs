@@ -73,7 +73,10 @@ pub fn bundle(input: &[u8]) {
 pub fn bundle_seeds() -> Vec<Vec<u8>> {
     let mut writer = bundle::Writer::new(Vec::new()).expect("memory takes any write");
     FIXTURE.held[..4].chunks(2).try_for_each(|part| writer.part(part)).expect("they are small");
-    vec![writer.finish_with(&[7; _]).expect("memory takes any write"), file::encode(&FIXTURE.held[..2])]
+    vec![
+        writer.finish_with(&[7; bundle::ATTESTATION_BYTES]).expect("memory takes any write"),
+        file::encode(&FIXTURE.held[..2]),
+    ]
 }
 
 pub fn message(input: &[u8]) {

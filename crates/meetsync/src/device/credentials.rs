@@ -41,7 +41,7 @@ impl Device {
     /// them over in private, or as a [`Welcome`](crate::ticket::Welcome).
     ///
     /// A device that has lost its past keeps its own chain under the root that it was opened with, until it is confirmed,
-    /// and by more than the new root's snapshot or bundle.
+    /// and by more than the new root's snapshot or bundle. While it has only those, it keeps all of that chain if it is live.
     pub fn credentials(&self, key: &Key) -> Result<Credentials, Error> {
         let is_due = *key == self.key() || self.is_due_secret(key)?;
         let members_secret = self.members_secret().filter(|_| is_due).cloned();
@@ -50,7 +50,13 @@ impl Device {
         // The next start takes these for the device's own, and would then no longer doubt their root.
         let may_be_thiefs = (!self.store().is_confirmed() && !self.store().is_made_with(key))
             || root(&chain).is_some_and(|root| self.0.ledger.provided_by().contains(&root));
-        if *key == self.key() && may_be_thiefs && !given.is_empty() && root(given) != root(&chain) {
+        // A snapshot may have brought a former sponsor's chain, under any root.
+        let is_kept = !self.0.ledger.provided_by().is_empty()
+            && self.trust()?.is_live(&given.iter().map(Fact::author).collect::<Vec<_>>())?;
+        if *key == self.key()
+            && !given.is_empty()
+            && (is_kept || (may_be_thiefs && root(given) != root(&chain)))
+        {
             chain = given.to_vec();
         }
         Ok(Credentials { charter: self.charter().clone(), chain, members_secret })

@@ -87,18 +87,19 @@ fn fill(
         && has_read_spare
         && attestation.holds_for(&as_given, &ledger, &trust)?
     {
-        let chain_of = |key| Ok::<_, Error>(trust.member_grant(key)?.map(|grant| grant.subtree()));
-        match &fresh_key {
-            Some(key) if chain_of(key)?.is_some_and(|own| own.contains(&attestation.signer)) => {
+        let own = fresh_key.map(|key| trust.member_grant(&key)).transpose()?.flatten();
+        match fresh_key {
+            Some(_) if own.is_some_and(|own| own.subtree().contains(&attestation.signer)) => {
+                ledger.set_repeats(attestation.repeats.clone())?;
                 ledger.mark_vouched_for()
             }
-            Some(_) => ledger.set_repeats(attestation.keys_above_signer(&trust)?)?,
+            Some(_) => ledger.set_repeats(attestation.sources(&trust)?)?,
             None if provenance == Provenance::Outside => {
-                ledger.set_provided_by(attestation.keys_above_signer(&trust)?)?
+                ledger.set_provided_by(attestation.sources(&trust)?)?
             }
-            None => {}
+            None => ledger.set_repeats(attestation.repeats.clone())?,
         }
-        ledger.store().mark_caught_up(trust.view())?;
+        ledger.mark_caught_up(trust.view(), None)?;
     }
     Ok(snapshot.charter().clone())
 }

@@ -32,7 +32,7 @@ impl Device {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
-        self.store().mark_caught_up(trust.view())?;
+        self.0.ledger.mark_caught_up(trust.view(), None)?;
         self.0.ledger.set_repeats(Subtree::default())?;
         self.0.ledger.set_provided_by(Subtree::default())?;
         self.0.ledger.mark_vouched_for();
@@ -62,7 +62,7 @@ impl Device {
             return Ok(());
         }
         let is_new = self.store().is_made_with(&self.key());
-        self.note_repeated(trust, agreement, is_new && !self.store().is_caught_up())?;
+        self.note_repeated(trust, agreement, self.0.ledger.has_heard_nobody())?;
         if self.store().is_confirmed() {
             return Ok(());
         }
@@ -84,16 +84,14 @@ impl Device {
         }
         // Nothing looks for overdue pending facts again once the device has caught up.
         self.0.ledger.release_overdue()?;
-        Ok(self
-            .store()
-            .mark_caught_up_doubting(trust.view(), Some(doubted).filter(|keys| !keys.is_empty()))?)
+        Ok(self.0.ledger.mark_caught_up(trust.view(), Some(doubted).filter(|keys| !keys.is_empty()))?)
     }
 
     /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses
     /// have had in common, for the peers that have lost their past. Only what the first repeats counts too, or a fleet
     /// that starts from one snapshot would repeat its signer for good.
     fn note_repeated(&self, trust: &Trust, agreement: &Agreement, is_first: bool) -> Result<(), Error> {
-        let so_far = if is_first { agreement.sources_that_fit() } else { self.0.ledger.repeats() };
+        let so_far = if is_first { Hearsay::that_fit(agreement.sources()) } else { self.0.ledger.repeats() };
         // A peer that has lost its past would get its own word back as the second that it waits for.
         let has_past = agreement.hearsay.as_ref().is_none_or(|hearsay| hearsay.past == Past::Whole);
         if !so_far.is_empty() && (is_first || has_past) {
@@ -180,13 +178,14 @@ impl Device {
     }
 
     /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling
-    /// this key again in a higher role. If a snapshot has brought a subkey's chain first, it is the one that was given.
+    /// this key again in a higher role. A snapshot may have brought a former sponsor's first. So it is the one that was
+    /// given until the snapshot has had a second word, and for good if the first is a subkey's.
     fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
         let (view, given) = (trust.view(), self.given_chain());
         let is_subkeys =
             view.first_enrollment(&self.key())?.is_some_and(|link| link.enrollment().role == Role::Subkey);
         let first = match given.first() {
-            Some(top) if is_subkeys => {
+            Some(top) if is_subkeys || !self.0.ledger.provided_by().is_empty() => {
                 Some([top.author()].into_iter().chain(given.iter().filter_map(Fact::subject)).collect())
             }
             _ => view.first_subtree(&self.key())?,
@@ -209,13 +208,6 @@ impl Agreement {
     pub(super) fn sources(&self) -> impl Iterator<Item = &Key> {
         let repeated = self.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
         repeated.flat_map(|hearsay| hearsay.keys.iter()).chain(self.witness.iter())
-    }
-
-    /// As many of them as one [`Hearsay`] holds. They are cut before duplicates go, or a thief could push its own
-    /// chain out, by naming that first and then keys of its own making.
-    fn sources_that_fit(&self) -> Subtree {
-        let too_many = self.sources().count().saturating_sub(Hearsay::MAX_KEYS);
-        self.sources().skip(too_many).copied().unique().collect()
     }
 }
 

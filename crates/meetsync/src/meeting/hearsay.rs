@@ -1,9 +1,11 @@
 //! A device tells its peer of the keys for which it has only their own branch's word, so that passing that word on
 //! does not make a second word of it.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Host;
+use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
 use crate::store::Subtree;
 
@@ -37,6 +39,12 @@ pub enum Past {
 impl Hearsay {
     pub(crate) const MAX_KEYS: usize = MAX_KEYS;
 
+    /// The last of `keys`, as many as one message holds. Duplicates stay, or a thief could move its own key to where
+    /// it is cut off, by naming that first and then keys of its own making.
+    pub(crate) fn that_fit<'a>(keys: impl Iterator<Item = &'a Key>) -> Subtree {
+        keys.tail(MAX_KEYS).copied().collect()
+    }
+
     /// `None` if this device has not caught up, or has had a second word on every key.
     pub(super) fn of(host: &Host) -> Option<Self> {
         // In this order, since the signer is noted before the store catches up.
@@ -48,7 +56,7 @@ impl Hearsay {
             (true, Some(keys)) if host.ledger.remembers_revocations() => (Past::Revocations, keys),
             (true, Some(keys)) => (Past::Lost, keys),
         };
-        let keys: Subtree = keys[keys.len().saturating_sub(MAX_KEYS)..].iter().copied().collect();
+        let keys = Self::that_fit(keys.iter());
         (!keys.is_empty()).then_some(Self { past, keys })
     }
 

@@ -38,6 +38,11 @@ impl Store {
             Err(StoreError::Damaged(what)) => empty.in_place_of_lost(what),
             Err(error) => return Err(error),
         };
+        // A backup from an earlier release has no seal to show this. The sign lasts until the manifest is next written.
+        if files::is_copy(&*disk, MANIFEST) {
+            tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
+            manifest.forget_past();
+        }
         let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
         let last_table = in_use.into_iter().flatten().max();
         let no_log = Log::open(&*disk, &[], network, health.clone())?;

@@ -114,6 +114,11 @@ impl CopyFile {
         Ok(batch_before(&*file, self.size)?.map(|(_, checkpoint)| checkpoint).filter(is_durable))
     }
 
+    /// Whether the file's times show that it was put back, as from a backup that has no seal.
+    pub fn was_put_back(&self) -> bool {
+        files::is_copy(&*self.disk, &self.name)
+    }
+
     /// Reads the whole file, and returns whether it is as it was written.
     pub fn is_intact(&self) -> Result<bool> {
         let Some(file) = unless_damaged(files::open(&*self.disk, &self.name))? else { return Ok(false) };

@@ -93,6 +93,9 @@ fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static st
         ),
 
         Outcome::Cut => Some("What crossed is kept. Meet again to go on from there."),
+        Outcome::Complete if report.reason.is_some() => {
+            Some("The facts crossed. Free some space or repair the disk, and meet again.")
+        }
         Outcome::Complete | Outcome::Partial if !report.witnessed => Some(
             "The facts crossed, but the meeting does not count for this device's answers: the peer had not caught up, \
              or was not confirmed. If `meetsync status` on the peer says that it is now, meet it once more. If not, \

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Platform, Provenance, provision, provision_fresh_key};
-use meetsync_testkit::network::settings;
+use meetsync_admin::DeviceExt;
+use meetsync_admin::bundle::ATTESTATION_BYTES;
+use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{Member, Network};
 
-use super::support::{assert_no_yes, meet, meet_thief};
+use super::support::{assert_no_yes, from_an_image, meet, meet_thief};
 
 #[test]
 fn a_fresh_key_that_repeats_what_the_thief_told_it() {
@@ -117,7 +119,6 @@ fn two_fresh_keys_from_the_thiefs_snapshot_that_have_met() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 170.
 fn a_snapshot_by_a_fresh_key_that_only_repeats_the_thief() {
     let net = Network::new();
     let stolen = &net.teams[2][5];
@@ -126,4 +127,31 @@ fn a_snapshot_by_a_fresh_key_that_only_repeats_the_thief() {
     let wiped = from_snapshot(&net, &new, &net.teams[10][4], false);
     meet(&net, &wiped, &from_snapshot(&net, &new, &net.teams[13][4], true));
     assert_no_yes(&wiped, stolen);
+}
+
+#[test]
+fn a_carrier_cannot_take_those_keys_out_of_an_attestation() {
+    let net = Network::new();
+    let new = Device::join(net.platform(), net.teams[21][4].identity(), settings()).unwrap();
+    meet_thief(&net, &new, &net.teams[2][5], &[]);
+    let whole = new.vouch_for_bundle(&new.start_bundle().unwrap(), &[0; 32]).unwrap().unwrap();
+    let reader = net.new_device(&net.teams[10][4]);
+    give(&reader, &net.enrollments());
+    let counts =
+        |bytes| reader.catch_up_from_bundle(&reader.start_bundle().unwrap(), &[0; 32], bytes).unwrap();
+    assert!(!counts(&whole[..ATTESTATION_BYTES]) && !counts(&whole[..whole.len() - 32]));
+    assert!(counts(&whole));
+}
+
+/// The fresh key has the device's own word by their second meeting, so reading its `Hearsay` would only put this off.
+#[test]
+#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.
+fn a_device_from_an_image_and_a_fresh_key_that_met_the_thief() {
+    let net = Network::new();
+    let stolen = &net.teams[2][5];
+    let restored = from_an_image(&net, &net.teams[10][4], &net.revoke(&net.teams[2][0], stolen));
+    let new = Device::join(net.platform(), net.teams[21][4].identity(), settings()).unwrap();
+    [&new, &restored].into_iter().for_each(|device| meet_thief(&net, device, stolen, &[]));
+    (0..2).for_each(|_| meet(&net, &restored, &new));
+    assert_no_yes(&restored, stolen);
 }

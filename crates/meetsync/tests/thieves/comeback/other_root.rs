@@ -5,6 +5,7 @@ use std::sync::Arc;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Identity, Platform, Provenance, provision};
+use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{give, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 
@@ -114,17 +115,27 @@ fn a_phone_that_once_had_the_key_as_its_subkey_does_not_vouch_for_itself() {
 }
 
 #[test]
-#[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 179.
 fn nor_does_an_admin_that_once_had_the_key_as_its_device() {
+    let [own_root, other_root, _] = roots();
+    for (root, role) in itertools::iproduct!([own_root, other_root], [Role::Device, Role::Admin]) {
+        assert_no_yes_for_a_former_sponsor(root.enroll("former", Role::Admin, "north"), role);
+    }
+}
+
+fn assert_no_yes_for_a_former_sponsor(former: Member, role: Role) {
     let story = Story::new(false);
-    let former = story.other_root.enroll("former", Role::Admin, "north");
-    let as_device = former.enroll("tablet", Role::Device, "north").chain;
+    let as_device = former.enroll("tablet", role, "north").chain;
     let (snapshot, platform) = (Arc::new(MemoryDisk::default()), story.net.platform());
     story.witness(&roots()[2], &as_device).snapshot(&*snapshot).unwrap();
     provision(&platform, snapshot, Provenance::Outside, &settings(), &mut |_, _| {}).unwrap();
-    let device = Device::open(platform, story.tablet.identity(), settings()).unwrap();
-    meet(&story.net, &device, &story.witness(&former, &[]));
-    assert_no_yes(&device, &former);
+    // A daemon saves its credentials, and starts with those.
+    let mut identity = story.tablet.identity();
+    for _ in 0..2 {
+        let device = Device::open(platform.clone(), identity.clone(), settings()).unwrap();
+        meet(&story.net, &device, &story.witness(&former, &[]));
+        assert_no_yes(&device, &former);
+        identity.chain = device.credentials(&story.tablet.key()).unwrap().chain;
+    }
 }
 
 /// Its twin is a wiped tablet of that root, which never got a welcome.
@@ -154,6 +165,30 @@ fn and_so_does_one_from_an_image() {
     let restored = Device::open(platform, story.tablet.identity(), settings()).unwrap();
     meet(&story.net, &restored, &story.witness(&story.other_root, &story.news));
     assert_no_yes(&restored, &story.other_root);
+}
+
+/// The twin of the first: the device holds only the key and the charter, and is sent the same facts.
+#[test]
+fn a_wiped_tablet_with_no_chain_comes_back_while_the_other_roots_lie_in_safes() {
+    let story = Story::new(false);
+    let tablet = story.other_root.enroll("tablet", Role::Device, "north");
+    let identity = Identity { chain: Vec::new(), ..tablet.identity() };
+    let wiped = Device::open(story.net.platform(), identity, settings()).unwrap();
+    meet(&story.net, &wiped, &story.witness(&story.other_root, &tablet.chain));
+    assert!(wiped.is_trusted(&story.other_root.key()).unwrap());
+}
+
+/// The twin of the second: the same disk and the same facts, but nothing was put back, and the root is honest.
+#[test]
+fn a_tablet_that_was_off_during_a_handover_to_another_root_answers() {
+    let story = Story::new(false);
+    let disk = Arc::<FaultyDisk>::default();
+    let platform = Platform { disk: disk.clone(), second_disk: None, ..story.net.platform() };
+    drop(open_caught_up(platform.clone(), &roots()[0], story.tablet.identity(), settings()));
+    disk.recover_from(DiskFault::PowerLoss);
+    let booted = Device::open(platform, story.tablet.identity(), settings()).unwrap();
+    meet(&story.net, &booted, &story.witness(&story.other_root, &story.news));
+    assert!(booted.is_trusted(&story.other_root.key()).unwrap());
 }
 
 /// The witness only repeats the signer by then, but its earlier word was its own.

@@ -158,3 +158,19 @@ fn a_restore_over_a_notice_with_a_wrong_via_is_noticed() {
     home.copy("backup", "home");
     assert!(!is_confirmed(&home.start()), "a witness again, without the revocation");
 }
+
+#[test]
+fn a_fresh_key_that_cannot_note_its_first_witness_says_why_the_meeting_did_not_count() {
+    let net = Network::new();
+    let (home, witness) = (Home::of(&net, &net.teams[0][4]), net.device(&net.teams[21][4], &[]));
+    let new = home.join();
+    home.faults.lock().no_room_for = Some("sources");
+    let report = &net.meet(&new, &witness, 30.0).reports[0];
+    assert!(
+        !is_confirmed(&new) && report.reason.as_ref().is_some_and(|it| it.contains("full")),
+        "{report:?}"
+    );
+    home.heal();
+    net.meet(&new, &witness, 30.0);
+    assert!(is_confirmed(&new));
+}

@@ -56,6 +56,10 @@ impl<'a> Home<'a> {
         device
     }
 
+    pub fn join(&self) -> Device {
+        Device::join(self.platform("home"), self.member.identity(), self.settings.clone()).unwrap()
+    }
+
     pub fn start(&self) -> Device {
         self.start_in("home")
     }
