@@ -50,7 +50,7 @@ An independent check read these: [see below](#the-independent-check-of-a-b-and-d
 
 - Two fresh keys from the thief's snapshot that have met are a second word. Their twin is a fleet that starts from one stick, which could otherwise never confirm a wiped device (`two_fresh_keys_from_the_thiefs_snapshot_that_have_met`).
 - A device that has only booted does not read `Hearsay`. Its twin is a team that has heard everything from one visitor, and would refuse after each boot.
-- A snapshot of the same machine does not note its signer, and a message has room for 18 keys.
+- A message has room for 18 keys. A snapshot of the same machine noted no signer, until [bug 224](bug-224-a-snapshot-of-the-same-machine.md).
 - [Bug 170](bug-170-a-signer-that-only-repeats.md) was left, and has been fixed since.
 
 ## The independent check of c

@@ -28,7 +28,7 @@ It is made anew at each start and before each commit with a revocation, so every
 - A device in doubt keeps the one device fresh that has caught it up, if that one is confirmed and waits for no second word.
 
 **A snapshot or a bundle is one word too.** A device with no past that takes one keeps the signer's chain in its seal, and those keys are not exempt as its own chain. Its own key and root still are.
-That does not apply to a fresh key, to a snapshot of the same machine, or if the old store or the second copy was whole. The bindings say that a key is fresh by `provision(fresh_key=…)`.
+That does not apply to a fresh key, or if the old store or the second copy was whole. The bindings say that a key is fresh by `provision(fresh_key=…)`.
 
 `declare-current` is the operator's word that nothing was forgotten. It is the way out where no witness would do. After a wipe or a restore that word may be false, so there the refusal names a snapshot.
 

@@ -13,7 +13,7 @@ An attestation has the signer's key and signature, and no `Hearsay`.
 ## Fix
 
 **Whatever carries a device's word carries whose word that is.** An attestation now ends in the keys that its signer would name in a `Hearsay`, and the signature covers them, so a carrier cannot cut them off. The reader counts them as part of the signer's chain (`Attestation::sources`).
-A new key that starts from its sponsor's file, and a snapshot of the same machine, note no signer. They too repeat those keys now. The keys are read before the facts are, so a second word that comes meanwhile clears none.
+A new key that starts from its sponsor's file notes no signer, but it repeats those keys too. The keys are read before the facts are, so a second word that comes meanwhile clears none.
 
 ## Test
 

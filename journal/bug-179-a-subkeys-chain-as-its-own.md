@@ -32,4 +32,4 @@ Always to take the given chain would be worse: a daemon saves its best chain, wh
 `nor_does_an_admin_that_once_had_the_key_…` showed it, and now also tries a higher role, the device's own root, and a restart with the saved credentials. It was not run on real daemons, and has had no independent check.
 The cost: a device that is promoted during that wait saves its new chain only afterwards.
 
-Once the wait has ended, the first chain counts again. So it does after a snapshot of the same machine, which begins no wait. That sponsor has a live enrollment of the key, by its consent, and is then believed after a boot like [any admin of its own](bug-17-coming-back.md#what-is-left).
+Once the wait has ended, the first chain counts again. That sponsor has a live enrollment of the key, by its consent, and is then believed after a boot like [any admin of its own](bug-17-coming-back.md#what-is-left).

@@ -50,10 +50,8 @@ impl Fleet {
             promised.is_half_provisioned = true;
         }
         target.observer.replace_store(Some(&promised));
-        if provenance == Provenance::Outside {
-            // An old copy of the disk may bring an earlier one back.
-            target.observer.provided_by.extend(signers);
-        }
+        // An old copy of the disk may bring an earlier one back.
+        target.observer.provided_by.extend(signers);
         target.is_corrupted = is_corrupted || result.is_err();
         target.stop(halted.unwrap_or(DiskFault::PowerLoss));
         Ok(())

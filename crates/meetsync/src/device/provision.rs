@@ -94,10 +94,8 @@ fn fill(
                 ledger.mark_vouched_for()
             }
             Some(_) => ledger.set_repeats(attestation.sources(&trust)?)?,
-            None if provenance == Provenance::Outside => {
-                ledger.set_provided_by(attestation.sources(&trust)?)?
-            }
-            None => ledger.set_repeats(attestation.repeats.clone())?,
+            // Wherever it was taken, it can be any age.
+            None => ledger.set_provided_by(attestation.sources(&trust)?)?,
         }
         ledger.mark_caught_up(trust.view(), None)?;
     }
