@@ -153,7 +153,7 @@ fn one_call_names_every_key_of_one_sponsor() {
 #[test]
 fn a_carriers_call_is_not_over_before_its_peer_has_stored_what_it_was_handed() {
     for (count, role, carrier_dials) in
-        iproduct!([1, 60, 300, 700], [Role::Device, Role::Subkey], [true, false])
+        iproduct!([60, 1, 300, 700], [Role::Device, Role::Subkey], [true, false])
     {
         let net = Network::new();
         let admin = &net.teams[10][0];
