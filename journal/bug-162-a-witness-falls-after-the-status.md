@@ -57,3 +57,9 @@ The changes to the judges, each with its independent check in its file: `is_rost
 
 **One more false alarm may be left, by reading only.** Beside a full subtree, a device catches up after the first round of orphans. If the link goes in the second round or in the survey, the report says `cut`, and the judge lets no cut meeting catch its caller up.
 No run showed that, and the same check found [bug 100](bug-100-caught-up-before-the-orphans.md), so it was not loosened.
+
+## A third independent check
+
+It accepts `has_counted` and `is_void`, which only take excuses away. Three new runs of real daemons, of 70 s each with the test suite's faults, had no violation.
+This bug's case is too rare for that to say much, so it held both premises against the whole of those records. Of 875 refusals as `enrolled_since`, 385 followed a meeting that `has_counted`, and the key was never certainly enrolled before that meeting.
+84 statuses followed only void meetings, and all were stale.

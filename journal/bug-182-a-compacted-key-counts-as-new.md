@@ -25,3 +25,8 @@ The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) was turned down, si
 6 bytes on the disk for each dropped enrollment, up to 6 MB, which `enroll` reads twice. With a million noted, one new key in 280 million is taken for a known one. The first version kept 8 bytes, and failed `it_drops_the_junk_and_frees_its_allowance`, whose limit is unchanged.
 
 **What is left.** The guard is a reminder, for keys that this store has seen. A sponsor that never held the enrollment cannot know the key, since cut-off facts do not travel. The same goes for one that compacted under an earlier release, that has lost the note, or that has dropped a million other enrollments since.
+
+## The independent check
+
+With real processes the guard outlasted a kill and a repair, but not a provision: bug [295](bug-295-a-provision-forgets-the-dropped-keys.md). A note that is overwritten with junk is lost without a word, as said above, and stops nothing.
+Only read: the console enrolls by the same command, and a compaction never resumes, so no keys are lost that way.

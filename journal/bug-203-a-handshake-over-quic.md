@@ -21,3 +21,7 @@ The wrapped suites have no QUIC algorithm, so rustls refuses these configuration
 ## What it cost
 
 An app that used `server_config` or `client_config` for QUIC, which no document offered, must put the `Verifier` in a configuration of its own. That one never touches another connection's question.
+
+## The independent check
+
+It ran the test and its control, and only read the rest: both ready configurations take all their suites through the wrapper. The test's body is unchanged. It allowed for a refusal of QUIC before, so it now passes with no handshake over QUIC.

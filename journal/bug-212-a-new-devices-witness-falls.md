@@ -38,3 +38,8 @@ The excuse now holds only for a stale status, and for the no about the witness. 
 ## What it cost
 
 Nothing in the library. A new device's facts are not listed, so in such a meeting the judge cannot tell whether it caught up too early.
+
+## A second independent check
+
+It accepts the narrowing, which only adds a demand. By reading, the load asks a new device only for its status and about its witness, so only a status that is not stale can fail it.
+Three new runs of real daemons had no violation, but none of their 38 new devices saw its witness fall, so the new rule has met no real record here.

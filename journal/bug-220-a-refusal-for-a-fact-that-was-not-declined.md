@@ -25,4 +25,9 @@ The seed passes with the fix alone. Its own test, `a_device_awaits_only_a_fact_t
 
 ## What it cost
 
-Nothing. The change to the judge has had no independent check.
+Nothing.
+
+## The independent check
+
+It accepts the change. The new test passes, and fails with `lacks no declined fact` once the judge's new call is taken out. By reading, that call only adds to the facts that may be awaited, and only those that were on offer and may not have fitted.
+It is a little wider than its cause, since it does not ask whether the list was saved before the death. The old seed was not run again.

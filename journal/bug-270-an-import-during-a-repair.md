@@ -21,3 +21,7 @@ If the daemon cannot say, every such key counts as unknown, and the part is hand
 ## What it cost
 
 Nothing. A whole bundle still fails at its first fact that is no revocation, and says so. Its first part, with the latest revocations, is kept.
+
+## The independent check
+
+With real processes, an imported revocation outlasted a kill during the repair. An urgent bundle with 600 of them failed as `damaged`, and after the repair the device refused as `revocation_declined`, with no wrong answer. The console was only read.

@@ -21,3 +21,7 @@ The first part has about 500 revocations at most. The importer keeps the set of 
 ## What it cost
 
 A bundle that is cut short after its first part brings about 500 of the latest revocations, where it brought 5,000. The bundle of an earlier release, or of a store that was wiped, can still raise the question, since its revocations come first.
+
+## The independent check
+
+A whole bundle with 4,000 revoked devices was taken unasked, by this release and by `d65c0dc`. A thief's orphans still raise the question: bug [294](bug-294-a-thiefs-orphans-stop-an-import.md).

@@ -23,3 +23,7 @@ A smaller share was tried first. Five did not pass the test, and three would hav
 ## What it cost
 
 One of the seven places, even if that revocation is old. Seven places cannot be fair to every team: a relay that has signed nothing still needs `--key`, as the command says whenever something is left out.
+
+## The independent check
+
+With real processes it found bug [293](bug-293-the-qr-code-has-only-the-earlier-key.md). The root's own revocation kept its place beside 1,300 orphans.

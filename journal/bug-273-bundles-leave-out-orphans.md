@@ -26,3 +26,8 @@ Two pinned the bug, by demanding that an urgent bundle has no orphan. They now d
 
 A bundle carries a revoked thief's orphans, as far as a meeting offers them and 4 MiB at most. With over 1,000 of them `import` asks, after it has stored all else, and the device has caught up only after a yes. So a thief can bring that question about. The bounds of bug 13 hold here too.
 An app that makes a whole bundle through the API must add the new part. The bundle of an earlier release lacks it, and still counts as catching up.
+
+## The independent check
+
+It ran whole and urgent bundles with 1,300 orphans, the whole one into `d65c0dc` too. The honest revocation always arrived. The question that a thief can bring about is now bug [294](bug-294-a-thiefs-orphans-stop-an-import.md).
+The two replaced tests are as strict, by reading: each pins the same revocations in the same first places, and the number of all.

@@ -21,3 +21,8 @@ At each turn the radio reads the revocations that have come since the last, and 
 ## What it cost
 
 One read in each turn. A thief's flood can now keep 512 timers running and not 256, and still gets only its subtree's share of the turns. After a restart the radio knows only the store's list.
+
+## The independent check
+
+With a real daemon and a stand-in for the modem, the case that first showed the bug passes. All of a crate of 20 was sent when a thief's 1,200 revocations came just after it, and a compaction started no timer again.
+Only read: a revocation that comes a turn before its key's enrollment, with a later one behind it, does not count as news, and has only the store's list.

@@ -138,3 +138,11 @@ The replaced tests are as strict. The rescue test has the same assertions after 
 
 It agrees, by argument, that the restored admin is forced. Waiting for a root would pass `test_nor_does_her_second_peer`, but only because a root made that promotion. The same two worlds exist with any other promoter, and most devices would then never revoke.
 Leaving it all to the sponsor moves the same choice to a device that knows no more. Refusing `--keep-key` promotions would not undo those that exist, and any sponsor can promote a key with its old consent.
+
+## A fourth independent check
+
+It ran real processes against the fact of kind 8, and found bugs [290](bug-290-a-revoked-sponsors-word-is-not-read.md), [291](bug-291-an-admins-earlier-key-is-revoked.md) and [292](bug-292-a-decoy-hides-the-earlier-key.md).
+These held: an admin and a root that moved under `d65c0dc`, whose old keys were only named; a device of that release, with the fact passed on by a relay of that release; and `revoke` after a revocation through the API.
+By reading, a thief cannot have a key ended that has not signed for its successor. The console was only read.
+
+The three replaced tests are as strict, by reading: their assertions are unchanged, and with `revoke` the root would have done what they ask of the sponsor.

@@ -19,6 +19,8 @@ const ORPHAN_BYTES: usize = 4 << 20;
 const FAIR_SHARE: u64 = 8;
 /// Half of a QR code.
 const MAX_FIRST_BYTES: usize = 740;
+/// Its present key, the one that it had in use, and those of four other requests.
+const MAX_KEYS_OF_DEVICE: usize = 6;
 
 /// One part of a bundle of everything.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,7 +101,7 @@ pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExp
     let named = |key: &Key| trust.revocation(key)?.ok_or(Error::Caller(CallerError::NotRevoked(*key)));
     let mut facts = match &choice.keys[..] {
         [] => {
-            let all = latest(&trust, device.key())?.into_iter().chain(export_orphans(device)?);
+            let all = latest(device, &trust)?.into_iter().chain(export_orphans(device)?);
             all.unique_by(Fact::revoked_key).collect_vec()
         }
         keys => keys.iter().unique().map(named).try_collect()?,
@@ -136,7 +138,7 @@ fn accepted_revocation(trust: &Trust, record: &Record) -> Result<Vec<Fact>, Erro
 
 /// The revocations of admins and devices that would be trusted without them, or that a live key has signed, the last to
 /// arrive first. That leaves out whatever a revoked thief has revoked among the keys that it made up.
-fn latest(trust: &Trust, own: Key) -> Result<Vec<Fact>, Error> {
+fn latest(device: &Device, trust: &Trust) -> Result<Vec<Fact>, Error> {
     let (view, mut entries) = (trust.view(), Vec::new());
     for record in view.latest_member_revocations()? {
         let record = record?;
@@ -147,15 +149,29 @@ fn latest(trust: &Trust, own: Key) -> Result<Vec<Fact>, Error> {
             entries.push((sponsor.unwrap_or_default(), revocation.clone()));
         }
     }
-    let own_last = entries.iter().find(|(_, fact)| fact.author() == own).map(|(_, fact)| fact.id());
+    let own = entries.iter().map(|(_, fact)| fact).filter(|fact| fact.author() == device.key());
+    let own_last =
+        of_last_device(device, own.filter_map(Fact::revoked_key).take(MAX_KEYS_OF_DEVICE).collect());
     let in_turns = in_fair_order(entries, FAIR_SHARE, |(sponsor, _)| (sponsor, 1));
     let mut latest = in_turns.into_iter().map(|(_, revocation)| revocation).collect_vec();
     // One share fills a QR code, which is mostly made to pass on what this device has just signed. The first place
     // stays with the last to arrive, unless a thief has padded that.
-    if let Some(place) = latest.iter().position(|fact| Some(fact.id()) == own_last).filter(|place| *place > 0)
-    {
-        let first = usize::from(latest[0].bytes().len() <= MAX_FIRST_BYTES);
-        latest[first..=place].rotate_right(1);
+    for key in own_last {
+        if let Some(place @ 1..) = latest.iter().position(|fact| fact.revoked_key() == Some(key)) {
+            let first = usize::from(latest[0].bytes().len() <= MAX_FIRST_BYTES);
+            latest[first..=place].rotate_right(1);
+        }
     }
     Ok(latest)
+}
+
+/// Of the `revoked` keys, the latest first, those of one device. `revoke` ends its earlier keys after its present one.
+fn of_last_device(device: &Device, mut revoked: Vec<Key>) -> Vec<Key> {
+    let is_present_key = |place: &usize| {
+        // Nothing about earlier keys may hold up the others.
+        let earlier = device.earlier_keys(revoked[*place]).unwrap_or_default();
+        earlier.iter().any(|old| revoked[..*place].contains(&old.key))
+    };
+    revoked.truncate((1..revoked.len()).find(is_present_key).unwrap_or(0) + 1);
+    revoked
 }

@@ -4,6 +4,7 @@ import shutil
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -126,6 +127,23 @@ class WholeBundle(ProcessTest):
     def test_control_with_999(self):
         self.assert_it_is_taken(999)
 
+    def assert_it_is_taken_after_a_thief(self, puppets):
+        root = self.founder().serve()
+        new, thief = root.sponsor("new"), root.sponsor("thief", "--role", "admin").serve()
+        enroll_and_revoke(thief, puppets)
+        thief.meet(root)
+        root.ok("revoke", "thief", "--yes")
+        root.ok("export", self.home / "stick")
+        done = new.run("import", self.home / "stick")
+        self.assertEqual(done.returncode, YES, done.stderr)
+
+    @known_issue(294, "nobody is known to have enrolled")
+    def test_after_a_thief_has_revoked_1001_puppets(self):
+        self.assert_it_is_taken_after_a_thief(1001)
+
+    def test_control_after_a_thief_has_revoked_999(self):
+        self.assert_it_is_taken_after_a_thief(999)
+
 
 class UrgentCode(ProcessTest):
     def assert_it_has_the_stolen_tablet(self, puppets):
@@ -141,6 +159,16 @@ class UrgentCode(ProcessTest):
 
     def test_control_after_six(self):
         self.assert_it_has_the_stolen_tablet(6)
+
+    def test_both_keys_of_a_tablet_that_had_moved(self):
+        root = self.founder().serve()
+        thief, stolen = root.sponsor("thief", "--role", "admin", "--scope", "south/water"), root.sponsor("stolen")
+        old = stolen.key
+        root.ok("enroll", stolen.ok("join", root.ok("invite")["invitation"], "--yes")["request"], "--even-if-stale", "--yes")
+        root.ok("revoke", stolen.key, "--yes")
+        enroll_and_revoke(thief.serve(), 7)
+        thief.meet(root)
+        self.assertLessEqual({old, stolen.key}, set(root.ok("export", "--urgent")["revoked"]))
 
 
 if __name__ == "__main__":

@@ -212,6 +212,28 @@ class EarlierKeys(ProcessTest):
         self.gather(deputy)
         self.assertEqual(self.sol.ok("revoke", new, "--yes")["not_revoked"], [self.old])
 
+    def test_one_whose_sponsor_was_revoked_first(self):
+        self.gather(self.tablet)
+        new = self.move_to(self.sol)
+        self.gather()
+        self.root.ok("revoke", "sol", "--yes")
+        self.root.ok("revoke", new, "--yes")
+        self.assertEqual(self.root.standing(self.old), "revoked")
+
+    def test_one_that_only_the_sponsor_knows_as_an_admins_is_only_named(self):
+        """The promotion is cut off before alma hears of it, and waits for a handover."""
+        deputy = self.alma.sponsor("deputy", "--role", "admin")
+        self.gather(self.tablet, deputy)
+        invitation = self.sol.ok("invite")["invitation"]
+        request = self.tablet.ok("join", invitation, "--keep-key", "--even-if-stale", "--yes")["request"]
+        enroll(self.sol, request, "--role", "admin", "--even-if-known")
+        self.sol.meet(self.root)
+        deputy.meet(self.root)
+        self.root.ok("revoke", "sol", "--yes")
+        new = self.move_to(deputy)
+        self.gather(deputy)
+        self.assertEqual(self.alma.ok("revoke", new, "--yes")["not_revoked"], [self.old])
+
     def test_an_admins_is_never_ended_unasked(self):
         self.tablet = self.alma
         old, new = self.alma.key, self.move_to(self.sol)

@@ -72,6 +72,13 @@ class KnownKey(ProcessTest):
     def test_control_without(self):
         self.assert_enroll_refuses(False)
 
+    def test_nor_does_a_provision_make_it_new(self):
+        root, request = self.request_of_a_cut_off_key(True)
+        root.ok("snapshot", self.home / "stick")
+        root.stop()
+        root.ok("provision", self.home / "stick")
+        self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
+
     def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
         root, request = self.request_of_a_cut_off_key(True)
         other = root.sponsor("other", "--role", "admin")

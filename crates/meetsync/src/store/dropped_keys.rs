@@ -54,6 +54,11 @@ impl Store {
         keys.iter().copied().filter(|key| found.contains(&prefix(key))).collect()
     }
 
+    /// For a store that is to replace `old`.
+    pub(crate) fn carry_over_dropped(&self, old: &Store) -> Result<()> {
+        DroppedKeys(old.dropped_prefixes()).keep(self)
+    }
+
     fn dropped_prefixes(&self) -> Vec<Prefix> {
         self.read_note(NOTE).unwrap_or_default()
     }

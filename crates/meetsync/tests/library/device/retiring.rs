@@ -153,3 +153,29 @@ fn a_sponsor_can_name_as_an_earlier_key_only_one_that_has_signed_for_the_new() {
         assert_eq!(earlier.iter().map(|one| one.key).collect::<Vec<_>>(), found);
     }
 }
+
+#[test]
+fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
+    let [root, ..] = roots();
+    let [sponsor, thief] = ["sponsor", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let (old, new) = (root.enroll("old", Role::Device, "n"), sponsor.enroll("new", Role::Device, "n"));
+    let network = Phone::caught_up(&root).network();
+    let word = |sponsor: &Member, old: &Member| {
+        let proof = RescueProof::sign(&old.secret, network, new.key()).unwrap();
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        sponsor.sign(Body::Unknown { kind: 8, bytes })
+    };
+    let honest = [sponsor.enrollment(), new.enrollment(), word(&sponsor, &old)];
+    let (mut by_other_sponsors, mut by_the_stolen_sponsor) = (vec![thief.enrollment()], Vec::new());
+    for n in 0..20 {
+        let puppet = thief.enroll(&format!("puppet {n}"), Role::Admin, "n");
+        let again = puppet.enroll("new", Role::Admin, "n");
+        by_other_sponsors.extend([puppet.enrollment(), again.enrollment(), word(&puppet, &puppet)]);
+        by_the_stolen_sponsor.push(word(&sponsor, &puppet));
+    }
+    let is_found = [by_other_sponsors, by_the_stolen_sponsor].map(|decoys| {
+        let phone = Phone::caught_up(&root).holding(&honest).holding(&decoys);
+        phone.earlier_keys(new.key()).unwrap().iter().any(|one| one.key == old.key())
+    });
+    assert_eq!(is_found, [true, true]);
+}

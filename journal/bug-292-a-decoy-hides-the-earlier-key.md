@@ -1,0 +1,25 @@
+# Bug 292: a thief's decoy hid a device's earlier key
+
+**Found by:** an independent check of the fix of [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
+
+## How it showed
+
+A thief had a tablet that had just moved, and any admin's key. With the bindings it made a second request for the tablet's new key, which named a made-up earlier key, and enrolled that as an admin.
+The root's `revoke` showed only the decoy, and the real old key stayed trusted.
+
+## Cause
+
+The search stopped at the first sponsor that said anything, and enrollments as an admin come first. Among one sponsor's facts it took the first in the index, so her thief could also outbid her word.
+
+## Fix
+
+It gives a key from each of four sponsors, taken in turns down the tree. Of one sponsor's facts it takes the first to have come.
+
+## Test
+
+`a_thiefs_decoys_do_not_hide_the_earlier_key` in `library/device/retiring.rs` has both ways, and fails without the fix. The case above now passes with the real programs.
+
+## What it cost
+
+`revoke` may show decoys beside the real key. The most that it reads is unchanged, so some hiding is left, as found by reading: by 256 enrollments of the new key, by thieves in four branches,
+by 16,000 facts of a stolen sponsor or one that arrives before her own, and of the key before the earlier one. The sponsor still ends the old key when it hears. This fix has had no independent check.
