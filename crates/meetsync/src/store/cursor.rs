@@ -27,7 +27,7 @@ impl View {
         let at = cursor >> CHECK_BITS;
         let is_known = at <= self.end
             && self.cursor_at(at)? == cursor
-            && ([0, self.end].contains(&at) || self.log.is_boundary(at)?);
+            && ([0, self.end].contains(&at) || self.log.is_boundary(at, self.end)?);
         Ok(is_known.then_some(at))
     }
 }

@@ -57,7 +57,7 @@ impl Store {
         let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, &manifest));
         let is_same_log = unless_damaged(fits)? == Some(true)
             && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
-                == Some(manifest.log_checksum);
+                .is_some_and(|sum| is_within_one_bit(sum, manifest.log_checksum));
         let read_progress = |manifest: &Manifest| {
             Progress::read(disk, manifest).filter(|it| matches!(it.stage, Stage::Repairing(_)))
         };
@@ -120,7 +120,15 @@ impl Store {
         if !keeps_past {
             manifest.update(disk, |manifest| manifest.forget_past())?;
         }
-        *manifest = opening::create(disk, repaired)?;
+        if keeps_past && is_same_store {
+            // As in a compaction, the old head is valid for both manifests. So a kill finds a whole one at any point.
+            Appender::create_segment(disk, repaired.segment)?;
+            repaired.write(disk)?;
+            *manifest = repaired;
+            Head::move_to(disk, manifest.id, manifest.segment)?;
+        } else {
+            *manifest = opening::create(disk, repaired)?;
+        }
         Progress::remove(disk)?;
 
         let (view, reopened) =
@@ -229,6 +237,11 @@ impl Store {
         }
         Ok(file.sync()?)
     }
+}
+
+/// A flush takes its sum of checksums from the disk, so it may have taken in a bit that has been put right since.
+fn is_within_one_bit(sum: u32, other: u32) -> bool {
+    sum.wrapping_sub(other).min(other.wrapping_sub(sum)).count_ones() <= 1
 }
 
 /// Whether the acknowledged part of `old` is intact.

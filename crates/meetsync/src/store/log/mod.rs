@@ -156,9 +156,21 @@ impl Log {
     }
 
     /// Whether a record starts at `at`, a position that came from a caller. If none does, that is not damage.
-    pub fn is_boundary(&self, at: Position) -> Result<bool> {
-        Ok(self.extents.iter().any(|(extent, _)| extent.end == at)
-            || unless_damaged(self.probe(at))?.is_some())
+    pub fn is_boundary(&self, at: Position, end: Position) -> Result<bool> {
+        if self.extents.iter().any(|(extent, _)| extent.end == at)
+            || unless_damaged(self.probe(at))?.is_some()
+        {
+            return Ok(true);
+        }
+        // Or a damaged one starts there. Only reading up to it can tell.
+        let Some((extent, _)) = self.extent_of(at) else { return Ok(false) };
+        for record in self.records(extent.start, end) {
+            let record = record?;
+            if record.end() > at {
+                return Ok(record.at == at);
+            }
+        }
+        Ok(false)
     }
 
     /// Two checksums of the log before `end`: that of its last extent, and the sum of those of the others.
