@@ -119,6 +119,9 @@ def signers_before(history, device, time):
                 keys |= signers_before(history, signer, item["t"]).union(lineage(history.catalog, history.keys[signer]))
             else:
                 keys.update(history.catalog.roots)
+        elif not isinstance(item, Run) and item["t"] < time and item["event"] == "upgraded":
+            # Every store of the kit begins with its own chain, like one that an earlier release confirmed after a wipe.
+            keys.update(lineage(history.catalog, history.keys[device]))
     return keys
 
 

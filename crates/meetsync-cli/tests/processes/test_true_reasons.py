@@ -1,5 +1,7 @@
 """What the operator is told must be true, and its cure must work."""
 
+import resource
+import signal
 import socket
 import threading
 import unittest
@@ -27,6 +29,18 @@ class Reasons(ProcessTest):
         self.assertNotIn("meetsync join", said)
         root.ok("accept", tablet.ok("welcome", root.key)["welcome"])
         self.assertEqual(root.ok("status")["standing"], "trusted")
+
+    def meet_with_a_disk_that_takes_nothing(self, tablet, peer):
+        tablet.serve(log="off", preexec_fn=lambda: signal.signal(signal.SIGXFSZ, signal.SIG_IGN))
+        resource.prlimit(tablet.daemon.pid, resource.RLIMIT_FSIZE, (0, 0))
+        return tablet.run("meet", peer.address).stderr
+
+    def test_a_meeting_that_the_devices_own_disk_has_cut_is_not_just_to_be_tried_again(self):
+        root = self.founder().serve()
+        tablet = root.sponsor("tablet")
+        tablet.meet(root)
+        root.sponsor("other")
+        self.assertIn("See to the disk", self.meet_with_a_disk_that_takes_nothing(tablet, root))
 
     def test_a_whole_answer_that_cannot_be_read_is_put_down_to_another_release(self):
         root = self.founder()

@@ -17,6 +17,10 @@ use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
 impl Store {
+    /// An empty file, from before a conversion until the device has looked at what it says: an earlier release has
+    /// confirmed this store, which is not its key's first or has lost facts.
+    pub(crate) const CONFIRMED_AGAIN: &str = "confirmed-again";
+
     /// Opens the store on `disk`, or makes an empty one. A damaged store opens too, so that it can be
     /// repaired. `progress` is called only during a conversion.
     pub fn open(
@@ -42,6 +46,10 @@ impl Store {
         if files::is_copy(&*disk, MANIFEST) {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
+        }
+        let is_earlier = manifest.indexing.awaits_conversion && manifest.indexing.has_unconverted_records;
+        if is_earlier && manifest.caught_up && manifest.made_with.is_none() {
+            disk.create(Self::CONFIRMED_AGAIN)?;
         }
         let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
         let last_table = in_use.into_iter().flatten().max();

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
 use itertools::Itertools;
-use meetsync::{Outcome, Report, Standing, Status};
+use meetsync::{Fault, Outcome, Report, Standing, Status};
 use meetsync_cli::api::Activity;
 use meetsync_cli::{Client, Config};
 
@@ -86,6 +86,13 @@ fn revoked_since(client: &mut Client, names: &KeyNames, before: &Status) -> Opti
 
 fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static str> {
     let for_meeting = match report.outcome {
+        Outcome::Cut if report.fault == Some(Fault::Disk) => Some(
+            "What crossed is kept. See to the disk first: `meetsync status` says whether this device's is full or \
+             damaged. Then meet again.",
+        ),
+        Outcome::Cut if report.fault == Some(Fault::Limit) => {
+            Some("This device has reached a limit of its own. What crossed is kept, so meet again.")
+        }
         // A device of another network is told nothing, not even that.
         Outcome::Cut if report.peer.is_none() => Some(
             "The other end proved no key. It may be busy, or belong to another network: compare the first line of \

@@ -1,0 +1,56 @@
+"""Folders that release `d65c0dc` wrote, in `earlier-release.tar.gz`. Their keys were made for these tests.
+
+The root enrolled `other` and then `admin`, who enrolled the four tablets. `first` has its first store. The others lost
+both folders: `wiped` then met the admin, `by-root` took the root's snapshot, and `by-admin` the admin's. A tablet that
+had heard of the admin's revocation before that loss has the same folder, so the tests can revoke the admin now.
+"""
+
+import tarfile
+import unittest
+from pathlib import Path
+
+from known_issues import known_issue
+from support import YES, ProcessTest
+
+
+class ConfirmedUnderAnEarlierRelease(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        with tarfile.open(Path(__file__).with_name("earlier-release.tar.gz")) as folders:
+            # With new times, or they would show as copies.
+            for member in folders:
+                file = self.home / member.name
+                file.parent.mkdir(parents=True, exist_ok=True)
+                file.touch(0o600)
+                file.write_bytes(folders.extractfile(member).read())
+        self.root, self.admin = self.device("root").serve(), self.device("admin").serve()
+
+    def trusts_its_admin(self, name, *others):
+        tablet = self.device(name).serve()
+        for peer in self.admin, *others:
+            tablet.meet(peer)
+        answer = tablet.run("check", self.admin.key).returncode
+        tablet.stop()
+        return answer == YES
+
+    def test_by_its_thief(self):
+        self.root.ok("revoke", self.admin.key, "--yes")
+        for _ in range(2):
+            self.assertFalse(self.trusts_its_admin("wiped"), "the thief is trusted")
+
+    def test_by_its_honest_admin_costs_one_meeting_with_another(self):
+        self.assertTrue(self.trusts_its_admin("wiped", self.root))
+        self.assertTrue(self.trusts_its_admin("wiped"))
+
+    def test_control_a_first_store_and_a_provisioned_one_need_no_other(self):
+        self.assertTrue(self.trusts_its_admin("first"))
+        self.assertTrue(self.trusts_its_admin("by-root"))
+
+    @known_issue(284, "the thief is trusted")
+    def test_by_its_thiefs_snapshot(self):
+        self.root.ok("revoke", self.admin.key, "--yes")
+        self.assertFalse(self.trusts_its_admin("by-admin"), "the thief is trusted")
+
+
+if __name__ == "__main__":
+    unittest.main()
