@@ -16,7 +16,7 @@ If a declined group has a valid live chain for the key, its revocation waits in 
 The spare knows its keys singly and drops the deepest first, so a thief's junk does not push out its own revocation.
 
 A full *subtree* declined the two as well. Storing that revocation would let a thief add any number, since no enrollment has paid for it. So it waits in a list of 256 that is shared down the tree (`ingest/unpaid.rs`), and is stored in the commit that enrolls its key, under any sponsor.
-A peer that knows the subtree to be full still sends up to eight enrollments of revoked keys there in a meeting.
+A peer that knows the subtree to be full still sends up to 257 enrollments of revoked keys there in a meeting.
 
 ## Test
 
@@ -29,7 +29,7 @@ A peer that knows the subtree to be full still sends up to eight enrollments of 
 
 ## What it cost
 
-Nothing that was measured. What is left: a full subtree keeps at most 256 of these (`more_revocations_than_a_full_subtrees_list_holds_…` is expected to fail: some bound is forced by promise 8), and such a key still gets meetings. For a tight disk, see [what a crowd costs](bug-02-declined-revocations-wait-in-the-spare.md#what-a-crowd-costs).
+Nothing that was measured. What is left: a full subtree keeps [at most 256 of these](#beyond-a-full-subtrees-list), and such a key still gets meetings. For a tight disk, see [what a crowd costs](bug-02-declined-revocations-wait-in-the-spare.md#what-a-crowd-costs).
 
 ## The independent check
 
@@ -48,3 +48,24 @@ It was wrong in seed 72000035 too: it let a recording bring four revocations, an
 A further check agrees that a recording may bring five revocations: an announcement had room for five in `d65c0dc` too. By reading, its last mend of the spare has no fault.
 
 A check of the full subtree's list broke it in three ways: bugs [105](bug-105-a-thief-uses-up-the-samples.md) and [106](bug-106-the-list-of-unpaid-revocations.md). Its tests fail with the list taken out. Promise 8 forces a bound on the list, but not that a peer sends the same eight each time.
+
+## Beyond a full subtree's list
+
+A peer sent the same eight revoked keys in every meeting, and the 257th that came was dropped without a trace. Either way the device said yes once the enrollment came alone.
+
+1. **A peer sends 257**, one more than the list holds (`samples.rs`). So the device keeps them all, or sees for itself that it cannot.
+2. **It sends its latest unasked** once the subtree is left out, sponsor by sponsor. Point 1 alone failed: of 700 keys the meeting found 233 before it stopped searching, and the device trusted the other 467.
+3. **A revocation that has no place is awaited, unnamed** (`awaited.rs`). The device notes the key's sponsor and the end of its log. A key that is enrolled below that sponsor afterwards gets no yes (`fact_awaited`), until the sponsor is cut off or there has been room for one period. Over 64 such sponsors are merged in the busiest subtree.
+4. **Two devices that are both full swap only eight**, and one that declines all eight awaits the rest in the same way (`meeting/full.rs`). With 257, `junk_that_was_declined_is_not_sent_again` failed: such a meeting took 162 KB against a limit of 20. It now takes 16, and took 12.
+
+**Tests.** `the_ninth_revoked_key_…` has lost its mark, and is otherwise unchanged. In `held_back.rs`, `no_key_of_a_flood_of_revoked_ones_…` fails without point 2 or 3, and `a_revocation_that_the_search_never_finds_…` without point 2, and `a_peer_that_is_full_too_…` without point 4. In `unpaid.rs`, `more_revocations_than_…_leave_no_yes_…` and `a_stolen_deputys_flood_…` fail without point 3.
+
+**Replaced.** `more_revocations_than_a_full_subtrees_list_holds_are_kept` demanded that the last of 600 is stored, which promise 8 forbids for some number. Its successor demands, for each of the 600, the revocation or the refusal, and a yes for the keys beside them.
+The simulator allows `fact_awaited` in place of a yes only for a key below the signer, and only if eight enrollments may have been declined. `checker/judge/reasons.py` does the same if eight keys are revoked in a subtree that can fill. None of these changes has had an independent check.
+
+**Cost.** Each subtree that is left out can cost every meeting with a peer that has room there 257 revocations and their enrollments in vain, at that subtree's share of the link. Not timed.
+After more than 256, or eight from a peer that is full too, an honest sponsor's new keys get no yes for one period after the raise, even once every revocation has come, since the device cannot tell that. After a wipe, a provision, a repair or a compaction in that time, nor do its earlier keys.
+
+**Left, and forced.** A bounded device cannot name the keys of any number of revocations. So for a new key below that sponsor it must refuse for good, which would strand an honest one, or say yes in the end. It says yes after one period with room. Under another sponsor it says yes at once, or one thief could stop every new key in the network.
+
+**Left, and not forced.** If a carrier holds more revoked keys in the subtree than it sends, the device holds enough of those that are sent, and the search does not find the one that it lacks, nothing overflows (`so_is_one_behind_many_later_revocations_…` is expected to fail). Nor is anything awaited for a sponsor that gets no turn among those, or whose marks lie behind 4,096 others. To find those, the meeting would have to go on searching the marks of a subtree that it has left out. That was not tried.

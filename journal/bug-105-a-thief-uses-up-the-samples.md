@@ -27,7 +27,7 @@ Each full subtree has its own share (`meeting/transfer/samples.rs`). Two more ki
 
 Each subtree that is left out can cost a meeting 32 facts, of which 16 can be rosters of 128 KiB in all. They cross at that subtree's share of the link. The peer may hold the unasked ones already. A declined enrollment ends the older agreements in its subtree, as a declined roster does.
 
-**Left:** the ninth fact of a kind, since a peer sends the same eight each time. A ninth subkey is denied, a ninth roster is not awaited, and a ninth revoked key can be trusted once there is room, until the device meets a holder (`the_ninth_revoked_key_…` is expected to fail).
+**Left:** the ninth fact of a kind, since a peer sends the same eight each time. A ninth subkey is denied. The [ninth roster](bug-16-no-room.md#the-ninth-roster) and the [ninth revoked key](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list) were mended later.
 A stolen deputy can use up the share of the full subtree that it is in. An admin's enrollment is still not looked for where both sides are full and very much differs.
 
 ## Tests that were replaced

@@ -43,7 +43,7 @@ For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `d
 - **A no for a subkey beyond the list** (`…more_subkeys_than_the_list_holds…` in `denials.rs`, which is expected to fail). This is forced. The device keeps a bounded number of bytes about a tablet, which can enroll any number of keys, so two sets of them must leave it in one state. For a key in one set only, it must deny both or refuse both.
   If it never denies wrongly, a tablet can so make it refuse about almost any unknown key, which `a_stolen_tablet_stops_no_answer_outside…` forbids. The device that lacks the fact says no, never yes.
   A peer that knows the tablet to be full holds back all but eight of its subkeys, with the same result. Before [bug 105](bug-105-a-thief-uses-up-the-samples.md) it held back all, and the random search ended in such a no in 2 of 150 seeds (15 and 83), which were not traced.
-- **The ninth roster of a full subtree is not awaited after a raise**, nor one whose signer's enrollment the meeting never found. The device is behind, as after a cut meeting, until it meets a holder.
+- **A roster is not awaited after a raise if none of its signer's was declined** among [as many as a peer sends](#the-ninth-roster), or if the meeting never found its signer's enrollment. The device is behind, as after a cut meeting, until it meets a holder.
 
 Not forced, and not done: an admin's allowance of under 150 KB can decline a roster before the refusal begins (point 2 then still applies), and the list of awaited facts lasts only until a restart if the disk cannot write it.
 
@@ -86,3 +86,18 @@ The halving and points 4 to 6 were each taken out in turn, and their tests faile
 The argument for the no beyond the list holds, but it forces only some bound, and neither 64 nor eight. The list of awaited facts was still one file, which is [bug 180](bug-180-the-awaited-list-was-one-file.md).
 
 The simulator's `Allowance` and `Room` were read, and are as strict. `reasons.py` was too wide: it let a device refuse as `fact_awaited` about a key that was trusted throughout. It no longer does (`test_only_a_no_may_wait_…`).
+
+## The ninth roster
+
+An admin signed rosters for 40 teams while its subtree was full. A peer sent 16, and after a raise the device answered for the other teams from their older rosters.
+Now, once a subtree has declined as many rosters and admins as a peer sends (eight, or so many bytes that the largest would not follow), each of them stops the answers about **all its signer's teams** until it has come, is cut off or is given up. Signers take turns in what a peer sends, so each of the first eight has one.
+To stop all the teams of the full subtree would close more. But one stolen admin could then keep a whole region refusing after its raise.
+
+`no_team_is_answered_from_an_older_roster_…` in `held_back.rs` fails without it. The simulator's `Room` allows the refusal only for such a signer and its teams. That change has had no independent check.
+The cost: if one of those rosters is lost, its signer's other teams also refuse for a period. The list's file has a new layout, which no release had.
+
+### Why the no for a subkey stays
+
+Three demands cannot all hold: a tablet adds a bounded number of bytes (promise 8); one thief stops no answer outside its subtree, so a stranger's key is still denied beside a full tablet; and two devices that have met never differ.
+Let a device keep b bits about a full tablet, and be shown n new subkeys. To deny none of them, and yet all but a share e of the strangers, takes about n log2(1/e) bits, whatever the filter. The thief chooses n. A filter would only move the bound, and would not help with the subkeys that a peer holds back.
+So either some such subkey is denied, or a tablet can have nearly every unknown key refused. The first was kept: it lets nobody in, and touches only the keys of a tablet that is beyond its allowance. `nor_is_one_of_more_subkeys_…` itself demands both the refusal and the stranger's denial.

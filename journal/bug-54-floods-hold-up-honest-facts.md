@@ -43,3 +43,12 @@ Beside floods, a meeting asks about up to 6,144 more keys, at 8 bytes each.
 ## The independent check
 
 The change to the probes was only read, and the saved floods were replayed. The queue of one meeting can now hold 18,432 facts, which by its own estimate can be more than the 16 MiB of all meetings. The meeting would then be cut. That was not staged.
+It was staged later, as [bug 261](bug-261-a-queue-beyond-the-budget.md).
+
+## Why no room is kept for the keys that were known before
+
+This is an argument, and no code was tried.
+
+- **Below a stolen admin, it would protect nothing.** That is the case of the test and of the strict check's `flood`. The admin enrolled those keys, so it can revoke each, for good, with 206 bytes that need no room. No rule of allowances keeps a tablet working against its own stolen sponsor. Only the thief's revocation and a new sponsor do.
+- **Beside a thief, it would.** A stolen deputy has as large an allowance as its team, and eight stolen tablets have between them. Either fills the team, whose honest work and answers then stop until they are revoked. No key can be promised its whole allowance, since a team may have any number of keys and a bounded size.
+  But a smaller share for the keys that a device has known longest is possible, and so is a smaller allowance for a deputy. Both would make an honest team refuse sooner, also in stores that exist. This part is not forced, and is open.

@@ -13,6 +13,8 @@ QUESTIONS = "trusted", "allowed", "roster"
 STATUS_SECONDS = 0.5
 # The most that a fact costs beyond its size.
 ADVANCE_BYTES = 206
+# The fewest revoked keys that a peer sends into a full subtree.
+SAMPLE_FACTS = 8
 
 
 def check(history, findings):
@@ -89,6 +91,8 @@ def may_lack_room(history, call, before, after):
     if top and before.finished(top):
         return False
     if call.op == "trusted" and staleness["reason"] == "fact_awaited":
+        if may_miss_revocation(history, key, top) and not before.finished(key):
+            return True
         # No client need have read the enrollment of an unknown key.
         lacked = (id for id in history.catalog.enrollments.get(key, ()) if not before.holds(id))
         stays_trusted = not after.revoked(key) and after.live(filter(before.holds, history.catalog.enrollments.get(key, ())))
@@ -103,6 +107,16 @@ def may_lack_room(history, call, before, after):
         return call.run.tight_since <= call.end
     bodies = [history.catalog.body(id) for id in history.catalog.enrollments.get(top, ())]
     return could_fill(history, top) and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
+
+
+def may_miss_revocation(history, key, signer):
+    """A yes below `signer` may wait if a subtree around it that can fill has as many revoked keys as a peer sends, and one is below `signer`."""
+    def above(each):
+        return set().union(*history.catalog.lineages(each)) - {each}
+    revoked = [above(each) for each, revocations in history.catalog.revocations.items() if revocations]
+    tops = ({signer} | above(signer)) & set(history.items.fillable_keys)
+    is_flooded = any(sum(top in chain for chain in revoked) >= SAMPLE_FACTS for top in tops)
+    return is_flooded and signer in above(key) and any(signer in chain for chain in revoked)
 
 
 def could_fill(history, key):

@@ -4,6 +4,8 @@
 //! A fact's only copy may be lost, so it is given up when there has been room for it for one period. The list
 //! only shortens the time in which a device is behind without knowing it: losing it splits no verdict for good.
 //! It is kept on both disks, so that it outlasts a wipe and damage to one file.
+//!
+//! Of a flood it has only a part, and then awaits the rest unnamed. That stops answers only below the signer.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -14,14 +16,18 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
+use crate::fact::limits::MAX_FACT_BYTES;
 use crate::fact::{Body, Fact, FactId, Key, NetworkId, Role, Scope};
 use crate::platform::Disk;
-use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
-use crate::trust::validity;
+use crate::store::{Generation, Position, Result, Subtree, View, busiest_subtree, read_note, write_note};
+use crate::trust::{Grant, validity};
 
 const FILE: &str = "awaited";
-/// So many facts that could change a roster, and as many other enrollments.
+/// So many facts that could change a roster, as many other enrollments, and as many sponsors of revoked keys.
 const MAX_AWAITED: usize = 64;
+/// The most of one kind that a peer sends into a full subtree in one meeting.
+pub(crate) const SAMPLE_FACTS: usize = 8;
+pub(crate) const SAMPLE_BYTES: usize = 64 << 10;
 /// The time that has been waited is saved about so often in a period.
 const SAVES_PER_PERIOD: u32 = 64;
 
@@ -32,6 +38,13 @@ pub(crate) struct Awaited {
     kind: Kind,
     /// How long there has been room for it, at least.
     waited: Option<Duration>,
+    /// The subtree that had no room, and the fact's size, if it has come since the start.
+    #[serde(skip)]
+    declined_in: (Subtree, usize),
+    /// So many were declined there that a peer may have held back others by this signer.
+    /// The file lists those apart, so that a full disk's list is no larger for it.
+    #[serde(skip)]
+    is_sample: bool,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +61,19 @@ enum Kind {
     Member {
         key: Key,
     },
+    /// Revocations of keys below the signer that had no place among the `unpaid`, or were held back. Only a key that has
+    /// been enrolled here `since` can be one of them. `None` if that place in the log is not known.
+    Revocations {
+        since: Option<(Generation, Position)>,
+    },
+}
+
+/// Each has its own places in the list.
+#[derive(PartialEq)]
+enum Class {
+    Teams,
+    Members,
+    Revocations,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -65,8 +91,19 @@ pub(super) struct AwaitedFacts {
 
 impl AwaitedFacts {
     pub fn read(disk: &dyn Disk, second_disk: Option<&dyn Disk>, network: NetworkId, now: Duration) -> Self {
-        let notes = [disk].into_iter().chain(second_disk).filter_map(|disk| read_note(disk, FILE));
-        let mut lists = notes.filter_map(|(of, list): (NetworkId, List)| (of == network).then_some(list));
+        let read = |disk| {
+            let (of, mut list, samples): (NetworkId, List, Vec<FactId>) = read_note(disk, FILE)?;
+            list.facts.iter_mut().for_each(|fact| fact.is_sample = samples.contains(&fact.id));
+            (of == network).then_some(list)
+        };
+        let (first, mut second) = (read(disk), second_disk.and_then(read));
+        // The second may be left from another store, with another log.
+        for fact in second.iter_mut().flat_map(|list| &mut list.facts) {
+            if let Kind::Revocations { since } = &mut fact.kind {
+                *since = None;
+            }
+        }
+        let mut lists = first.into_iter().chain(second);
         let mut list = lists.next().unwrap_or_default();
         // Either write may have failed. Their waiting begins anew, since it was counted up to another time.
         lists.flat_map(|other| other.facts).for_each(|fact| list.add(Awaited { waited: None, ..fact }));
@@ -76,18 +113,35 @@ impl AwaitedFacts {
 
 impl Awaited {
     /// Whether it could change which roster of `team` is in force, if that is now version `lowest`.
-    pub fn matters_to(&self, team: &Scope, lowest: u64) -> bool {
-        match &self.kind {
+    pub fn matters_to(&self, view: &View, team: &Scope, lowest: u64) -> Result<bool> {
+        for scope in team.and_above().into_iter().filter(|_| self.is_sample) {
+            if view.has_admin_in(&self.chain, &scope)? {
+                return Ok(true);
+            }
+        }
+        Ok(match &self.kind {
             Kind::Roster { team: its_team, version } => its_team == team && *version >= lowest,
             Kind::Admin { scope, .. } => scope.holds(team),
-            Kind::Member { .. } => false,
+            Kind::Member { .. } | Kind::Revocations { .. } => false,
+        })
+    }
+
+    /// Whether it could be the revocation of a key on the chain of `grant`.
+    pub fn may_revoke(&self, view: &View, grant: &Grant) -> Result<bool> {
+        let Kind::Revocations { since } = self.kind else { return Ok(false) };
+        if !self.chain.holds(&grant.chain) {
+            return Ok(false);
         }
+        let Some((_, end)) = since.filter(|(generation, _)| *generation == view.generation()) else {
+            return Ok(true);
+        };
+        Ok(view.get(&grant.id)?.is_none_or(|record| record.at >= end))
     }
 
     /// The key that it enrolls.
     pub fn key(&self) -> Option<Key> {
         match self.kind {
-            Kind::Roster { .. } => None,
+            Kind::Roster { .. } | Kind::Revocations { .. } => None,
             Kind::Admin { key, .. } | Kind::Member { key } => Some(key),
         }
     }
@@ -96,8 +150,19 @@ impl Awaited {
         if let Kind::Roster { version, .. } = self.kind { Some(version) } else { None }
     }
 
-    fn is_of_member(&self) -> bool {
-        matches!(self.kind, Kind::Member { .. })
+    fn class(&self) -> Class {
+        match self.kind {
+            Kind::Roster { .. } | Kind::Admin { .. } => Class::Teams,
+            Kind::Member { .. } => Class::Members,
+            Kind::Revocations { .. } => Class::Revocations,
+        }
+    }
+
+    /// Its id is that of no fact, so it stays missing until its signer is cut off.
+    fn revocations(chain: Subtree, since: Option<(Generation, Position)>) -> Self {
+        let id = FactId::of(&chain.iter().flat_map(|key| key.0).collect_vec());
+        let (kind, declined_in) = (Kind::Revocations { since }, Default::default());
+        Self { id, chain, kind, waited: None, declined_in, is_sample: false }
     }
 
     fn is_missing(&self, view: &View) -> Result<bool> {
@@ -108,10 +173,14 @@ impl Awaited {
 
 impl Ledger {
     /// The first awaited fact that passes `test`, and is live and not held.
-    pub(crate) fn awaited(&self, view: &View, test: impl Fn(&Awaited) -> bool) -> Result<Option<Awaited>> {
+    pub(crate) fn awaited(
+        &self,
+        view: &View,
+        test: impl Fn(&Awaited) -> Result<bool>,
+    ) -> Result<Option<Awaited>> {
         let list = self.awaited.list.lock().clone();
         for fact in &list.facts {
-            if test(fact) && fact.is_missing(view)? {
+            if test(fact)? && fact.is_missing(view)? {
                 return Ok(Some(fact.clone()));
             }
         }
@@ -134,20 +203,33 @@ impl Ledger {
             };
             let view = self.store().view()?;
             if view.missing(fact)?.is_none() && validity::check(&view, &self.charter, fact)?.is_ok() {
-                let fact = Awaited { id: fact.id(), chain: view.chain_of(fact)?, kind, waited: None };
+                let (chain, declined_in) = (view.chain_of(fact)?, (without_room.clone(), fact.bytes().len()));
+                let fact =
+                    Awaited { id: fact.id(), chain, kind, waited: None, declined_in, is_sample: false };
                 new.extend((without_room.holds(&fact.chain) && fact.is_missing(&view)?).then_some(fact));
             }
         }
-        if new.is_empty() {
-            return Ok(());
+        if !new.is_empty() {
+            self.add_awaited(new);
         }
+        Ok(())
+    }
+
+    /// Notes that the revocation of a key with this `sponsor` is not kept, or may have been held back.
+    pub(crate) fn await_revocations(&self, sponsor: Subtree) -> Result<()> {
+        let view = self.store().view()?;
+        self.add_awaited(vec![Awaited::revocations(sponsor, Some((view.generation(), view.end())))]);
+        Ok(())
+    }
+
+    fn add_awaited(&self, new: Vec<Awaited>) {
         let (_turn, before) = (self.awaited.started.lock(), self.awaited.list.lock().clone());
         let mut list = List::clone(&before);
         new.into_iter().for_each(|fact| list.add(fact));
+        list.note_samples();
         if list.facts != before.facts {
             self.save_awaited(list);
         }
-        Ok(())
     }
 
     /// Forgets the facts that have come, are cut off, or have had room for `period`.
@@ -164,8 +246,8 @@ impl Ledger {
         let mut list = List { facts: Vec::new(), as_of: now };
         // Those are only the admins, and a subkey is signed by a device.
         let mut is_signer_full = HashMap::new();
-        for signer in before.facts.iter().filter(|fact| fact.is_of_member()).map(|fact| &fact.chain).unique()
-        {
+        let of_keys = before.facts.iter().filter(|fact| fact.class() != Class::Teams && fact.chain.len() > 1);
+        for signer in of_keys.map(|fact| &fact.chain).unique() {
             is_signer_full.insert(signer, self.options.allowances.level(view, signer)?.lacks_room());
         }
         for fact in &before.facts {
@@ -192,8 +274,9 @@ impl Ledger {
     fn save_awaited(&self, list: List) {
         let list = Arc::new(list);
         *self.awaited.list.lock() = list.clone();
+        let samples = list.facts.iter().filter(|fact| fact.is_sample).map(|fact| fact.id).collect_vec();
         for disk in self.disks() {
-            if let Err(error) = write_note(disk, FILE, &(self.network(), &*list)) {
+            if let Err(error) = write_note(disk, FILE, &(self.network(), &*list, &samples)) {
                 tracing::warn!(%error, "could not save the list of declined rosters");
             }
         }
@@ -202,17 +285,57 @@ impl Ledger {
 
 impl List {
     fn add(&mut self, fact: Awaited) {
-        let (all, is_of_member) = (&mut self.facts, fact.is_of_member());
-        if all.iter().all(|old| old.id != fact.id) {
-            all.push(fact);
+        let (all, class) = (&mut self.facts, fact.class());
+        let covers = |old: &Awaited| {
+            old.id == fact.id
+                || (class == Class::Revocations && old.class() == class && old.chain.holds(&fact.chain))
+        };
+        match all.iter().position(covers) {
+            None => all.push(fact),
+            Some(at) => {
+                all[at].is_sample |= fact.is_sample;
+                if all[at].declined_in.0.is_empty() {
+                    all[at].declined_in = fact.declined_in;
+                }
+            }
         }
-        let alike = all.iter().positions(|fact| fact.is_of_member() == is_of_member).collect_vec();
+        let alike = all.iter().positions(|fact| fact.class() == class).collect_vec();
         if alike.len() > MAX_AWAITED {
             let busiest = busiest_subtree(alike.iter().map(|at| &all[*at].chain));
+            if class == Class::Revocations {
+                return self.widen_revocations(busiest);
+            }
             let inside = alike.into_iter().filter(|at| busiest.holds(&all[*at].chain));
             // The newest of the lowest, so that a flood does not have the list written again and again.
             let least = inside.rev().min_by_key(|at| all[*at].version()).expect("the busiest has an entry");
             all.remove(least);
+        }
+    }
+
+    /// Replaces those in `subtree` by one, since dropping one would bring back a yes.
+    fn widen_revocations(&mut self, subtree: Subtree) {
+        let mut places = Vec::new();
+        self.facts.retain(|fact| match fact.kind {
+            Kind::Revocations { since } if subtree.holds(&fact.chain) => {
+                places.push(since);
+                false
+            }
+            _ => true,
+        });
+        self.facts.push(Awaited::revocations(subtree, places.into_iter().min().flatten()));
+    }
+
+    /// Marks the rosters and admins of each subtree in which they are as many as a peer sends.
+    fn note_samples(&mut self) {
+        let in_subtrees = self
+            .facts
+            .iter_mut()
+            .filter(|fact| fact.class() == Class::Teams && !fact.declined_in.0.is_empty());
+        for facts in in_subtrees.into_group_map_by(|fact| fact.declined_in.0.clone()).into_values() {
+            let bytes: usize = facts.iter().map(|fact| fact.declined_in.1).sum();
+            if facts.len() >= SAMPLE_FACTS || bytes + MAX_FACT_BYTES > SAMPLE_BYTES {
+                facts.into_iter().for_each(|fact| fact.is_sample = true);
+            }
         }
     }
 }

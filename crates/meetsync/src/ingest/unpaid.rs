@@ -3,6 +3,7 @@
 //! An enrollment pays for its key's revocation, so these cannot go into the store: a thief could send any number. They
 //! wait in a capped list instead, and each is stored in the commit that first enrolls its key, under any sponsor.
 //! Until then that key is not trusted here, so no answer depends on the list. It is kept on both disks.
+//! One that has no place is `awaited`.
 
 use std::collections::BTreeMap;
 
@@ -17,7 +18,7 @@ use crate::platform::Disk;
 use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
 
 const FILE: &str = "unpaid";
-const MAX_UNPAID: usize = 256;
+pub(crate) const MAX_UNPAID: usize = 256;
 
 /// The revocations, by their keys and by where those would have been enrolled. The thief of a key can enroll it in its own
 /// subtree too, and then push that entry out.
@@ -52,17 +53,20 @@ impl Unpaid {
 
 impl Ledger {
     /// Keeps the revocations of a declined group, if it gives their keys valid live chains. The caller holds the commit
-    /// lock, so no other commit can enroll such a key meanwhile.
-    pub(super) fn keep_unpaid(&self, view: &View, group: &Checked) -> Result<()> {
+    /// lock, so no other commit can enroll such a key meanwhile. Returns the subtree of the last one's sponsor.
+    pub(super) fn keep_unpaid(&self, view: &View, group: &Checked) -> Result<Option<Subtree>> {
+        let mut last = None;
         for revocation in &group.revocations {
             if let Some(key) = revocation.revoked_key()
                 && !view.is_revoked(&key)?
                 && let Some(subtree) = group.shown_subtree_of(&self.trust_at(view.clone()), revocation)?
             {
-                add(&mut self.unpaid.list.lock(), (key, subtree), revocation.bytes());
+                last = Some(sponsor_of(&subtree));
+                let dropped = add(&mut self.unpaid.list.lock(), (key, subtree), revocation.bytes());
+                dropped.map_or(Ok(()), |sponsor| self.await_revocations(sponsor))?;
             }
         }
-        Ok(())
+        Ok(last)
     }
 
     /// Stores those whose keys were enrolled out of the list's sight, as by a snapshot. What the store does not take
@@ -129,13 +133,18 @@ impl Ledger {
 }
 
 /// A full list drops the deepest key of the busiest subtree. That is the new one if it can be, so that a flood does not
-/// have the list written again and again.
-fn add(list: &mut List, new: (Key, Subtree), revocation: &[u8]) {
+/// have the list written again and again. Returns the subtree of that key's sponsor.
+fn add(list: &mut List, new: (Key, Subtree), revocation: &[u8]) -> Option<Subtree> {
     list.entry(new.clone()).or_insert_with(|| revocation.to_vec());
-    if list.len() > MAX_UNPAID {
+    (list.len() > MAX_UNPAID).then(|| {
         let busiest = busiest_subtree(list.keys().map(|(_, subtree)| subtree));
         let inside = list.keys().filter(|(_, subtree)| busiest.holds(subtree));
         let least = inside.max_by_key(|place| (place.1.len(), **place == new)).unwrap_or(&new).clone();
         list.remove(&least);
-    }
+        sponsor_of(&least.1)
+    })
+}
+
+fn sponsor_of(subtree: &Subtree) -> Subtree {
+    subtree.up_to(subtree.len().saturating_sub(1))
 }

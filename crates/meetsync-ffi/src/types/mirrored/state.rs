@@ -34,7 +34,8 @@ enum Staleness {
     NoRoom {
         subtree: Option<Key>,
     },
-    /// The device had no room for a roster or an enrollment that `signer` signed, and still lacks it.
+    /// The device had no room for a roster or an enrollment that `signer` signed, or for revocations below that key, and
+    /// may still lack it.
     FactAwaited {
         signer: Key,
     },

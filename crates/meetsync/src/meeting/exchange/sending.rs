@@ -55,11 +55,20 @@ impl Exchange {
         if self.awaits_revoked && !self.outbox.is_acknowledged() {
             return Ok(false);
         }
+        // These are few, and after the orphans they would cost a round trip more.
+        for full in &self.unsearched.0[std::mem::replace(&mut self.sampled, self.unsearched.0.len())..] {
+            if self.full.on_both_sides(full).is_some() {
+                self.outbox.push_unsought_revoked(&host.view()?, &self.full, full)?;
+            }
+        }
         // A thief's rosters can be large, and would slow every round trip that the orphans need.
         let (unsearched, queued) = &mut self.unsearched;
         if *queued < unsearched.len() && self.orphans.has_had_round() {
             for full in &unsearched[std::mem::replace(queued, unsearched.len())..] {
                 self.outbox.push_unsought(&host.view()?, full)?;
+                if self.full.on_both_sides(full).is_none() {
+                    self.outbox.push_unsought_revoked(&host.view()?, &self.full, full)?;
+                }
             }
             return Ok(true);
         }

@@ -8,17 +8,18 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 
 use crate::fact::Role;
+use crate::ingest::{MAX_UNPAID, SAMPLE_BYTES, SAMPLE_FACTS};
+use crate::meeting::full::FullSubtrees;
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::store::address::{self, Tier};
-use crate::store::{Item, Position, Record, Result, Subtree, View};
+use crate::store::{Item, Position, Record, Result, Subtree, View, in_fair_order};
 
-/// The most that is sent of each [`Kind`], into one subtree and in one meeting.
-const MAX_FACTS: usize = 8;
-const MAX_BYTES: usize = 64 << 10;
 /// Of how many admins in a subtree the rosters are looked at.
 const MAX_ADMINS: usize = 256;
 /// And once so many have been found, only those of one team for each.
 const MAX_ROSTERS: usize = 512;
+/// How many marks of each tier are looked at.
+const MAX_MARKS: usize = 4096;
 
 #[derive(Clone, Copy)]
 enum Kind {
@@ -26,9 +27,27 @@ enum Kind {
     /// The enrollment of a device or a subkey.
     Member,
     /// The enrollment of a revoked key, without which the peer would not keep its revocation.
-    Revoked,
+    /// So many are sent.
+    Revoked(usize),
     /// A roster that the peer may well have.
     Unsought,
+}
+
+impl Kind {
+    fn index(self) -> usize {
+        match self {
+            Self::RosterOrAdmin => 0,
+            Self::Member => 1,
+            Self::Revoked(_) => 2,
+            Self::Unsought => 3,
+        }
+    }
+}
+
+/// How many revoked keys are sent into the subtree around `chain`. That is one more than the peer can keep, so that it sees
+/// for itself if some are missing. But two devices that are both full would swap a thief's junk in every meeting.
+pub fn most_revoked(full: &FullSubtrees, chain: &Subtree) -> usize {
+    if full.on_both_sides(chain).is_some() { SAMPLE_FACTS } else { MAX_UNPAID + 1 }
 }
 
 #[derive(Default)]
@@ -42,9 +61,15 @@ pub struct Samples(HashMap<Subtree, [Share; 4]>);
 
 impl Samples {
     /// Whether to send `record`, though the peer has no room in `full`. A retry costs nothing more.
-    pub fn allows(&mut self, view: &View, full: &Subtree, record: &Record) -> Result<bool> {
+    pub fn allows(
+        &mut self,
+        view: &View,
+        full: &Subtree,
+        record: &Record,
+        most_revoked: usize,
+    ) -> Result<bool> {
         let kind = match record.fact.as_enrollment() {
-            Some(terms) if view.is_revoked(&terms.key)? => Kind::Revoked,
+            Some(terms) if view.is_revoked(&terms.key)? => Kind::Revoked(most_revoked),
             Some(terms) if terms.role != Role::Admin => Kind::Member,
             None if record.fact.as_roster().is_none() => return Ok(false),
             _ => Kind::RosterOrAdmin,
@@ -79,12 +104,31 @@ impl Samples {
         }
         rosters.sort_by_key(|(rank, item)| (*rank, Reverse(item.at)));
         let mut chosen = Vec::new();
-        for (_, item) in rosters.into_iter().take(MAX_FACTS) {
+        for (_, item) in rosters.into_iter().take(SAMPLE_FACTS) {
             if self.take(full, Kind::Unsought, &view.read(item.at)?) {
                 chosen.push(item);
             }
         }
         Ok(chosen)
+    }
+
+    /// The revoked keys to send unasked, for the same reason. Sponsors take turns, each with its latest keys first.
+    pub fn unsought_revoked(&self, view: &View, full: &Subtree, most: usize) -> Result<Vec<Item>> {
+        let mut marks = Vec::new();
+        for tier in [Tier::RevokedMembers, Tier::RevokedSubkeys] {
+            let items = view.items(&tier.subtree(full), MAX_MARKS)?;
+            marks.extend(items.into_iter().map(|item| (address::chain_at(&item.address), item)));
+        }
+        let sent = self.0.get(full).map_or(&[][..], |shares| &shares[Kind::Revoked(most).index()].facts);
+        marks.retain(|(_, item)| !sent.contains(&item.at));
+        marks.sort_by_key(|(_, item)| Reverse(item.at));
+        let left = most.saturating_sub(sent.len());
+        // An enrollment takes its revocation along. The mark alone would cost a round trip more.
+        let enrollment = |(_, mark): (_, Item)| Item {
+            address: address::shifted(&(mark.address.clone()..mark.address), 1).start,
+            ..mark
+        };
+        Ok(in_fair_order(marks, 1, |(chain, _)| (chain, 1)).into_iter().take(left).map(enrollment).collect())
     }
 
     fn take(&mut self, full: &Subtree, kind: Kind, record: &Record) -> bool {
@@ -96,8 +140,11 @@ impl Samples {
         if shares.iter().any(|share| share.facts.contains(&record.at)) {
             return true;
         }
-        let share = &mut shares[kind as usize];
-        let fits = share.facts.len() < MAX_FACTS && share.bytes + bytes <= MAX_BYTES;
+        let share = &mut shares[kind.index()];
+        let fits = match kind {
+            Kind::Revoked(most) => share.facts.len() < most,
+            _ => share.facts.len() < SAMPLE_FACTS && share.bytes + bytes <= SAMPLE_BYTES,
+        };
         if fits {
             share.facts.push(record.at);
             share.bytes += bytes;

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use meetsync::fact::{Fact, FactId, Key, Role};
+use meetsync::fact::{Body, Fact, FactId, Key, Role, Roster};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::{Meeting, both_ways, meet};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
-use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, roster};
+use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, raise, roster};
 
 /// Two friends with no room below any of `full` for the smallest enrollment. The first knows that, and tells its peers.
 fn known_full<'a>(net: &'a Network, full: &[&Member], allowance: usize, history: &[Fact]) -> [Node<'a>; 2] {
@@ -95,9 +95,8 @@ fn a_thiefs_unasked_rosters_hold_up_no_orphan() {
     });
 }
 
-/// The peer cannot tell which it has sent before, so it is the same eight in every meeting.
+/// The peer cannot tell which it has sent before, so it sends all that the device could keep.
 #[test]
-#[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 3.
 fn the_ninth_revoked_key_of_a_full_subtree_is_not_held_back() {
     let net = Network::new();
     let tablet = &net.teams[0][5];
@@ -108,4 +107,90 @@ fn the_ninth_revoked_key_of_a_full_subtree_is_not_held_back() {
     (0..3).for_each(|_| _ = west.meet(&carrier));
     give(&west, &keys.iter().map(Member::enrollment).collect::<Vec<_>>());
     assert!(keys.iter().all(|key| is_revoked(&west, key)), "it trusts a key whose revocation its peer held");
+}
+
+#[test]
+fn no_key_of_a_flood_of_revoked_ones_gets_a_yes_on_the_word_of_a_witness_that_has_not_heard() {
+    for is_known_full in [true, false] {
+        let net = Network::new();
+        let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+        let [mut west, _] = known_full(&net, &[tablet], DEVICE_BYTES, &[]);
+        if !is_known_full {
+            west.restart();
+        }
+        let keys: Vec<Member> = (0..700).map(|_| net.enroll(tablet, Role::Subkey)).collect();
+        let all = keys.iter().flat_map(|key| [key.enrollment(), net.revoke(tablet, key)]);
+        let carrier = west.hear(&all.collect::<Vec<_>>());
+        give(&west, &[raise(&net.coordinators[0], admin), raise(admin, tablet)]);
+        west.hear(&keys.iter().map(Member::enrollment).collect::<Vec<_>>());
+        assert!(keys.iter().all(|key| west.trusts(&key.key()) != Some(true)));
+        west.meet(&carrier);
+        assert!(keys.iter().all(|key| west.trusts(&key.key()) == Some(false)));
+    }
+}
+
+/// The first eight are sent as the meeting finds them, and the last eight unasked.
+#[test]
+fn no_team_is_answered_from_an_older_roster_because_its_signers_other_rosters_went_first() {
+    for (count, members) in [(40, 100), (8, 900)] {
+        let net = Network::new();
+        let (admin, other) = (&net.teams[0][0], &net.teams[3][0]);
+        let [mut west, friend] = known_full(&net, &[admin], TEAM_BYTES, &[]);
+        let teams: Vec<_> =
+            (0..count).map(|n| meetsync_testkit::scope(&format!("{}/{n}", admin.scope))).collect();
+        let rosters = teams.iter().map(|team| {
+            let listed = (0..members).map(|n| Key(FactId::of(format!("{team}/{n}").as_bytes()).0));
+            net.sign(admin, Body::Roster(Roster::new(team.clone(), 1, listed)))
+        });
+        let carrier = west.hear(&rosters.collect::<Vec<_>>());
+        give(&west, &[raise(&net.coordinators[0], admin)]);
+        west.restart();
+        west.meet(&friend);
+        assert_eq!(teams.iter().find(|team| west.version(team).is_some()), None);
+        assert_eq!(west.version(&other.scope), Some(0));
+        west.meet(&carrier);
+        assert!(teams.iter().all(|team| west.version(team) == Some(1)));
+        assert_eq!(west.status().unwrap().partly_stale, None);
+    }
+}
+
+/// Whether a device trusts the first of the `hidden` keys, whose revocations lay among much junk in a team that is full on both sides, so that
+/// the meeting did not search there. Both hold so many later revocations by the same sponsor.
+fn trusts_after_unsearched_junk(hidden: usize, later: usize) -> bool {
+    let net = Network::new();
+    let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+    let revoked = |count| {
+        let keys = (0..count).map(|_| net.enroll(tablet, Role::Subkey));
+        keys.flat_map(|key| [key.enrollment(), net.revoke(tablet, &key)]).collect::<Vec<_>>()
+    };
+    let (first, later) = (revoked(hidden), revoked(later));
+    let [west, carrier] = [(16, &[][..]), (19, &first)].map(|(team, first)| {
+        let node = Node::new(&net, team, &[first, &later].concat());
+        give(&node, &(0..3100).flat_map(|_| junk(&net, admin, 1)).collect::<Vec<_>>());
+        give(&node, &(0..1000).map(|_| net.enroll(admin, Role::Device).enrollment()).collect::<Vec<_>>());
+        node.hear(&junk(&net, admin, 20_000));
+        node
+    });
+    assert_eq!(west.meet(&carrier), Outcome::Partial);
+    give(&west, &[raise(&net.coordinators[0], admin), raise(admin, tablet)]);
+    let unaware = west.hear(&first[..1]);
+    west.meet(&unaware);
+    west.trusts(&first[0].subject().unwrap()) == Some(true)
+}
+
+#[test]
+fn a_revocation_that_the_search_never_finds_is_sent_unasked() {
+    assert!(!trusts_after_unsearched_junk(1, 7));
+}
+
+#[test]
+fn a_peer_that_is_full_too_sends_only_eight_and_the_others_are_awaited() {
+    assert!(!trusts_after_unsearched_junk(50, 0));
+}
+
+/// The carrier cannot tell which of its revoked keys the device lacks, and sends the latest.
+#[test]
+#[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 3.
+fn so_is_one_behind_many_later_revocations_that_both_hold() {
+    assert!(!trusts_after_unsearched_junk(1, 8), "it trusts a key whose revocation its peer held");
 }

@@ -1,6 +1,9 @@
 //! Revocations that come with enrollments which a full subtree declines.
 
+use std::time::Duration;
+
 use meetsync::fact::{Fact, Role};
+use meetsync::{Error, Staleness};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
@@ -93,8 +96,59 @@ fn a_flood_of_them_adds_nothing_to_the_store_and_pushes_out_no_other_tablets() {
     assert!(after_a_flood_of(600)[0]);
 }
 
+/// They cannot all be kept, since a thief can make any number.
 #[test]
-#[should_panic(expected = "it trusts a key whose revocation it was sent")] // Known issue: bug 3.
-fn more_revocations_than_a_full_subtrees_list_holds_are_kept() {
-    assert!(after_a_flood_of(600)[1], "it trusts a key whose revocation it was sent");
+fn more_revocations_than_a_full_subtrees_list_holds_leave_no_yes_and_stop_no_other() {
+    let net = Network::new();
+    let [admin, tablet, mate, ..] = &net.teams[0][..] else { unreachable!() };
+    let earlier = net.enroll(tablet, Role::Subkey);
+    let mut west = Node::new(&net, 16, &[earlier.enrollment()]);
+    fill(&net, &west, tablet);
+    let (keys, flood) = revoked_subkeys(&net, tablet, 600);
+    west.ledger().deliver(&flood, || ()).unwrap();
+    // No time counts while there is no room.
+    for _ in 0..2 {
+        west.hear(&[]);
+        net.clock.advance(Duration::from_secs(30 * 3600));
+    }
+    west.restart();
+    let [mates, later] = [mate, tablet].map(|sponsor| net.enroll(sponsor, Role::Subkey));
+    give(&west, &[raise(&net.coordinators[0], admin), raise(admin, tablet)]);
+    let unaware = west.hear(&keys.iter().chain([&mates, &later]).map(Member::enrollment).collect::<Vec<_>>());
+    let why = Staleness::FactAwaited { signer: tablet.key() };
+    for key in &keys {
+        let is_refused = matches!(west.is_trusted(&key.key()), Err(Error::Stale(given)) if given == why);
+        assert!(is_revoked(&west, key) || is_refused, "it trusts a key whose revocation it was sent");
+    }
+    assert_eq!(west.status().unwrap().partly_stale, Some(why));
+    assert_eq!([tablet, &earlier, &mates].map(|key| west.trusts(&key.key())), [Some(true); 3]);
+    assert_eq!(west.trusts(&meetsync_testkit::key("stranger")), Some(false));
+
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    west.meet(&unaware);
+    assert_eq!((west.trusts(&later.key()), west.status().unwrap().partly_stale), (Some(true), None));
+}
+
+/// Each puppet has one revoked subkey, so the sponsors too are more than the device can name.
+#[test]
+fn a_stolen_deputys_flood_of_them_stops_no_yes_outside_its_subtree_and_none_once_it_is_revoked() {
+    let net = Network::new();
+    let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+    let thief = net.enroll(admin, Role::Admin);
+    let puppets: Vec<Member> = (0..400).map(|_| net.enroll(&thief, Role::Device)).collect();
+    let history: Vec<Fact> = [&thief].into_iter().chain(&puppets).map(Member::enrollment).collect();
+    let west = Node::new(&net, 16, &history);
+    let filling =
+        [30_000, 3000, 200].map(|bytes| (0..20).flat_map(|_| junk(&net, &thief, bytes)).collect::<Vec<_>>());
+    give(&west, &filling.concat());
+    let (keys, flood): (Vec<_>, Vec<_>) =
+        puppets.iter().map(|puppet| revoked_subkeys(&net, puppet, 1)).unzip();
+    west.ledger().deliver(&flood.concat(), || ()).unwrap();
+    let (keys, honest) = (keys.concat(), net.enroll(tablet, Role::Subkey));
+    give(&west, &[raise(&net.coordinators[0], admin), raise(admin, &thief)]);
+    west.hear(&[history, keys.iter().chain([&honest]).map(Member::enrollment).collect()].concat());
+    assert!(keys.iter().all(|key| west.trusts(&key.key()) != Some(true)));
+    assert_eq!(west.trusts(&honest.key()), Some(true));
+    give(&west, &[net.revoke(admin, &thief)]);
+    assert_eq!(west.status().unwrap().partly_stale, None);
 }

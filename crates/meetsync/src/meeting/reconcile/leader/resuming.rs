@@ -8,12 +8,12 @@
 //! goes on only after a further meeting that began as usual has been cut as well, and takes turns with such meetings.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::Leader;
-use crate::fact::Key;
 use crate::meeting::Host;
 use crate::meeting::limits::{RESUMED_SPANS, SEARCHES_REMEMBERED};
 use crate::meeting::parameters::Parameters;
@@ -21,11 +21,14 @@ use crate::meeting::reconcile::ExchangeContext;
 use crate::meeting::reconcile::open::{OpenSpan, SpanState};
 use crate::meeting::reconcile::task::Task;
 use crate::meeting::schedule::FairQueue;
-use crate::store::address;
+use crate::store::{Subtree, address, busiest_subtree};
 
-/// The searches with the latest peers that were cut.
+/// A search of this age is the first to make room. Or peers that never come back would keep their teams' places.
+const OUTDATED_AFTER: Duration = Duration::from_secs(24 * 3600);
+
+/// The searches that were cut, each with its peer and its time, oldest first.
 #[derive(Default)]
-pub struct CutSearches(Mutex<VecDeque<(Key, CutSearch)>>);
+pub struct CutSearches(Mutex<VecDeque<(Subtree, Duration, CutSearch)>>);
 
 #[derive(Clone)]
 pub(super) struct CutSearch {
@@ -37,24 +40,32 @@ pub(super) struct CutSearch {
 }
 
 impl CutSearches {
-    fn take(&self, peer: &Key) -> Option<CutSearch> {
+    fn take(&self, peer: &Subtree) -> Option<CutSearch> {
         let mut searches = self.0.lock();
-        let place = searches.iter().position(|(key, _)| key == peer)?;
-        searches.remove(place).map(|(_, search)| search)
+        let place = searches.iter().position(|(other, ..)| other.last() == peer.last())?;
+        searches.remove(place).map(|(.., search)| search)
     }
 
-    fn keep(&self, peer: Key, search: CutSearch) {
+    /// The places are shared down the tree, so that a thief's many keys push out only each other.
+    fn keep(&self, peer: &Subtree, now: Duration, search: CutSearch) {
         let mut searches = self.0.lock();
-        searches.retain(|(key, _)| *key != peer);
-        searches.truncate(SEARCHES_REMEMBERED - 1);
-        searches.push_front((peer, search));
+        searches.retain(|(other, ..)| other.last() != peer.last());
+        searches.push_back((peer.clone(), now, search));
+        if searches.len() > SEARCHES_REMEMBERED {
+            let busiest = busiest_subtree(searches.iter().map(|(peer, ..)| peer));
+            let may_go = |(peer, at, _): &(Subtree, Duration, _)| {
+                now.saturating_sub(*at) >= OUTDATED_AFTER || busiest.holds(peer)
+            };
+            let oldest = searches.iter().position(may_go).unwrap_or(0);
+            searches.remove(oldest);
+        }
     }
 }
 
 impl Leader {
     /// Queues the tasks at which the last search with this peer was cut, and adapts the `first` questions to them.
     pub(super) fn resume(&mut self, context: &ExchangeContext, first: &mut [Task]) {
-        let search = context.parameters.peer.last().and_then(|peer| context.host.searches.take(peer));
+        let search = context.host.searches.take(&context.parameters.peer);
         let Some(CutSearch { tasks, halvings, is_due: true }) = search else {
             self.waiting = search;
             return;
@@ -98,8 +109,8 @@ impl Leader {
             Some(waiting) => CutSearch { is_due: !tasks.is_empty(), ..waiting.clone() },
             None => CutSearch { tasks, halvings, is_due: false },
         };
-        if let Some(peer) = parameters.peer.last().filter(|_| !search.tasks.is_empty()) {
-            host.searches.keep(*peer, search);
+        if !parameters.peer.is_empty() && !search.tasks.is_empty() {
+            host.searches.keep(&parameters.peer, host.now, search);
         }
     }
 }
@@ -124,5 +135,39 @@ fn to_resume(open: &OpenSpan, is_stuck: bool) -> Option<Task> {
         Some(Task { failures: Task::FAILURES_TO_DIVIDE, ..task.clone() })
     } else {
         Some(task.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fact::Key;
+
+    fn peer(team: u8, device: u8) -> Subtree {
+        [[0, 0], [team, 0], [team, device]]
+            .map(|bytes| Key(crate::fact::FactId::of(&bytes).0))
+            .into_iter()
+            .collect()
+    }
+
+    fn keep(searches: &CutSearches, peer: Subtree, now: Duration) {
+        searches.keep(&peer, now, CutSearch { tasks: Vec::new(), halvings: 0, is_due: false });
+    }
+
+    #[test]
+    fn a_thiefs_many_keys_push_out_no_other_teams_search() {
+        let searches = CutSearches::default();
+        keep(&searches, peer(1, 1), Duration::ZERO);
+        (1..=200).for_each(|puppet| keep(&searches, peer(2, puppet), Duration::ZERO));
+        assert_eq!(searches.0.lock().len(), SEARCHES_REMEMBERED);
+        assert!(searches.take(&peer(1, 1)).is_some());
+    }
+
+    #[test]
+    fn peers_that_never_come_back_leave_their_places_to_one_team() {
+        let searches = CutSearches::default();
+        (2..100).for_each(|team| keep(&searches, peer(team, 1), Duration::ZERO));
+        (1..=20).for_each(|device| keep(&searches, peer(1, device), OUTDATED_AFTER));
+        assert!((1..=20).all(|device| searches.take(&peer(1, device)).is_some()));
     }
 }

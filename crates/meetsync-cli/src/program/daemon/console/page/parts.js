@@ -88,7 +88,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       return [
         "It had no room for a roster or an enrollment that ",
         keyLink(signer),
-        " signed, and still lacks it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact.",
+        " signed, or for revocations below that key, and may still lack it. If that key’s allowance is used up, have its sponsor raise it or revoke the key. Then bring it near a device that has the fact. If the revocations were too many to name, this ends only after one period with room.",
       ];
     case "enrolled_since":
       return [
