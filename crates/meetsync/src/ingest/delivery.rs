@@ -25,8 +25,8 @@ pub struct Delivery {
     pub released: Vec<Fact>,
     /// Why some of the group was not stored. Facts that are cut off are dropped without one.
     pub obstacle: Option<Obstacle>,
-    /// The sponsor's subtree, if a full subtree has declined the enrollment of a revoked key.
-    pub unpaid_below: Option<Subtree>,
+    /// The subtree of a revoked key whose enrollment a full subtree has declined.
+    pub unpaid: Option<Subtree>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -188,7 +188,7 @@ impl CommitBuilder<'_> {
             }
         }
         if let Some(Obstacle::OverAllowance(_)) = delivery.obstacle {
-            delivery.unpaid_below = self.ledger.keep_unpaid(&self.transaction, group)?;
+            delivery.unpaid = self.ledger.keep_unpaid(&self.transaction, group)?;
         }
         for fact in new {
             (delivery.new, delivery.new_bytes) = (delivery.new + 1, delivery.new_bytes + fact.bytes().len());

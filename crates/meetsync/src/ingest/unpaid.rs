@@ -53,7 +53,7 @@ impl Unpaid {
 
 impl Ledger {
     /// Keeps the revocations of a declined group, if it gives their keys valid live chains. The caller holds the commit
-    /// lock, so no other commit can enroll such a key meanwhile. Returns the subtree of the last one's sponsor.
+    /// lock, so no other commit can enroll such a key meanwhile. Returns the subtree of the last such key.
     pub(super) fn keep_unpaid(&self, view: &View, group: &Checked) -> Result<Option<Subtree>> {
         let mut last = None;
         for revocation in &group.revocations {
@@ -61,7 +61,7 @@ impl Ledger {
                 && !view.is_revoked(&key)?
                 && let Some(subtree) = group.shown_subtree_of(&self.trust_at(view.clone()), revocation)?
             {
-                last = Some(sponsor_of(&subtree));
+                last = Some(subtree.clone());
                 let dropped = add(&mut self.unpaid.list.lock(), (key, subtree), revocation.bytes());
                 dropped.map_or(Ok(()), |sponsor| self.await_revocations(sponsor))?;
             }
@@ -141,10 +141,6 @@ fn add(list: &mut List, new: (Key, Subtree), revocation: &[u8]) -> Option<Subtre
         let inside = list.keys().filter(|(_, subtree)| busiest.holds(subtree));
         let least = inside.max_by_key(|place| (place.1.len(), **place == new)).unwrap_or(&new).clone();
         list.remove(&least);
-        sponsor_of(&least.1)
+        least.1.up_to(least.1.len().saturating_sub(1))
     })
-}
-
-fn sponsor_of(subtree: &Subtree) -> Subtree {
-    subtree.up_to(subtree.len().saturating_sub(1))
 }

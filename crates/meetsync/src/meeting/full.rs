@@ -3,7 +3,7 @@
 //! Each side tells the other, so that facts which were declined once are not sent again. Being full does not
 //! itself exclude a subtree: two devices that hold the same facts in it still agree on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::limits::MAX_NAMED_SUBTREES;
 use super::{Host, Result};
@@ -17,8 +17,8 @@ pub struct FullSubtrees {
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
     declined: SubtreeSet,
-    /// For each subtree that is full on both sides, the sponsors of the revoked keys that it has declined.
-    unpaid: BTreeMap<Subtree, Vec<Subtree>>,
+    /// For each subtree that is full on both sides, the revoked keys that it has declined. One can come twice.
+    unpaid: BTreeMap<Subtree, BTreeSet<Subtree>>,
 }
 
 /// A change to this side's list, which the peer must be told.
@@ -60,13 +60,16 @@ impl FullSubtrees {
         self.here().find(|full| full.holds(chain) && self.at_peer.contains(full)).cloned()
     }
 
-    /// Notes that a revoked key with this `sponsor` was declined. Once those are as many as a peer sends that is full
-    /// itself, it returns their sponsors, of whose keys the peer may have held back more.
-    pub fn note_unpaid(&mut self, sponsor: Subtree) -> Vec<Subtree> {
-        let Some(full) = self.on_both_sides(&sponsor) else { return Vec::new() };
-        let sponsors = self.unpaid.entry(full).or_default();
-        sponsors.push(sponsor);
-        if sponsors.len() < SAMPLE_FACTS { Vec::new() } else { std::mem::take(sponsors) }
+    /// Notes that the revoked key at the top of `subtree` was declined. Once those are as many as a peer sends that is
+    /// full itself, it returns their sponsors, of whose keys the peer may have held back more.
+    pub fn note_unpaid(&mut self, subtree: Subtree) -> Vec<Subtree> {
+        let Some(full) = self.on_both_sides(&subtree) else { return Vec::new() };
+        let keys = self.unpaid.entry(full).or_default();
+        keys.insert(subtree);
+        if keys.len() < SAMPLE_FACTS {
+            return Vec::new();
+        }
+        std::mem::take(keys).iter().map(|key| key.up_to(key.len().saturating_sub(1))).collect()
     }
 
     /// Takes the peer's list, and says whether a subtree has room again.
