@@ -61,7 +61,7 @@ A peer sent the same eight revoked keys in every meeting, and the 257th that cam
 **Tests.** `the_ninth_revoked_key_…` has lost its mark, and is otherwise unchanged. In `held_back.rs`, `no_key_of_a_flood_of_revoked_ones_…` fails without point 2 or 3, and `a_revocation_that_the_search_never_finds_…` without point 2, and `a_peer_that_is_full_too_…` without point 4. In `unpaid.rs`, `more_revocations_than_…_leave_no_yes_…` and `a_stolen_deputys_flood_…` fail without point 3.
 
 **Replaced.** `more_revocations_than_a_full_subtrees_list_holds_are_kept` demanded that the last of 600 is stored, which promise 8 forbids for some number. Its successor demands, for each of the 600, the revocation or the refusal, and a yes for the keys beside them.
-The simulator allows `fact_awaited` in place of a yes only for a key below the signer, and only if eight enrollments may have been declined. `checker/judge/reasons.py` does the same if eight keys are revoked in a subtree that can fill. None of these changes has had an independent check.
+The simulator allows `fact_awaited` in place of a yes only for a key below the signer, and only if eight enrollments may have been declined. It then also lets the device refuse about its witness after a complete meeting. It caught a first version of point 4, which counted one key twice (seed 465). `checker/judge/reasons.py` does the same if eight keys are revoked in a subtree that can fill. None of these changes has had an independent check.
 
 **Cost.** Each subtree that is left out can cost every meeting with a peer that has room there 257 revocations and their enrollments in vain, at that subtree's share of the link. Not timed.
 After more than 256, or eight from a peer that is full too, an honest sponsor's new keys get no yes for one period after the raise, even once every revocation has come, since the device cannot tell that. After a wipe, a provision, a repair or a compaction in that time, nor do its earlier keys.
