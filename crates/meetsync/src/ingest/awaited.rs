@@ -114,7 +114,7 @@ impl AwaitedFacts {
 impl Awaited {
     /// Whether it could change which roster of `team` is in force, if that is now version `lowest`.
     pub fn matters_to(&self, view: &View, team: &Scope, lowest: u64) -> Result<bool> {
-        for scope in team.and_above().into_iter().filter(|_| self.is_sample) {
+        for scope in team.and_above().filter(|_| self.is_sample) {
             if view.has_admin_in(&self.chain, &scope)? {
                 return Ok(true);
             }
