@@ -24,7 +24,7 @@ Two pinned the bug, by demanding that an urgent bundle has no orphan. They now d
 
 ## What it cost
 
-A bundle carries a revoked thief's orphans, as far as a meeting offers them and 4 MiB at most. With over 1,000 of them `import` asks, after it has stored all else, and the device has caught up only after a yes. So a thief can bring that question about. The bounds of bug 13 hold here too.
+A bundle carries a revoked thief's orphans, as far as a meeting offers them and 4 MiB at most. Over 1,000 of them at first made `import` ask: [bug 294](bug-294-a-thiefs-orphans-stop-an-import.md). The bounds of bug 13 hold here too.
 An app that makes a whole bundle through the API must add the new part. The bundle of an earlier release lacks it, and still counts as catching up.
 
 ## The independent check

@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 273](bug-273-bundles-leave-out-orphans.md).
 
-**Open.** That fix brought it, and names it as a cost. The old bug was worse: a wrong yes, where this is a refusal with a cure.
+That fix brought it.
 
 ## How it showed
 
@@ -15,9 +15,12 @@ The importer asks before it stores over 1,000 revocations of unknown keys, and t
 
 ## Fix
 
-None was built. To carry fewer orphans would let a bundle vouch for a store that lacks some, which is bug 273 again. To ask less would let any bundle fill a disk for good.
-The way is probably to take a bundle's orphans as a meeting does, within their room and with no question, once its signature has counted. That signature comes last, so it changes the order of an import.
+Revocations of unknown keys beyond the first 1,000 wait in memory for the end of the bundle, up to 4 MiB. If a trusted member has signed it, they are stored unasked, before the device counts as caught up. Otherwise the question comes then. An urgent bundle, which nobody signs, has 512 orphans at most, and counts the rest as left out.
 
 ## Test
 
-`test_after_a_thief_has_revoked_1001_puppets` in `processes/test_bundles.py` is expected to fail. Its control has 999.
+`test_after_a_thief_has_revoked_1001_puppets` in `processes/test_bundles.py` failed before, and has lost its mark. `test_only_a_good_signature_…` has the urgent bundle, and a missing and a spoilt signature.
+
+## What it cost
+
+A bundle that a thief has signed before its revocation is known can store 4 MiB more junk unasked, each time that a person imports one. An earlier release still asks.

@@ -15,6 +15,8 @@ use crate::bundle;
 const PART_BYTES: usize = 1 << 20;
 /// Room for all the orphans that a meeting offers, unless a thief has padded its own.
 const ORPHAN_BYTES: usize = 4 << 20;
+/// Nobody signs an urgent bundle, so with many more an import would stop to ask.
+const MAX_URGENT_ORPHANS: usize = 512;
 /// After this many in one subtree, its older revocations wait behind those of the subtrees beside it.
 const FAIR_SHARE: u64 = 8;
 /// Half of a QR code.
@@ -99,19 +101,23 @@ pub fn export_orphans(device: &Device) -> Result<Vec<Fact>, Error> {
 pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
     let trust = device.trust()?;
     let named = |key: &Key| trust.revocation(key)?.ok_or(Error::Caller(CallerError::NotRevoked(*key)));
-    let mut facts = match &choice.keys[..] {
+    let (mut facts, most) = match &choice.keys[..] {
         [] => {
-            let all = latest(device, &trust)?.into_iter().chain(export_orphans(device)?);
-            all.unique_by(Fact::revoked_key).collect_vec()
+            let latest = latest(device, &trust)?;
+            let most = latest.len() + MAX_URGENT_ORPHANS;
+            (
+                latest.into_iter().chain(export_orphans(device)?).unique_by(Fact::revoked_key).collect_vec(),
+                most,
+            )
         }
-        keys => keys.iter().unique().map(named).try_collect()?,
+        keys => (keys.iter().unique().map(named).try_collect()?, keys.len()),
     };
     let mut bytes = bundle::OVERHEAD_BYTES;
     let fits = |fact: &&Fact| {
         bytes += file::entry_bytes(fact);
         bytes <= choice.max_bytes.min(PART_BYTES)
     };
-    let fitting = facts.iter().take_while(fits).count();
+    let fitting = facts.iter().take(most).take_while(fits).count();
     let left_out = facts.split_off(fitting).len();
     Ok(UrgentExport { revoked: facts.iter().filter_map(Fact::revoked_key).collect(), facts, left_out })
 }

@@ -4,7 +4,6 @@ import shutil
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -127,17 +126,33 @@ class WholeBundle(ProcessTest):
     def test_control_with_999(self):
         self.assert_it_is_taken(999)
 
-    def assert_it_is_taken_after_a_thief(self, puppets):
+    def after_a_thief(self, puppets):
         root = self.founder().serve()
         new, thief = root.sponsor("new"), root.sponsor("thief", "--role", "admin").serve()
         enroll_and_revoke(thief, puppets)
         thief.meet(root)
         root.ok("revoke", "thief", "--yes")
         root.ok("export", self.home / "stick")
-        done = new.run("import", self.home / "stick")
+        return root, new
+
+    def assert_it_is_taken_after_a_thief(self, puppets):
+        done = self.after_a_thief(puppets)[1].run("import", self.home / "stick")
         self.assertEqual(done.returncode, YES, done.stderr)
 
-    @known_issue(294, "nobody is known to have enrolled")
+    def test_only_a_good_signature_lets_so_many_orphans_in_unasked(self):
+        root, new = self.after_a_thief(1100)
+        root.ok("export", "--urgent", self.home / "urgent")
+        new.ok("import", self.home / "urgent")
+        whole = (self.home / "stick").read_bytes()
+        for spoilt in whole[:-96], whole[:-1] + bytes([whole[-1] ^ 1]):
+            (self.home / "spoilt").write_bytes(spoilt)
+            other = root.sponsor(f"other-{len(spoilt)}")
+            self.assertIn("nobody is known to have enrolled", other.run("import", self.home / "spoilt").stderr)
+            self.assertFalse(other.ok("status")["caught_up"])
+        new.ok("import", self.home / "stick")
+        self.assertTrue(new.ok("status")["caught_up"])
+        self.assertGreater(new.ok("status")["facts"], 1100)
+
     def test_after_a_thief_has_revoked_1001_puppets(self):
         self.assert_it_is_taken_after_a_thief(1001)
 

@@ -48,6 +48,12 @@ impl Attestation {
         Self::sign(signer, repeats, Purpose::Bundle.message(network, contents))
     }
 
+    /// Whether it is well signed for a bundle with these contents.
+    pub fn is_for_bundle(&self, network: NetworkId, contents: &[u8; 32]) -> bool {
+        let message = with_keys(Purpose::Bundle.message(network, contents), &self.repeats);
+        self.signer.has_signed(&message, &self.signature)
+    }
+
     /// Whether it is for a bundle with these contents, and its signer is trusted.
     pub fn holds_for_bundle(
         &self,

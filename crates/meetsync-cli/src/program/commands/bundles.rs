@@ -226,6 +226,10 @@ fn import_one(
         done += part.len() as u64;
         progress.set(done, size.max(done));
     }
+    let network = context.folder.network()?;
+    let signer =
+        reader.attestation().and_then(|(contents, voucher)| bundle::signer(network, &contents, &voucher));
+    importer.finish_bundle(signer, &progress)?;
     taken.finish();
     let (Some(start), Some((contents, voucher)), 0) =
         (start, reader.attestation(), importer.summary.refused + importer.summary.pending)

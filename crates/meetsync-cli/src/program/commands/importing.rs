@@ -2,12 +2,14 @@
 //!
 //! Anyone can make a key and revoke it, and a revocation is kept for ever. So an import asks before it stores
 //! many revocations of **unknown keys**: those that neither the store nor the bundle so far enrolls.
+//! A whole bundle ends with such revocations, and a thief can make many of them. So those wait for the bundle's signature.
 
 use std::collections::{BTreeMap, HashSet};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
-use meetsync::fact::{Fact, Key};
+use meetsync::Standing;
+use meetsync::fact::{Fact, Key, Role};
 use meetsync_admin::fact_file;
 use meetsync_cli::{Client, ClientError};
 
@@ -17,6 +19,8 @@ use crate::failure::{Failure, Result};
 use crate::output::{Output, ProgressDisplay};
 
 const MAX_UNKNOWN_UNASKED: usize = 1000;
+/// As much as an export adds in orphans.
+const MAX_WAITING_BYTES: usize = 4 << 20;
 
 pub struct Importer {
     pub client: Client,
@@ -24,6 +28,9 @@ pub struct Importer {
     output: Output,
     /// The unknown keys whose revocations it has stored. `None` once the operator has agreed to any number.
     strays: Option<HashSet<Key>>,
+    /// Further such revocations of this bundle, and their size.
+    waiting: Vec<Vec<u8>>,
+    waiting_bytes: usize,
 }
 
 /// Facts that are stored together, and the revoked keys among them that may be unknown.
@@ -35,7 +42,8 @@ struct Commit<'a> {
 
 impl Importer {
     pub fn new(client: Client, output: Output, yes: bool) -> Self {
-        Self { client, summary: AddSummary::default(), output, strays: (!yes).then(HashSet::new) }
+        let (summary, waiting, waiting_bytes) = Default::default();
+        Self { client, summary, output, strays: (!yes).then(HashSet::new), waiting, waiting_bytes }
     }
 
     pub fn add_part(&mut self, part: &[u8], progress: &ProgressDisplay) -> Result<()> {
@@ -52,8 +60,13 @@ impl Importer {
         for next in least_commits(&facts, &suspects.into_iter().collect()) {
             if !self.has_room_for(&[&commit.suspects[..], &next.suspects].concat()) {
                 let Commit { facts, suspects } = std::mem::take(&mut commit);
-                self.store(&fact_file::encode(facts), suspects)?;
+                if !facts.is_empty() {
+                    self.store(&fact_file::encode(facts), suspects)?;
+                }
                 if !self.has_room_for(&next.suspects) {
+                    if self.put_off(&next) {
+                        continue;
+                    }
                     progress.pause(|| self.ask())?;
                 }
             }
@@ -63,9 +76,43 @@ impl Importer {
         self.store(&fact_file::encode(commit.facts), commit.suspects)
     }
 
+    /// Stores the revocations that have waited: unasked if the bundle has a `signer` who is a trusted member.
+    pub fn finish_bundle(&mut self, signer: Option<Key>, progress: &ProgressDisplay) -> Result<()> {
+        if self.waiting.is_empty() {
+            return Ok(());
+        }
+        let signers = self.client.summaries(signer.as_slice())?;
+        let is_vouched_for =
+            signers.iter().any(|one| one.standing == Standing::Trusted && one.role != Some(Role::Subkey));
+        if self.strays.is_some() && !is_vouched_for {
+            progress.pause(|| self.ask())?;
+        }
+        self.waiting_bytes = 0;
+        for facts in std::mem::take(&mut self.waiting).chunks(MAX_UNKNOWN_UNASKED) {
+            self.summary.add_part(&mut self.client, &fact_file::encode(facts))?;
+        }
+        Ok(())
+    }
+
+    /// Only revocations can wait. An enrollment may be needed by the facts that follow it.
+    fn put_off(&mut self, commit: &Commit) -> bool {
+        let bytes = self.waiting_bytes + commit.facts.iter().map(|fact| fact.len()).sum::<usize>();
+        let may_wait = commit.facts.len() == commit.suspects.len() && bytes <= MAX_WAITING_BYTES;
+        if may_wait {
+            self.waiting.extend(commit.facts.iter().map(|fact| fact.to_vec()));
+            self.waiting_bytes = bytes;
+        }
+        may_wait
+    }
+
     /// A part that changes these must be sent again by a later import, to be counted again.
-    pub fn misgivings(&self) -> (u64, u64, Option<usize>) {
-        (self.summary.refused, self.summary.pending, self.strays.as_ref().map(HashSet::len))
+    pub fn misgivings(&self) -> (u64, u64, Option<usize>, usize) {
+        (
+            self.summary.refused,
+            self.summary.pending,
+            self.strays.as_ref().map(HashSet::len),
+            self.waiting.len(),
+        )
     }
 
     fn has_room_for(&self, suspects: &[Key]) -> bool {
