@@ -64,7 +64,7 @@ Replaced tests: `snapshots.rs::no_flipped_bit_in_a_snapshot_from_outside_…` ta
 ## Remnants
 
 A repair leaves the records that it cannot read where they are. Those whose own checksum is right are **remnants**. Whenever more enrollments have come since the repair, maintenance tries them in place of the lost cards, and the fact's checksum shows which fit (`store/log/remnants.rs`).
-A subkey needs one try for each enrollment. A roster needs one for each choice among them, and those of its own team go first. What is found is verified and taken like a peer's facts, since a thief may have planted it. So a fact that is cut off, or over an allowance, does not come back.
+A subkey needs one try for each enrollment. A roster needs one for each choice among them, and those of its own team go first. What is found is verified, since a thief may have planted it. A fact that was cut off, or over an allowance, did not come back until [bug 320](bug-320-remnants-over-an-allowance.md) was fixed.
 
 `nor_does_the_loss_of_every_copy_of_a_card` passes unchanged. Beside it, the enrollments come back one at a time, rosters list only some of the lost keys, and the power is lost at each step. All were seen to fail when no remnants were looked for.
 

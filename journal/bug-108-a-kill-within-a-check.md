@@ -25,3 +25,4 @@ An independent check read the change, and found it as strict: only a halted disk
 ## What it cost
 
 Nothing in the program.
+A later one read the new test, and ran it.

@@ -32,11 +32,11 @@ So each remnant is rebuilt by itself, usually in one try, and the limits of 256 
 
 In `library/store/faults/only_copies.rs`, both `a_thief_cannot_use_up_the_search_…` and `nor_does_the_loss_of_a_file_and_of_every_copy_of_its_cards` pass unchanged. They were expected failures.
 Beside them are 5 MB of remnants in short runs, a second repair, a member whose own sponsor stays lost, rosters with no cards, and a compaction. Each fails if no remnants are looked for, and those for the member and the compaction also fail without just their own rule. So does `a_record_with_a_false_hint_…` in `library/store/packing.rs`.
-2,100 fresh seeds with wide damage passed. The runs with real daemons that first showed it were not made again.
+2,100 fresh seeds with wide damage passed.
 
 The planted roster in the unit test of `store/log/correction.rs` has got hints, so that it still has the shape of a record.
 
-The simulator's own reader of the log knows the hints. It accepts that refusal of a compaction from a device whose disk was corrupted and that is not confirmed. It still lets a repair lose such records for the moment, and does not check that they come back by this way and not from a peer.
+The simulator's own reader of the log knows the hints. It accepts that refusal of a compaction from a device whose disk was corrupted and that has not caught up. It still lets a repair lose such records for the moment, and does not check that they come back by this way and not from a peer.
 
 The larger records made `nor_is_more_in_memory_after_any_commit_on_the_way` fail. A commit of overdue facts took 512 KB of those and as much again of what waited for them. It now takes 512 KB in all, and the test is unchanged.
 
@@ -48,5 +48,16 @@ A remnant whose enrollment never comes back costs a pass over the gaps behind it
 ## Limits
 
 - A roster gets 256 tries. A thief that wants more for an honest one must find, for nine of its members, a key with the same six first bytes: about 2^44 keys for each.
-- Once the device has caught up, a compaction drops the remnants whose enrollments its peer did not have. So does the rewriting of a store that had no room for its conversion.
-- Records of format 13 have no hints. A fact that is cut off, or over an allowance, is not taken back, as it would not be from a peer.
+- Once the device has caught up, a compaction drops the remnants whose enrollments its peer did not have. So does [the rewriting](bug-321-a-late-conversion-drops-remnants.md) of a store that had no room for its conversion. By reading, that includes enrollments that it declined for a full subtree.
+- Records of format 13 have no hints.
+- By reading, answers do not wait for the search. Until it ends, they are those of a device that has lost these facts.
+
+## The independent check
+
+The five runs with real daemons that first showed it were made again. The honest roster was back within a second in each, for 0.03 s of the processor.
+Two of the fix's limits lost acknowledged facts, and are mended: [an allowance](bug-320-remnants-over-an-allowance.md), and [a late conversion](bug-321-a-late-conversion-drops-remnants.md).
+
+- **The refusal of `compact`** ended on real daemons after a meeting beside a full subtree, after `declare-current` on a device that was alone (which then dropped the remnant), and on a full disk once that had room. A compaction needs that room anyway. Its message names those cures, but not that records would be dropped.
+- **Collisions:** with the lookups cut to one byte of a `via` and two of a member, the tests of `only_copies.rs` still passed. No true collision was ground. A forged remnant with good checksums is not taken, which is now a test.
+- **A compaction beside maintenance** kept all of 8,500 remnants in 14 runs. By reading, maintenance could still take the next step in the instant between two of the compaction's, which then went ahead without the rest. Its search no longer asks whether maintenance has looked. No test can stage that instant.
+- **The simulator** accepted the refusal from any corrupted device that was not confirmed, which was wider than the rule. It now does so only if the device has not been seen to catch up. It still does not know whether a remnant is left.

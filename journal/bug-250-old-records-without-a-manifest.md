@@ -21,3 +21,8 @@ That stand-in says that it may have some (`Manifest::in_place_of_lost`). The rep
 ## What it cost
 
 A repair without a manifest makes the slower search, at up to eight places of wider damage in a file.
+
+## The independent check
+
+A store of 20,000 facts that the earlier release had written, in format 13, was converted twelve times by a real daemon, with 10 to 18 kills in each. Four of those began with a flipped bit and no manifest. Each ended with the earlier release's own audit, digests and all.
+Format 12 was run only by the library's tests.

@@ -22,7 +22,7 @@ A first form of the fix sent each key's long facts last. An older roster then us
 
 The four in `meetings/stalls/huge_facts.rs`, and `honest_facts_cross_beside_the_huge_facts_of_eight_tablets` in the simulator's `stalls.rs`, pass unchanged. New there are facts of 1.8 to 12 KB, a hundred on each side, and the answers about another team.
 
-With only the rule for facts over 2 KiB taken out, all of `huge_facts.rs` still passed, so none of those tests shows that this part is needed. The other parts were not taken out, and the simulator's tests were not run so.
+With only the rule for facts over 2 KiB taken out, those of `huge_facts.rs` still passed. An independent check added `nor_do_two` there, which fails without it: beside two huge facts, 4 of 12 honest ones crossed in 100 meetings. The other parts were not taken out, and the simulator's tests were not run so.
 
 ## What it cost
 

@@ -52,3 +52,5 @@ Parts of the fix were taken out in turn. With no bound on a commit, the tests of
 
 Broken twice, and mended: a witness, an export and a snapshot [passed on half of a release](bug-165-half-a-release-was-passed-on.md), and [a lost marker](bug-166-a-lost-marker.md) left the rest pending for good.
 Questions and `provision` held, on real daemons. A compaction during a release was only read.
+
+A later check compared the new audit with the old, by reading and by running both at each of the 12,000 audits of the library's tests. All counts and digests were the same. So were the findings, but for their order, in the three stores that were not sound.

@@ -1,10 +1,9 @@
 //! Takes back the facts that a repair could not read because every copy of a card was lost.
 
-use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Delivery, Ledger};
+use super::{Intake, Ledger, Refusal};
 use crate::store::{Generation, Lineage, Position, Result, StoreError, View};
 
 /// It has the latest [`Pass`]. If it is lost or old, more is searched.
@@ -42,13 +41,16 @@ impl Ledger {
         if std::mem::replace(&mut *self.remnants.0.lock(), now) == now {
             return Ok(false);
         }
-        let Some(pass) = self.pass_due(&view)? else { return Ok(false) };
+        self.search_step(&view)
+    }
+
+    fn search_step(&self, view: &View) -> Result<bool> {
+        let Some(pass) = self.pass_due(view)? else { return Ok(false) };
         let step = view.rebuild_remnants(pass.next.unwrap_or_default())?;
         for facts in step.facts.chunks(FACTS_PER_COMMIT) {
             self.store().make_room_in_memory()?;
-            // A thief may have planted the record, so it gets no more credit than a peer.
-            let groups = facts.iter().map(|fact| vec![fact.clone()]).collect_vec();
-            if self.deliver(&groups, || {})?.iter().any(Delivery::is_declined) {
+            // They were acknowledged, so no allowance keeps them out. A thief may have planted one, so they are verified.
+            if self.add(facts)?.contains(&Intake::Refused(Refusal::DiskFull)) {
                 return Err(StoreError::Full);
             }
         }
@@ -62,12 +64,13 @@ impl Ledger {
 
     /// Searches to the end, and returns whether any remnant still lacks an enrollment.
     pub(crate) fn has_remnants_left(&self) -> Result<bool> {
-        // So that a search that has failed is made again.
-        *self.remnants.0.lock() = None;
-        while self.take_back_remnants()? {}
+        if !self.store().view()?.may_have_remnants() {
+            return Ok(false);
+        }
+        // Also where maintenance has failed, or is in the middle of a step.
+        while self.search_step(&self.store().view()?)? {}
         let pass = self.store().read_note::<Pass>(NOTE).filter(|pass| pass.lineage == self.store().lineage());
-        Ok(self.store().view()?.may_have_remnants()
-            && pass.is_none_or(|pass| pass.next.is_some() || pass.first_left.is_some()))
+        Ok(pass.is_none_or(|pass| pass.next.is_some() || pass.first_left.is_some()))
     }
 
     fn pass_due(&self, view: &View) -> Result<Option<Pass>> {

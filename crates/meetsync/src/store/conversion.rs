@@ -92,9 +92,16 @@ impl Store {
         let is_packed = matches!(view.records().next(), Some(Ok(first)) if first.form != Form::Unconverted);
         let percent = if is_packed { ROOM_PERCENT_FOR_FORMAT_13 } else { ROOM_PERCENT_FOR_FORMAT_12 };
         let needs_bytes = view.log.bytes_before(view.end) / 100 * percent;
+        let has_room = earlier.is_some() || self.has_room_for(needs_bytes);
+        if has_room && earlier.is_none() && self.has_remnants_to_keep(&view).unwrap_or(true) {
+            tracing::warn!(
+                "the store's facts are not converted yet, since some may wait for lost enrollments"
+            );
+            return;
+        }
         // It would keep the old files, and their room, for as long as it is held.
         drop(view);
-        let packed = if earlier.is_some() || self.has_room_for(needs_bytes) {
+        let packed = if has_room {
             tracing::info!(needs_bytes, "rewriting the store's facts");
             self.rewrite_log(Keep::All, earlier, &mut |done, all| progress(all + done, 2 * all))
         } else {

@@ -2,11 +2,12 @@
 
 use itertools::Itertools;
 
+use super::Store;
 use super::error::Result;
 use super::index::schema;
 use super::log::{HeldEnrollments, Position, RemnantStep};
 use super::view::View;
-use crate::fact::{Fact, Key};
+use crate::fact::{Fact, Key, verify_on};
 
 impl View {
     pub fn may_have_remnants(&self) -> bool {
@@ -27,6 +28,28 @@ impl View {
             step.facts.extend(self.get(&fact.id())?.is_none().then_some(fact));
         }
         Ok(step)
+    }
+}
+
+impl Store {
+    /// Whether to rewrite the log now would drop a remnant that maintenance can take back, or may once the device has
+    /// caught up.
+    pub(super) fn has_remnants_to_keep(&self, view: &View) -> Result<bool> {
+        let mut next = view.may_have_remnants().then_some(0);
+        while let Some(from) = next {
+            let step = view.rebuild_remnants(from)?;
+            if step.first_left.is_some() && !self.is_caught_up() {
+                return Ok(true);
+            }
+            // What a thief has planted, and is never taken, must not put that off for good.
+            for fact in verify_on(self.options.verify_threads, view.network(), &step.facts).iter().flatten() {
+                if (self.options.is_authorised)(view, fact)? {
+                    return Ok(true);
+                }
+            }
+            next = step.next;
+        }
+        Ok(false)
     }
 }
 

@@ -454,3 +454,32 @@ fn it_ends_in_many_short_runs() {
         assert_unharmed(&open(Arc::new(disk)), &story().0);
     }
 }
+
+/// It had no room for its conversion, and has since lost every copy of a card. The rewriting would drop what refers to that.
+#[test]
+fn the_room_that_comes_later_costs_no_record_that_waits_for_a_lost_enrollment() {
+    let (root, disk) = (&roots()[0], FaultyDisk::holding(frozen(13)));
+    let open =
+        || Phone::on(Arc::new(disk.clone()), root, Settings { disk_reserve_bytes: 1 << 20, ..settings() });
+    disk.leave_free(500_000);
+    let phone = open();
+    disk.make_room();
+    let admin = root.enroll("new admin", Role::Admin, "w");
+    let roster = admin.roster("w", 1, &[&admin]);
+    let phone = phone.holding(&[admin.enrollment()]);
+    phone.tidy();
+    drop(phone.holding(std::slice::from_ref(&roster)));
+    let (name, start) = tamper::locate(&disk, &admin.enrollment());
+    disk.corrupt(&name, |log| log[start..][..admin.enrollment().bytes().len() + 60].fill(0));
+    tamper::remove_index(&disk);
+    open().tidy();
+
+    let phone = open();
+    assert!(phone.fact(&roster.id()).unwrap().is_none(), "it refers to nothing");
+    // It catches up, and is stopped before its maintenance.
+    phone.holding(&[admin.enrollment()]).declare_current().unwrap();
+    let phone = open();
+    phone.tidy();
+    assert!(phone.fact(&roster.id()).unwrap().is_some(), "the roster is lost");
+    assert!(!is_rewritten(&disk, 13) && is_rewritten(&*phone.restart().disk, 13));
+}

@@ -53,6 +53,12 @@ fn one_huge_fact_does_not_stall_its_team_on_the_poor_link() {
     assert_the_teams_news_crosses([1, 0], (POOR, 3.0));
 }
 
+/// While the first goes in pieces, the second must not end the message that passes those.
+#[test]
+fn nor_do_two() {
+    assert_the_teams_news_crosses([2, 0], (POOR, 3.0));
+}
+
 #[test]
 fn a_huge_fact_on_each_side_does_not_stall_its_team_on_the_weak_link() {
     assert_the_teams_news_crosses([1, 1], (WEAK, 2.0));

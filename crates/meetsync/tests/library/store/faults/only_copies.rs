@@ -511,3 +511,61 @@ fn nor_if_a_compaction_is_asked_for_before_the_enrollments_are_back_or_before_th
     assert_eq!(count_held(&tablet.device, &facts), facts.len());
     assert!(matches!(early, Err(Error::Stale(Staleness::NotCaughtUp))));
 }
+
+/// The operator's facts are kept beyond an allowance, and no peer would take those.
+#[test]
+fn nor_if_their_subtree_is_over_its_allowance() {
+    let net = Network::new();
+    let mut settings = settings();
+    settings.allowances.team_bytes = 20_000;
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], settings);
+    tablet.device.snapshot(&FaultyDisk::default()).unwrap();
+    tablet.device.release_memory().unwrap();
+    let team = &net.teams[1];
+    let rosters = (1..=200).map(|version| net.roster(&team[0], version, team)).collect_vec();
+    give(&tablet.device, &rosters);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let tablet = tablet.mended();
+    assert_eq!(tablet.device.pending_facts().unwrap().count(), 0, "they refer to nothing");
+    assert_eq!(held_after_repair(tablet, &rosters).1, rosters.len());
+}
+
+/// No peer brings those, and their keys would be unknown and count as new.
+#[test]
+fn nor_if_they_are_cut_off() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, true);
+    give(&tablet.device, &[net.root.revoke(&net.teams[1][0])]);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    assert_eq!(held_after_repair(tablet, &facts).1, facts.len());
+}
+
+/// A thief can plant such a record, with good checksums. The first round forges nothing, and shows that it is found.
+#[test]
+fn a_remnant_with_a_false_signature_is_not_taken() {
+    /// Behind the flags and the nonce.
+    const FACT_CHECKSUM: usize = 5;
+    let net = Network::new();
+    for bit in [0, 1] {
+        let (tablet, _) = depot(&net, true);
+        let name = tablet.files("facts-").into_iter().max().unwrap();
+        let segment = u64::from_str_radix(&name["facts-".len()..], 16).unwrap();
+        let roster = [net.roster(&net.teams[1][0], 99, &net.teams[1])];
+        give(&tablet.device, &roster);
+        let view = tablet.device.ledger().store().view().unwrap();
+        let record = view.get(&roster[0].id()).unwrap().unwrap();
+        let (signature, mut forged) = (roster[0].signature().0, roster[0].bytes().to_vec());
+        let in_fact = find(&forged, &signature);
+        forged[in_fact] ^= bit;
+        tablet.store.corrupt(&name, |log| {
+            let bytes = &mut log[(record.at - segment) as usize..(view.end() - segment) as usize];
+            let (bytes, checksum) = bytes.split_last_chunk_mut().unwrap();
+            bytes[find(bytes, &signature)] ^= bit;
+            bytes[FACT_CHECKSUM..][..4].copy_from_slice(&crc32fast::hash(&forged).to_le_bytes());
+            *checksum = crc32fast::hash(&[&record.at.to_le_bytes(), &*bytes].concat()).to_le_bytes();
+        });
+        lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+        // This audits it too, which verifies every record.
+        assert_eq!(held_after_repair(tablet, &roster).1, usize::from(bit == 0));
+    }
+}
