@@ -109,3 +109,6 @@ With `n` well above `m`, it refuses nearly every key that it has never seen.
 
 A filter in place of the bare keys would hold some thirty times as many in the same room, which is more than either test has. It would only move the bound, and refuse some honest keys on the way, so it was not built.
 The count does not cover a key whose enrollment the device holds, as in `a_key_under_the_mark_gets_no_meeting`. One bit for each enrollment, allocated as the store grows and carried through every compaction and repair, would keep those out. That is not forced, and was not tried.
+
+An independent check read this count, and agrees that some bound is forced. It does not force the present one: the share of refused keys reaches a millionth only at `n = m/20`, which is over 100,000 keys for the room of the bare keys, while a team is marked at under 1,400.
+So for a backlog between those sizes the yes is a choice against a filter, and not forced.

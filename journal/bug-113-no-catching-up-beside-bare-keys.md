@@ -23,10 +23,20 @@ A thief could get the same by enrolling one of its bare keys over 512 times, whi
 ## Test
 
 `thieves/spare_overflow.rs::nor_does_one_that_leaves_bare_keys` was the expected failure, and is unchanged. `thieves/spare_witness.rs` has the doubts, for bare keys and for a mark, and the many enrollments.
-The simulator now allows that a device which caught up in such a meeting still doubts those keys after its second witness, as it does for a skipped subtree. Neither that nor the fix has had an independent check.
+The simulator now allows that a device which caught up in such a meeting still doubts those keys after its second witness, as it does for a skipped subtree.
 
 ## What it cost
 
 A fresh key that has caught up so is a witness that has not heard of those revocations, as is any device that had caught up before.
 
-**Left:** such a device still signs no snapshot or bundle. Nobody catches up from it while it is no witness for anything: its mark covers the network or over 16,384 enrollments, or the keys in its slots have over 512 enrollments and are not stored yet. Any other witness will do.
+**Left:** such a device still signs no snapshot or bundle. Nobody catches up from it while it is no witness for anything: its mark covers the network, or the keys in its slots have over 512 enrollments and are not stored yet. Any other witness will do.
+
+## The independent check
+
+It staged the mark over 16,384 enrollments, which one stolen tablet can arrange, and [mended it](bug-303-a-large-mark-ends-all-witnessing.md). The rest it only read:
+
+- The tops come first among the doubts, so they stay while any later key does. A thief that names its own tops can reorder the doubts, as it could by a full subtree, but needs a second stolen key to gain by that.
+- A top on the device's own chain is cleared by any next witness if the second copy is whole, even by that key's thief. Such a device has never heard of the revocation, so it is no worse off than one that lost nothing.
+- The simulator's allowance needs a word from outside the first witness's branch, as the rule does. But it was also given for a witness that left out a whole root, from which nobody catches up. That is tightened. The simulator does not ask that the tops are doubted: only `spare_witness.rs` does.
+
+The refitted planted bug `first-witness-believed` was run, and is caught in 219 of the first 500 seeds.

@@ -18,16 +18,21 @@ Each file ends with a **stamp** (`store/spare_stamp.rs`): a count of the writes,
 A start holds the intact slots of either file, and of both together, against the latest stamp. If none of the three matches, something is missing:
 
 - With a closed stamp it had been kept, and is lost. That leaves a mark on the whole network, as damage to both files does, so witnesses that have not heard bring no yes. It also shows a zeroed table, which no slot's checksum can.
-- With an open one a write was cut short. A damaged slot then leads to a catching up, whatever the other file has there.
+- With an open one a write was cut short. A damaged slot then leads to a catching up, or to that mark if the other file has anything there.
 
 A first draft closed the stamp of a write that followed a failed one. What had landed of that then passed for a loss, so the stamp now stays open until those slots are written again.
 
 ## Test
 
-`and_one_whose_twin_still_holds_an_earlier_revocation` in `thieves/spare.rs` was the expected failure, and is unchanged. `thieves/spare_stamps.rs` asks that no yes follows, with either file behind, and that a power loss or an error at any write leaves no mark. The fix has had no independent check.
+`and_one_whose_twin_still_holds_an_earlier_revocation` in `thieves/spare.rs` was the expected failure, and is unchanged. `thieves/spare_stamps.rs` asks that no yes follows, with either file behind, and that a power loss or an error at any write leaves no mark.
 
 ## What it cost
 
 Each change to the spare takes five syncs of a file instead of two, and each file is up to 4 KB longer.
 
 **Left:** if the twin is behind and the other file is lost with its stamp, nothing shows that it was ahead. That is the loss of [every copy](bug-69-what-was-ever-held.md). Damage to the only copy, together with a write that was cut short, passes for a torn write.
+
+## The independent check
+
+Random crashes in a row, on the library, left [false marks](bug-302-two-crashes-mark-the-network.md). And files that were deleted under a daemon [got only the later changes](bug-301-a-new-spare-got-only-the-changes.md). Both are mended.
+After that the real program was killed twice at each second write to the spare at its start, up to the 33rd, and had its writes and syncs fail. All six revocations that waited were stored in the end, with no mark. The test that was the expected failure lost only that attribute.

@@ -17,7 +17,7 @@ It is then filled with zeros in place, which makes a disk replace the sector, an
 
 ## Test
 
-The two `a_bad_sector_of_the_spare…` in `thieves/spare.rs` were the expected failures, and are unchanged. `thieves/spare_stamps.rs` has bad sectors while a revocation waits, and shows that the device still waits for one that has the only copy. The fix has had no independent check.
+The two `a_bad_sector_of_the_spare…` in `thieves/spare.rs` were the expected failures, and are unchanged. `thieves/spare_stamps.rs` has bad sectors while a revocation waits, and shows that the device still waits for one that has the only copy.
 
 ## What it cost
 
@@ -25,3 +25,9 @@ Nothing beyond the stamps.
 
 **Left:** it still answers nothing, with an error that names the file, if no part of that file can be read, or after a second fault: the other file is behind or damaged, or the last write was cut short. With no second disk there is no other file.
 Nothing then shows that the file has no revocation of its own. To recover, stop the device, remove the file, and hand in again what the disk may have declined.
+
+## The independent check
+
+The real program was started twice with passing errors in the reads of either file or both, in 18 patterns, while six revocations waited. None was lost, and no mark was left.
+By reading, a failure that only passes has a good file cleared too, but only while the other matches the latest stamp, and the same start writes it again. Until then there is one copy.
+A first file that takes no write [kept its twin empty](bug-304-a-failing-file-kept-its-twin-empty.md), which is mended.

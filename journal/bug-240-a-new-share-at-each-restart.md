@@ -18,10 +18,14 @@ A revocation that the store declined, or passed over, is still charged to nobody
 
 ## Test
 
-`nor_does_each_restart_give_the_thief_a_new_share` and `nor_on_a_full_disk_…` in `thieves/spare_shares.rs`. Both were seen to fail without the fix. It has had no independent check.
+`nor_does_each_restart_give_the_thief_a_new_share` and `nor_on_a_full_disk_…` in `thieves/spare_shares.rs`. Both were seen to fail without the fix.
 
 ## What it cost
 
 Each file of the spare has 670 KB instead of 530, or 2 KB more with no second disk, and its layout has changed. No release has had the earlier one.
 
 **Left, by reading:** a root pays for nothing, so a stolen root can fill all the places at once. Below the fourth key under the root, a restart forgets which of two siblings took a place, so one can use up what is left to the other.
+
+## The independent check
+
+It read the charges and ran the tests, and found no new share. No thief was staged with the real program. But a start wrote an entry again with other payers, which [two power losses turned into a mark](bug-302-two-crashes-mark-the-network.md). That is mended.

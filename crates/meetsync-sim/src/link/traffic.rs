@@ -73,7 +73,9 @@ impl Link {
         if let Message::LeftOut(Omission::Unvouched, subtrees) = message {
             end.traffic.unvouched.extend(subtrees.0.iter().map(|subtree| subtree.to_vec()));
             let observer = &mut nodes[end.node].observer;
-            observer.may_doubt_hearsay |= observer.catch_up == CatchUp::Not;
+            // Nobody catches up from a witness that leaves out a root's whole subtree.
+            let is_narrow = subtrees.0.iter().all(|subtree| subtree.len() > 1);
+            observer.may_doubt_hearsay |= is_narrow && observer.catch_up == CatchUp::Not;
         }
         if let Message::Hearsay(hearsay) = message {
             end.traffic.hearsay = Some(hearsay.clone());

@@ -40,6 +40,7 @@ const SLOT_BYTES: usize = 1312;
 const FLAG_BYTES: usize = size_of::<u64>();
 
 type Slots = Vec<(usize, Option<Vec<u8>>)>;
+type FileIfThere = Option<Arc<dyn File>>;
 
 pub struct SpareFile {
     disk: Arc<dyn Disk>,
@@ -110,8 +111,11 @@ impl SpareFile {
     /// twice if the two differ, since either may be the old one, or if it is damaged in both. The mark's slot counts as
     /// damaged in both if the files no longer hold what the last write left.
     pub fn read(&self) -> Result<Slots> {
-        let Some(twin) = &self.twin else { return self.read_file(&self.name)?.1 };
-        let ((own_stamp, own), (twins_stamp, twins)) = (self.read_file(&self.name)?, self.read_file(twin)?);
+        let (own, own_stamp) = self.open_to_read(&self.name)?;
+        let Some(twin) = &self.twin else { return self.read_slots(own, false) };
+        let (twins, twins_stamp) = self.open_to_read(twin)?;
+        let may_be_torn = own_stamp != twins_stamp || own_stamp.is_some_and(Stamp::is_open);
+        let (own, twins) = (self.read_slots(own, may_be_torn), self.read_slots(twins, may_be_torn));
         let latest = own_stamp.max(twins_stamp);
         let is_latest = |slots: &Slots| latest.is_some_and(|stamp| stamp.matches(&contents_of(slots)));
         // A write that did not end may have left something in that file alone.
@@ -157,16 +161,17 @@ impl SpareFile {
         clear().unwrap_or_else(|error| tracing::warn!(%error, "could not clear it"));
     }
 
-    fn read_file(&self, name: &str) -> Result<(Option<Stamp>, Result<Slots>)> {
-        let Some(file) = unless_damaged(files::open(&*self.disk, name))? else {
-            return Ok((None, Ok(Vec::new())));
-        };
+    fn open_to_read(&self, name: &str) -> Result<(FileIfThere, Option<Stamp>)> {
+        let Some(file) = unless_damaged(files::open(&*self.disk, name))? else { return Ok((None, None)) };
         self.last_opened.lock().insert(name.into(), file.clone());
         let stamp = self.twin.as_ref().and_then(|_| Stamp::read(&*file, self.slots_end()));
-        Ok((stamp, self.read_slots(&*file)))
+        Ok((Some(file), stamp))
     }
 
-    fn read_slots(&self, file: &dyn File) -> Result<Slots> {
+    /// A torn write can leave small slots without their head. Unless they are read then, they turn up behind the next
+    /// head, and no stamp matches.
+    fn read_slots(&self, file: FileIfThere, may_be_torn: bool) -> Result<Slots> {
+        let Some(file) = file.as_deref() else { return Ok(Vec::new()) };
         let mut slots = Vec::new();
         for (slot, flag) in
             files::read(file, 0, self.allocated_slots * FLAG_BYTES)?.as_chunks().0.iter().enumerate()
@@ -176,10 +181,11 @@ impl SpareFile {
             }
         }
         let head = files::read(file, self.offsets_of(SMALL_SLOTS_HEAD).0, FLAG_BYTES)?;
-        if !head.first_chunk().is_some_and(is_set) {
+        if head.first_chunk().is_some_and(is_set) {
+            slots.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
+        } else if !may_be_torn {
             return Ok(slots);
         }
-        slots.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
         let small = files::read(
             file,
             self.offsets_of(self.small_slots().start).0,
@@ -198,6 +204,18 @@ impl SpareFile {
         [&self.name].into_iter().chain(&self.twin).try_for_each(|name| self.allocate_file(name))
     }
 
+    /// Whether a file is gone, or has lost some of its room.
+    pub fn is_missing(&self) -> bool {
+        [&self.name].into_iter().chain(&self.twin).any(|name| self.lacks_room(name))
+    }
+
+    fn lacks_room(&self, name: &str) -> bool {
+        match self.disk.open(name) {
+            Ok(file) => file.size().is_ok_and(|size| size < self.file_size()),
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        }
+    }
+
     fn allocate_file(&self, name: &str) -> Result<()> {
         let file = self.open(name)?;
         let (size, whole) = (file.size()?, self.file_size());
@@ -211,14 +229,30 @@ impl SpareFile {
 
     /// Fills each slot, or frees it. That is durable when it returns.
     pub fn write(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
-        let file = self.open(&self.name)?;
-        if self.twin.is_none() {
-            return self.write_slots(&*file, slots);
+        let Some(twin) = &self.twin else { return self.write_slots(&*self.open(&self.name)?, slots) };
+        let written = self.write_first(slots);
+        if written.is_err() {
+            if self.lacks_room(twin) {
+                return written;
+            }
+            // The twin may be all that the next start has of these. They are not durable, so its stamp is open.
+            let (stamp, contents) = &mut *self.written.lock();
+            *stamp = stamp.opening(contents);
         }
+        // One after the other, so that a power loss tears only one.
+        self.owed_to_twin.lock().extend(slots.iter().cloned());
+        if let Err(error) = self.update_twin() {
+            tracing::warn!(%error, "could not write the twin of the spare room for revocations");
+        }
+        written
+    }
+
+    fn write_first(&self, slots: &[(usize, Option<Vec<u8>>)]) -> Result<()> {
         let (stamp, mut contents) = self.written.lock().clone();
         let mut unsure = self.unsure.lock();
         let changed: BTreeSet<usize> = slots.iter().map(|(slot, _)| *slot).collect();
         unsure.extend(&changed);
+        let file = self.open(&self.name)?;
         // If this fails, the slots may still be written.
         self.write_stamp(&*file, stamp.opening(&contents)).ok();
         self.write_slots(&*file, slots)?;
@@ -233,11 +267,6 @@ impl SpareFile {
         self.write_stamp(&*file, stamp)?;
         unsure.retain(|slot| !changed.contains(slot));
         *self.written.lock() = (stamp, contents);
-        // One after the other, so that a power loss tears only one.
-        self.owed_to_twin.lock().extend(slots.iter().cloned());
-        if let Err(error) = self.update_twin() {
-            tracing::warn!(%error, "could not write the twin of the spare room for revocations");
-        }
         Ok(())
     }
 

@@ -85,3 +85,25 @@ fn a_thief_that_enrolls_a_bare_key_over_and_over_keeps_nobody_from_catching_up()
     dock(&wiped, &tablet);
     assert!(wiped.status().unwrap().caught_up && !says_yes(&wiped, &keys[9]));
 }
+
+/// Bug 303. They fit one device's allowance.
+#[test]
+fn a_thiefs_mark_keeps_nobody_from_catching_up_however_many_subkeys_it_covers() {
+    let scene = Tablet::new();
+    let (net, thief) = (&scene.net, &scene.net.teams[0][4]);
+    let subkeys = (0..16_400).map(|_| net.enroll(thief, Role::Subkey)).collect_vec();
+    let mut history = subkeys.iter().map(Member::enrollment).collect_vec();
+    // It is marked, and has a second sponsor.
+    let twice = &subkeys[99];
+    history.push(net.enroll_again(&net.teams[2][4], twice, Role::Subkey).enrollment());
+    drop(scene.set_up(&history));
+    let tablet = start_small(&scene);
+    scene.store.fill_up();
+    tablet.add_facts(&subkeys[..100].iter().map(|key| net.revoke(thief, key)).collect_vec()).ok();
+    scene.store.make_room();
+    give(&tablet, &[net.revoke(&net.teams[0][0], thief)]);
+
+    let new = net.new_device(&net.teams[20][3]);
+    dock(&new, &tablet);
+    assert!(says_yes(&new, &net.teams[5][3]) && !says_yes(&new, twice));
+}

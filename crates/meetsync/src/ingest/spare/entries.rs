@@ -353,6 +353,10 @@ impl Entries {
         if !self.is_loaded {
             return Err(std::io::Error::other("the spare room for revocations cannot be read").into());
         }
+        // A new file would get only what changes from now on.
+        if self.is_allocated && self.file.is_missing() {
+            self.renew();
+        }
         self.file.update_twin().ok();
         // These go first, since the slot of a dropped entry is about to be used again.
         let has_keys = self.write_bare_keys().is_ok();
@@ -414,7 +418,9 @@ impl Entries {
         self.list.iter_mut().for_each(|entry| entry.slot = entry.slot.or_else(|| free.next()));
         used.extend(self.list.iter().filter_map(|entry| entry.slot).chain([MARK_SLOT]));
         let unsaved = self.list.iter().filter(|entry| !entry.is_durable);
-        let encode = |entry: &Entry| [entry.payers().encode(), entry.content.encode()].concat();
+        // A start writes the same bytes again, so that a power loss cannot tear what may be the only whole copy.
+        let payers = |entry: &Entry| entry.earlier_payers.clone().unwrap_or_else(|| entry.payers());
+        let encode = |entry: &Entry| [payers(entry).encode(), entry.content.encode()].concat();
         let filled = unsaved.filter_map(|entry| Some((entry.slot?, Some(encode(entry)))));
         let freed = self.occupied.range(..SPARE_SLOTS).filter(|slot| !used.contains(slot));
         self.write(&freed.map(|slot| (*slot, None)).chain(filled).collect_vec())?;

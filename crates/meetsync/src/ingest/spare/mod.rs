@@ -197,6 +197,10 @@ impl Ledger {
             self.follow_spare(entries, &evicted);
         })
         .unwrap_or_else(|error| tracing::error!(%error, "could not keep a revocation in the spare room"));
+        self.maintain_spare_soon();
+    }
+
+    pub(super) fn maintain_spare_soon(&self) {
         self.spare.due_at.store(0, Ordering::Relaxed);
         self.store().notify();
     }
