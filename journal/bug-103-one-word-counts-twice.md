@@ -70,4 +70,4 @@ All at `cdeb40f1`, with real processes.
 **The replaced tests** were read, and no fault was planted.
 
 - The kit, `stories.py` and the simulator's `may_lack_second_word` excuse no more than the rule does.
-- **The recorder and the judge are less strict than the rule.** The recorder declares a provisioned device current even if its second copy was whole, and notes no event, so the judge checks only the decision to provision. The judge's `sources` also holds for such a device, and after the declaration. So they would not notice if a snapshot alone made no second word of a device with a whole second copy. `WholeSecondCopy` in `test_one_word.py` now demands that. Both apply only after the provisioning at a run's end.
+- **The recorder and the judge are less strict than the rule.** The recorder declares a provisioned device current even if its second copy was whole, and notes no event, so the judge checks only the decision to provision. The judge's `sources` also holds for such a device, and after the declaration. So they would not notice if a snapshot alone made no second word of a device with a whole second copy. `WholeSecondCopy` in `test_one_word.py` now demands that. Both apply only after the provisioning at a run's end. A later check read the recorder again, and agrees: it declares a device current only after a round of meetings that helped nobody, and only one that it has just provisioned.

@@ -77,7 +77,7 @@ In each row the device reads the same disk and is sent the same facts, by the sa
 | `a_device_that_is_opened_with_no_chain_…`: it holds only its key and the charter. The thief of a root that once had its consent enrolls it | That root is honest, and has always been its own. The other roots lie in safes | Every member is below that root, so a wiped tablet that got no welcome refuses everything for good. With its chain it is safe: see [bug 99](bug-99-a-doubted-root-becomes-its-own.md) | `a_wiped_tablet_with_no_chain_comes_back_…` |
 | `and_so_does_one_from_an_image`: its chain is cut off, and the thief of another root enrolls it | It was switched off while the fleet was handed over to that root, and boots | Every member is below that root, so each device that was off during a handover refuses everything for good (D17) | `a_tablet_that_was_off_during_a_handover_…` |
 | `an_original_that_is_used_again_after_its_copy` | It is restarted, and nobody has copied it. A copy only reads, and may run on another machine, so it leaves no trace | Every restart counts as a boot, and two devices that are alone need the operator each time. That would still leave the thief of its own admin | `a_restart_costs_nothing_…` |
-| `a_device_from_an_image_and_a_fresh_key_that_met_the_thief` | It boots, and its only peers are a visitor and a fresh key that caught up from the visitor | The fresh key can get a second word only from the device, and the device only from the fresh key. If neither counts, it refuses about the visitor for good | the same steps with no revocation |
+| `a_device_from_an_image_and_a_fresh_key_that_met_the_thief` | It boots, and its only peers are a visitor and a fresh key that caught up from the visitor | The fresh key can get a second word only from the device, and the device only from the fresh key. If neither counts, it refuses about the visitor for good | `a_device_that_boots_beside_a_visitor_…` |
 | `two_fresh_keys_from_the_thiefs_snapshot_that_have_met` | A fleet that started from one stick, or from one visitor | All repeat that key for good, so no wiped device is ever confirmed | `a_fleet_from_one_snapshot_…` |
 
 `a_fleet_that_has_one_confirmed_tablet_left_…` is the other way round: the honest fleet refuses, since in [its twin](#a-fleet-that-refuses) the only source of all that anyone knows is a thief, and nothing else is bound to answer. The twin's test is `devices_that_remember_nothing_…`. The two take the same steps and demand opposite ends, so no rule passes both.
@@ -85,6 +85,9 @@ In each row the device reads the same disk and is sent the same facts, by the sa
 The first two are a choice between a wrong yes and a refusal that only the operator can end, on every such device. They are not impossible to refuse.
 
 For the fourth, a device that has only booted was made to read `Hearsay`, like one that has lost its past. The test still failed: at their first meeting the fresh key takes the device for its second word, and at the next it names no keys. That puts the yes off by one meeting and costs every honest fleet one, so it was not kept.
+
+An independent check read these rows, and ran each twin. In each, the two histories give the device the same bytes, and it found no rule that tells them apart. The fourth twin had no test, and has one now.
+But the third and the fourth are choices too, like the first two. A device that boots beside the visitor alone already needs the operator, so to refuse there would widen a cost that is accepted, and not add a new kind. Only the fifth and the fleet that refuses set two demands against each other outright.
 
 ## Tests that were replaced
 

@@ -29,7 +29,7 @@ A snapshot that lacked a device's enrollment, and had a live one of its key as a
 Now a device that has only a snapshot or a bundle in place of its past goes by the given chain, until its wait for a second word ends. `Device::credentials` keeps that chain meanwhile, while it is live, or a daemon would save the former sponsor's and start with it.
 Always to take the given chain would be worse: a daemon saves its best chain, which a former sponsor can choose.
 
-`nor_does_an_admin_that_once_had_the_key_…` showed it, and now also tries a higher role, the device's own root, and a restart with the saved credentials. It was not run on real daemons, and has had no independent check.
+`nor_does_an_admin_that_once_had_the_key_…` showed it, and now also tries a higher role, the device's own root, and a restart with the saved credentials. It was not run on real daemons. An independent check only read it, but for a real device that joined as an admin during the wait, and was trusted.
 The cost: a device that is promoted during that wait saves its new chain only afterwards.
 
 Once the wait has ended, the first chain counts again. That sponsor has a live enrollment of the key, by its consent, and is then believed after a boot like [any admin of its own](bug-17-coming-back.md#what-is-left).

@@ -29,8 +29,13 @@ With a real `d65c0dc`, three ways to restore gave a yes before the fix and a ref
 
 ## Tests whose set-up was changed
 
-The recorder's `disk.copy` and the `conversion` drill copied stores that have no seal, so that they would pass for originals. They now set new times too. `RestoredAdminWithNoSeals` dates its manifest ahead, so that still nothing shows the copy. No assertion has changed. Neither this nor the fix has had an independent check.
+The recorder's `disk.copy` and the `conversion` drill copied stores that have no seal, so that they would pass for originals. They now set new times too. `RestoredAdminWithNoSeals` dates its manifest ahead, so that still nothing shows the copy. No assertion has changed. An independent check read them and found them as strict: the seals must now show each restore alone. So the recorder never meets the new sign.
 
 ## What it cost
 
 A folder that was moved under an earlier release, and whose manifest has not been written since, must catch up again after the upgrade.
+
+## The independent check
+
+With a real `d65c0dc`, the field guide's restore gave no yes, also after a restart or the thief's snapshot. An upgrade cost no answer after the folder was renamed, touched, given other modes and linked into a backup. `scripts/comeback-disks` passes on ext4, tmpfs and overlayfs.
+A wrong clock broke it in both directions: [bug 331](bug-331-a-wrong-clock-and-the-times-of-a-copy.md).

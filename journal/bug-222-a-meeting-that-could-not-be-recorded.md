@@ -16,7 +16,7 @@ The meeting's report has it as its `reason`, and `meetsync meet` advises to free
 
 ## Test
 
-`seals/faults.rs`: `a_fresh_key_that_cannot_note_its_first_witness_…`, whose report had no reason before. It has had no independent check.
+`seals/faults.rs`: `a_fresh_key_that_cannot_note_its_first_witness_…`, whose report had no reason before. An independent check only read the fix, and found no fault.
 
 ## What it cost
 

@@ -20,9 +20,10 @@ A first attempt took a missing seal for the sign of an earlier release. The hist
 ## Test
 
 `processes/test_upgrading.py`, on folders that `d65c0dc` wrote: `test_by_its_thief` failed before.
-With a real `d65c0dc`, a device that was confirmed by the thief's meeting or bundle, also one that was then compacted, said yes before the fix, and refuses after it, also after a restart. A plain upgrade cost no answer. The fix has had no independent check.
+With a real `d65c0dc`, a device that was confirmed by the thief's meeting or bundle, also one that was then compacted, said yes before the fix, and refuses after it, also after a restart. A plain upgrade cost no answer.
+An independent check, with a real `d65c0dc`, got no yes after a wipe of the store, a lost seal, a compaction, the thief's snapshot or bundle, or a first meeting with its puppet. Nor did the device confirm another, by a meeting or a snapshot.
 
-**A judge that follows the rule.** The history checker's stores come from an empty snapshot, and so look wiped. With `--old-program`, it now allows an upgraded device the wait for a second word on its own chain, as it does a provisioned one. That has had no independent check either.
+**A judge that follows the rule.** The history checker's stores come from an empty snapshot, and so look wiped. With `--old-program`, it now allows an upgraded device the wait for a second word on its own chain, as it does a provisioned one. By reading, that is wider than the rule, since it also covers a store that was provisioned from a full snapshot. `test_control_a_first_store_and_a_provisioned_one_…` guards that case.
 
 ## What it cost
 

@@ -51,6 +51,23 @@ class CutOffKeys(ProcessTest):
         assert root.ok("export", "--urgent", stick)["left_out"] == 0
         depot.ok("import", stick)
 
+    def test_a_snapshot_from_which_its_carrier_has_taken_the_revocation_does_not_count(self):
+        def carry(root, depot, stick):
+            carrier = root.sponsor("carrier")
+            root.ok("snapshot", stick)
+            carrier.serve().api("POST", "/v1/facts", {"facts": root.api("GET", "/v1/export")[1]["facts"]})
+            carrier.ok("snapshot", stripped := self.home / "stripped")
+            shutil.copy(stick / "voucher", stripped)
+            depot.stop()
+            for name in "store", "store.revocations":
+                shutil.rmtree(depot.dir / name)
+            depot.ok("provision", stripped)
+            self.assertFalse(depot.ok("status")["caught_up"])
+            depot.ok("provision", stick)
+            self.assertTrue(depot.serve().ok("status")["caught_up"])
+
+        self.assertEqual(self.story(carry), "no")
+
     def test_control_by_meeting(self):
         self.assertEqual(self.story(lambda root, depot, _: depot.meet(root)), "no")
 

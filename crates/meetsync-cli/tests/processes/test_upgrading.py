@@ -3,8 +3,12 @@
 The root enrolled `other` and then `admin`, who enrolled the four tablets. `first` has its first store. The others lost
 both folders: `wiped` then met the admin, `by-root` took the root's snapshot, and `by-admin` the admin's. A tablet that
 had heard of the admin's revocation before that loss has the same folder, so the tests can revoke the admin now.
+`earlier-snapshot.tar.gz` is a snapshot that the root took under that release.
 """
 
+import os
+import shutil
+import subprocess
 import tarfile
 import unittest
 from pathlib import Path
@@ -45,6 +49,29 @@ class ConfirmedUnderAnEarlierRelease(ProcessTest):
     def test_control_a_first_store_and_a_provisioned_one_need_no_other(self):
         self.assertTrue(self.trusts_its_admin("first"))
         self.assertTrue(self.trusts_its_admin("by-root"))
+
+    def date_ahead(self, name):
+        for file in (self.home / name).rglob("*"):
+            os.utime(file, (2**32, 2**32))
+
+    def test_a_backup_that_is_put_back_under_a_clock_that_is_behind(self):
+        self.root.ok("revoke", self.admin.key, "--yes")
+        self.date_ahead("first")
+        self.assertFalse(self.trusts_its_admin("first"), "the thief is trusted")
+
+    def test_after_the_upgrade_such_times_cost_nothing(self):
+        self.assertTrue(self.trusts_its_admin("first"))
+        self.date_ahead("first")
+        self.assertTrue(self.trusts_its_admin("first"))
+
+    def test_a_snapshot_that_it_signed_still_counts(self):
+        subprocess.run(["tar", "-C", self.home, "-xf", Path(__file__).with_name("earlier-snapshot.tar.gz")], check=True)
+        for name, options in ("first", ()), ("by-root", ("--same-machine",)):
+            tablet = self.device(name)
+            for folder in list(tablet.dir.glob("store*")):
+                shutil.rmtree(folder)
+            tablet.ok("provision", self.home / "snapshot", *options)
+            self.assertTrue(tablet.ok("status")["confirmed"])
 
     @known_issue(284, "the thief is trusted")
     def test_by_its_thiefs_snapshot(self):

@@ -42,12 +42,13 @@ impl Store {
             Err(StoreError::Damaged(what)) => empty.in_place_of_lost(what),
             Err(error) => return Err(error),
         };
+        let is_earlier = manifest.indexing.awaits_conversion && manifest.indexing.has_unconverted_records;
         // A backup from an earlier release has no seal to show this. The sign lasts until the manifest is next written.
-        if files::is_copy(&*disk, MANIFEST) {
+        // The second sign can be a false alarm, so it counts only at the upgrade.
+        if files::is_copy(&*disk, MANIFEST) || (is_earlier && files::is_dated_ahead(&*disk, MANIFEST)) {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
         }
-        let is_earlier = manifest.indexing.awaits_conversion && manifest.indexing.has_unconverted_records;
         if is_earlier && manifest.caught_up && manifest.made_with.is_none() {
             disk.create(Self::CONFIRMED_AGAIN)?;
         }

@@ -116,7 +116,7 @@ impl CopyFile {
 
     /// Whether the file's times show that it was put back, as from a backup that has no seal.
     pub fn was_put_back(&self) -> bool {
-        files::is_copy(&*self.disk, &self.name)
+        files::is_copy(&*self.disk, &self.name) || files::is_dated_ahead(&*self.disk, &self.name)
     }
 
     /// Reads the whole file, and returns whether it is as it was written.

@@ -221,7 +221,7 @@ fn an_old_snapshot_of_either_provenance_catches_a_device_up() {
     let (root, facts) = (&roots()[0], &story().0[..CLOSED_FACTS]);
     // An attestation is for the facts, however they are stored.
     let (mut image, today) = (indexed_up_to_the_closed_end(old_snapshot()), MemoryDisk::default());
-    Phone::caught_up(root).holding(facts).snapshot(&today).unwrap();
+    Phone::caught_up(root).pending(&story().1[0]).holding(facts).snapshot(&today).unwrap();
     image.insert("voucher".into(), tamper::contents(&today).remove("voucher").unwrap());
     for provenance in [Provenance::ThisMachine, Provenance::Outside] {
         let (platform, snapshot) =

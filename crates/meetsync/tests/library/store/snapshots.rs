@@ -197,3 +197,19 @@ fn a_snapshot_does_not_count_with_no_signature_or_with_that_of_other_facts() {
     assert_eq!(counts_as_caught_up(&part, &root), [false; 2]);
     assert_eq!(counts_as_caught_up(&whole, &root), [true; 2]);
 }
+
+#[test]
+fn nor_with_that_of_the_same_facts_and_an_orphan_however_that_came() {
+    let (root, facts) = history(2);
+    let absent = root.enroll("absent", Role::Admin, "n");
+    let orphan = root.revoke(&root.enroll("unknown", Role::Device, "n"));
+    for form in [absent.notice(&orphan), root.notice(&orphan), orphan] {
+        let source = fill(Phone::caught_up(&root), &facts);
+        let part = snapshot_of(&source);
+        source.add(&[form]);
+        let whole = snapshot_of(&source);
+        part.create("voucher").unwrap().write_at(&tamper::contents(&*whole)["voucher"], 0).unwrap();
+        assert_eq!(counts_as_caught_up(&part, &root), [false; 2]);
+        assert_eq!(counts_as_caught_up(&whole, &root), [true; 2]);
+    }
+}

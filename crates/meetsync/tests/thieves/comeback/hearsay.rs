@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use meetsync::platform::MemoryDisk;
 use meetsync::{Device, Platform, Provenance, provision, provision_fresh_key};
-use meetsync_admin::DeviceExt;
 use meetsync_admin::bundle::ATTESTATION_BYTES;
+use meetsync_admin::{DeviceExt, SnapshotInfo};
 use meetsync_testkit::network::{give, settings};
 use meetsync_testkit::{Member, Network};
 
@@ -129,6 +129,28 @@ fn a_snapshot_by_a_fresh_key_that_only_repeats_the_thief() {
     assert_no_yes(&wiped, stolen);
 }
 
+/// The simulator excuses a wait for whatever keys a snapshot names.
+#[test]
+fn a_snapshot_names_only_the_keys_that_its_signer_still_repeats() {
+    let net = Network::new();
+    let named = |signer: &Device| {
+        let snapshot = Arc::new(MemoryDisk::default());
+        signer.snapshot(&*snapshot).unwrap();
+        let info = SnapshotInfo::read(snapshot).unwrap();
+        info.vouched_by.map(|_| info.repeats).unwrap()
+    };
+    let (first, second) = (&net.teams[2][5], &net.teams[21][0]);
+    for is_fresh in [true, false] {
+        let signer = from_snapshot(&net, &net.device(first, &[]), &net.teams[21][4], is_fresh);
+        assert_eq!(named(&signer), first.subtree());
+        meet(&net, &signer, &net.device(second, &[]));
+        assert_eq!(named(&signer), []);
+    }
+    let signer = from_snapshot(&net, &net.device(first, &[]), &net.teams[21][4], false);
+    signer.declare_current().unwrap();
+    assert_eq!(named(&signer), []);
+}
+
 #[test]
 fn a_carrier_cannot_take_those_keys_out_of_an_attestation() {
     let net = Network::new();
@@ -154,4 +176,17 @@ fn a_device_from_an_image_and_a_fresh_key_that_met_the_thief() {
     [&new, &restored].into_iter().for_each(|device| meet_thief(&net, device, stolen, &[]));
     (0..2).for_each(|_| meet(&net, &restored, &new));
     assert_no_yes(&restored, stolen);
+}
+
+/// The twin of that one. The revocation is of another key, and the image knows nothing of it.
+#[test]
+fn a_device_that_boots_beside_a_visitor_and_a_fresh_key_answers_about_the_visitor() {
+    let net = Network::new();
+    let (visitor, unrelated) = (&net.teams[2][5], net.revoke(&net.teams[5][0], &net.teams[5][5]));
+    let booted = from_an_image(&net, &net.teams[10][4], &unrelated);
+    let new = Device::join(net.platform(), net.teams[21][4].identity(), settings()).unwrap();
+    [&new, &booted].into_iter().for_each(|device| meet(&net, device, &net.device(visitor, &[])));
+    assert!(booted.is_trusted(&visitor.key()).is_err());
+    (0..2).for_each(|_| meet(&net, &booted, &new));
+    assert!(booted.is_trusted(&visitor.key()).unwrap());
 }

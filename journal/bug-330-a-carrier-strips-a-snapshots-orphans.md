@@ -1,0 +1,32 @@
+# Bug 330: whoever carried a snapshot could take its orphans out
+
+**Found by:** an independent tester, by reading, and then shown with real processes by an independent check.
+
+## How it showed
+
+A leaver revoked a stolen tablet that her successor had taken over, and was then revoked herself. The root took a snapshot. Its carrier put the root's accepted facts into a store of its own, took a snapshot of that, and copied the root's `voucher` into it.
+A wiped depot took that for the root's, was confirmed, met the successor and said yes for the thief. From the true snapshot it said no.
+
+## Cause
+
+The signature was of the items, and no item stands for the revocation of a key with no live enrollment.
+
+## Fix
+
+It is also of all the revoked keys. Provisioning takes every revocation of the log, also from a notice that waits or is unauthorised, so an untouched snapshot gives the same keys.
+What an earlier release signed still counts. This release never signs that, so a carrier cannot fall back on it.
+
+## Test
+
+`processes/test_bundles.py`: `test_a_snapshot_from_which_its_carrier_…` failed without the fix. `library/store/snapshots.rs` has a bare orphan, one in a notice, and one in a notice that waits.
+`processes/test_upgrading.py` provisions from a snapshot that `d65c0dc` signed. The fix has had no independent check.
+
+One test's set-up was changed, which has had no independent check either. `an_old_snapshot_of_either_provenance_…` signs a frozen store with a stand-in, which lacked that store's pending notice, and so one revoked key. It now holds it. The assertions are the same.
+
+## What it cost
+
+Taking a snapshot and provisioning each read the index of revoked keys once more. That was not timed.
+
+## What is left
+
+A snapshot that an earlier release took can still be stripped, since it has signed no more. To refuse those would leave a fleet that has only such a stick with no way back. Like any snapshot it [can be any age](bug-17-coming-back.md#what-is-left) anyway.
