@@ -25,6 +25,8 @@ A thief could get the same by enrolling one of its bare keys over 512 times, whi
 `thieves/spare_overflow.rs::nor_does_one_that_leaves_bare_keys` was the expected failure, and is unchanged. `thieves/spare_witness.rs` has the doubts, for bare keys and for a mark, and the many enrollments.
 The simulator now allows that a device which caught up in such a meeting still doubts those keys after its second witness, as it does for a skipped subtree.
 
+The Python client's `test_a_peer_that_does_not_vouch_for_a_subtree_catches_no_device_up` pinned the bug, and was replaced. For a root's subtree it demands the same. For an admin's it now demands that the device is not confirmed, and refuses about that admin.
+
 ## What it cost
 
 A fresh key that has caught up so is a witness that has not heard of those revocations, as is any device that had caught up before.

@@ -45,16 +45,21 @@ def test_the_device_answers_only_after_a_peer_has_vouched(device, meet):
     assert device.get("trusted", key=signer("standby").key.hex())["answer"] == "trusted"
 
 
-def test_a_peer_that_does_not_vouch_for_a_subtree_catches_no_device_up(world, device, meet, monkeypatch):
+@pytest.mark.parametrize("depth", [1, 2], ids=["a root's", "an admin's"])
+def test_a_peer_that_does_not_vouch_for_a_subtree_is_no_witness_for_it(world, device, meet, monkeypatch, depth):
     standby, run = signer("standby"), Meeting.run
 
     def run_in_doubt(meeting, part):
-        meeting.send("LeftOut", UNVOUCHED, [[world.roots[1].key, standby.key]])
+        meeting.send("LeftOut", UNVOUCHED, [[world.roots[1].key, standby.key][:depth]])
         run(meeting, part)
 
     monkeypatch.setattr(Meeting, "run", run_in_doubt)
     complete(device, meet(world.roots[1], vouches=True))
-    assert not device.get("status")["caught_up"]
+    # It may be the first witness of the rest, or one thief's junk would keep all from catching up.
+    status = device.get("status")
+    assert (status["caught_up"], status["confirmed"]) == (depth > 1, False)
+    with pytest.raises(AssertionError, match="'code': 'stale'"):
+        device.get("trusted", key=standby.key.hex())
     monkeypatch.undo()
     meet(world.roots[1], vouches=True)
     assert device.get("status")["caught_up"]
