@@ -52,7 +52,7 @@ Leaving out the names for a room that is full was rejected, since the hearer may
 The case was run again on real daemons, which answered after four meetings. The rest was read, besides the random meetings in [bug 53](bug-53-an-honest-backlog.md#the-independent-check).
 A heard page is kept under a digest of its own names, so a liar cannot put one in the place of another. It is used only if this meeting's peer offers its tag. Names count for the timeouts, but a meeting has two rounds of a bounded number of pages.
 
-- **`CutOffTaken`** is a little looser than before: it does not check that the page's tag was offered on this link, and does not forget pages at a restart. An honest peer hangs up on a request for what it has not offered.
-- **`cut-off-facts`** does not check the tag either, nor the request. Its bounds on the number of orphans are unchanged.
+- **`CutOffTaken`** and **`cut-off-facts`** were a little looser than before: they did not check that the page's tag was offered on this link, and the first did not forget pages at a restart.
+  A later check has tightened both (`world/pages.rs`). An orphan must have been named on this link, or be in a page whose tag was, and the device must have asked for it there.
 - **`frozen/wire/orphans.rs`** is as strict, and the earlier release has none of these messages.
 - **`a_meeting_that_is_cut_inside_a_flood_ends_partial`** has only become stricter by this change.

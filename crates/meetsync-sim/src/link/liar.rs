@@ -109,6 +109,10 @@ impl Liar {
         !self.is_harmless()
     }
 
+    pub fn salt(&self) -> [u8; 32] {
+        self.own.salt()
+    }
+
     /// What the victim says.
     pub fn hear(&mut self, bytes: &[u8]) -> Vec<Message> {
         let mut messages = Vec::new();

@@ -93,9 +93,10 @@ impl Link {
             let named = &self.ends[index].traffic.orphans_named;
             // A page that was heard in an earlier meeting is named only by its tag.
             let asked = &self.ends[1 - index].traffic.orphans_wanted;
-            let is_offered = |key: &Key| {
-                is_among(key, named) || (is_among(key, &node.observer.orphans_paged) && is_among(key, asked))
-            };
+            let tags = &self.ends[index].traffic.pages_offered;
+            let paged = node.observer.orphans_paged.offered(self.liar.salt(), tags).copied().collect();
+            let is_offered =
+                |key: &Key| (is_among(key, named) || is_among(key, &paged)) && is_among(key, asked);
             node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered))?;
         }
         self.interrogate(nodes, index)?;

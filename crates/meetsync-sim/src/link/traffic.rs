@@ -33,6 +33,8 @@ pub struct Traffic {
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
     pub orphans_named: BTreeSet<[u8; 8]>,
     pub orphans_wanted: BTreeSet<[u8; 8]>,
+    /// The tags of the pages of orphans that it has been offered.
+    pub pages_offered: Vec<[u8; 8]>,
     /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
     forgeries: Vec<Vec<u8>>,
     /// The keys that it was asked about, knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
@@ -87,11 +89,13 @@ impl Link {
         }
         let traffic = &mut end.traffic;
         match message {
-            Message::Orphans(OrphanMessage::Names { keys, .. }) => {
-                traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key))
+            Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
+                traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
+                traffic.pages_offered.extend(chosen.0.iter().chain(further.0.iter().map(|(tag, _)| tag)));
             }
-            Message::Orphans(OrphanMessage::Page { keys, .. }) => {
-                nodes[end.node].observer.orphans_paged.extend(keys.0.iter().map(|(key, _)| key))
+            Message::Orphans(OrphanMessage::Page { signers, keys }) => {
+                traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
+                nodes[end.node].observer.orphans_paged.note(&signers.0, &keys.0);
             }
             Message::Orphans(OrphanMessage::Want(keys)) => traffic.orphans_wanted.extend(&keys.0),
             _ => {}

@@ -18,8 +18,9 @@ use meetsync_testkit::{FaultyDisk, Member, VirtualClock};
 
 use super::processor::Effort;
 use super::shape::Allowance;
-use super::tap::{Named, Tap};
+use super::tap::Tap;
 use crate::machine::{DeviceClock, SeededEntropy};
+use crate::world::HeardPages;
 
 /// An app would hand over a large import in parts, and let maintenance run between them.
 const IMPORT_FACTS: usize = 4096;
@@ -85,8 +86,8 @@ pub struct TrialDevice {
     member: Member,
     entropy: Arc<SeededEntropy>,
     link_seed: [u8; 32],
-    /// The orphans in the pages that it has been sent since it was opened.
-    pub paged: Named,
+    /// The pages of orphans that it has been sent since it was opened.
+    pub paged: HeardPages,
 }
 
 impl TrialDevice {
@@ -131,7 +132,7 @@ impl TrialDevice {
             member: member.clone(),
             link_seed: entropy.last(),
             entropy,
-            paged: Named::default(),
+            paged: HeardPages::default(),
         })
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use meetsync::fact::Key;
 use meetsync::meeting::wire::{Channel, Message, OrphanMessage};
 
-use crate::world::Registry;
+use crate::world::{HeardPages, Registry};
 
 /// The keys that a device was asked about, or sent enrollments of. A question gives only their first bytes.
 #[derive(Clone, Default)]
@@ -34,16 +34,26 @@ pub struct Tap {
     listed_as_revoked: Named,
     /// The keys whose revocations the peer has offered as orphans.
     pub offered: Named,
-    /// Those that it has sent in pages, which a later meeting names only by their tags.
-    pub paged: Named,
+    pub paged: HeardPages,
+    /// The orphans that the peer has asked for.
+    pub wanted: Named,
 }
 
 impl Tap {
     pub fn new(mut channel: Channel) -> Self {
         // A dialer's channel cannot read until it has spoken.
         channel.write(std::iter::empty()).ok();
-        let (named, listed_as_revoked, offered, paged) = Default::default();
-        Self { channel, unread: Rc::default(), pieces: Vec::new(), named, listed_as_revoked, offered, paged }
+        let (named, listed_as_revoked, offered, paged, wanted) = Default::default();
+        Self {
+            channel,
+            unread: Rc::default(),
+            pieces: Vec::new(),
+            named,
+            listed_as_revoked,
+            offered,
+            paged,
+            wanted,
+        }
     }
 
     /// `registry` knows the enrollments that the peer could have sent. What cannot be read excuses nothing.
@@ -57,12 +67,17 @@ impl Tap {
             match message {
                 Message::Probe(keys) => self.named.0.extend(keys.0),
                 Message::Revoked(keys) => self.listed_as_revoked.0.extend(keys.0),
-                Message::Orphans(OrphanMessage::Names { keys, .. }) => {
-                    self.offered.0.extend(keys.0.iter().map(|(key, _)| key))
+                Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
+                    let tags =
+                        Vec::from_iter(chosen.0.into_iter().chain(further.0.iter().map(|(tag, _)| *tag)));
+                    self.offered.0.extend(keys.0.iter().map(|(key, _)| key));
+                    self.offered.0.extend(self.paged.offered(self.channel.salt(), &tags));
                 }
-                Message::Orphans(OrphanMessage::Page { keys, .. }) => {
-                    self.paged.0.extend(keys.0.iter().map(|(key, _)| key))
+                Message::Orphans(OrphanMessage::Page { signers, keys }) => {
+                    self.offered.0.extend(keys.0.iter().map(|(key, _)| key));
+                    self.paged.note(&signers.0, &keys.0);
                 }
+                Message::Orphans(OrphanMessage::Want(keys)) => self.wanted.0.extend(keys.0),
                 Message::Facts(bytes) => self.note_enrollments(&bytes, registry),
                 Message::Piece { bytes, is_last } => {
                     self.pieces.extend(bytes);

@@ -219,7 +219,8 @@ fn meet(
                     meeting.named_to[sender].insert(key);
                 }
                 if let Some(key) = fact.revoked_key()
-                    && (taps[receiver].offered.contains(key) || taps[receiver].paged.contains(key))
+                    && taps[receiver].offered.contains(key)
+                    && taps[sender].wanted.contains(key)
                 {
                     meeting.offered_to[receiver].insert(key);
                 }

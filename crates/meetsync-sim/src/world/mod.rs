@@ -2,9 +2,11 @@
 
 mod generator;
 pub mod genesis;
+mod pages;
 pub mod pools;
 mod registry;
 mod schemes;
 
 pub use generator::Generator;
+pub use pages::HeardPages;
 pub use registry::{Destroyed, Registry};
