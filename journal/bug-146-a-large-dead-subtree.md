@@ -26,7 +26,7 @@ Of a group that does not fit an offer, the 4,096 most needed are offered, shared
 
 ### Tests that were replaced
 
-**These are looser in one respect**, and have had no independent check. They held a meeting to 512 orphans from below one key even where the enrollments were held. That contradicts `one_meeting_brings_all_of_them`, which plays the same case, and frozen promises B1 and B16.
+**These are looser in one respect**, and an independent check is below. They held a meeting to 512 orphans from below one key even where the enrollments were held. That contradicts `one_meeting_brings_all_of_them`, which plays the same case, and frozen promises B1 and B16.
 It bounded no total either, since further meetings brought the rest.
 
 | test | now |
@@ -52,3 +52,6 @@ Refusing in place of that was rejected. The device would have to give no yes for
 
 This was of the first fix. The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/promises.md` now says.
 The other device had no page of that group, and such a group is heard only 8 pages at a time, in about every other meeting, although it had just 14. That belongs to what is left of this bug.
+
+The second fix was attacked on real daemons. One meeting brought all of 4,200, but it had caused [bugs 312 and 313](bug-312-paid-orphans-go-first.md). By reading, it leaves the bounds on a disk as they were, and each orphan that is paid for crosses once.
+The replaced tests were read against the new rule, and are as strict as that. The judges excuse only the first revocation of a key whose enrollment the receiver held before the meetings.

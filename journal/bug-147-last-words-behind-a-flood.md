@@ -28,3 +28,5 @@ The bound on one call is what is left of [bug 20](bug-20-a-cut-off-carrier.md#wh
 ## The independent check
 
 This was of the first fix. The case was run again on real daemons, and passed. The change was read.
+
+The second fix was read, and its tests were run. On real daemons, one call brought a subkey's revocation from behind 2,050 later ones, unless those ended the call: that is [bug 311](bug-311-overtaken-revocations-end-a-carriers-call.md).

@@ -48,4 +48,5 @@ A whole refused call takes 2.4 s of the standard radio where it took 0.6 s. At 1
 
 A second check was of the names. It found bug 147, on real daemons. By reading, a refused peer can have no more verified than is said above. The argument forces a bound on one call, but not that further calls name the same keys. They no longer do.
 
-The turns have had no independent check yet.
+A third check was of the turns, on real daemons. It found that a slow disk ([bug 310](bug-310-a-slow-disk-ends-a-carriers-call.md)) or a thief's revocations ([bug 311](bug-311-overtaken-revocations-end-a-carriers-call.md)) ended the call early, each time with a report that said so. It also found the older [bug 314](bug-314-a-cut-off-carriers-teammate.md).
+With `d65c0dc` on either side, 31 of 300 crossed in a call, with no fault. A second call brought no more, and the report does not say that any are left.

@@ -37,3 +37,7 @@ The history checker's excuse is gone, so it judges as at `d65c0dc`. `checker/tes
 ## What it cost
 
 A device that has had no complete meeting in the period refuses to deny an unknown key until the orphans have crossed, or while its peer's disk is too full for them. [Bug 145](bug-145-a-flood-of-names.md) can make that several meetings on a very poor link. No other answer waits.
+
+## The independent check
+
+The fix was read, and `UnknownKey` was run again. After one meeting with a daemon of `d65c0dc`, a device that held 100 orphans denied an unknown key, and so did the other. The history checker has only become stricter.

@@ -27,3 +27,8 @@ The list of orphans is now kept up to date during a meeting. So a sponsor's fall
 
 One small message each way in most meetings in which something differs. The first of those after a start scans the marks, which only one with differing revocations did. That was not timed.
 A meeting that ends early is `cut` if the orphans differ, even if only in a thief's. It keeps what crossed, and its agreements count as before.
+
+## The independent check
+
+On real daemons, a relay cut meetings inside a backlog, after 18 lengths from 3 to 29 KB. All were `cut` if one side lacked an orphan, also where a sponsor's fall made it one in that meeting. All were `partial` if both held it.
+The upkeep of the list of orphans was only read. The frozen messages have only gained one.

@@ -21,3 +21,7 @@ The driver keeps the start of a frame until the rest comes. `finish` threw that 
 ## What it cost
 
 Nothing.
+
+## The independent check
+
+The tester's app was run again on the Python bindings, against a real daemon. It took every byte that had arrived, and reported the link's fault. The build before the fix failed. The change was read.

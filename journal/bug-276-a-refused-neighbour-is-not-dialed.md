@@ -21,3 +21,7 @@ They bring forward a listed or found peer that was refused. A neighbour that was
 ## What it cost
 
 While facts keep coming, a refused peer is dialed every 2 s, from the places of the absent ones.
+
+## The independent check
+
+The case was run again on real daemons: it fails before the fix, and passes with it. By reading, a revoked thief that is dialed in this way takes no place from a peer that is present.

@@ -121,7 +121,7 @@ pub struct Hearing {
 #[derive(Default)]
 pub struct Heard {
     pub reply: Option<Message>,
-    /// How many revocations were new, and what they took of the link.
+    /// How many revocations were new, and what those that were asked for and are no longer needed took of the link.
     pub new: u64,
     pub useful_bytes: usize,
 }
@@ -164,17 +164,23 @@ impl Hearing {
         let facts = entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()).collect_vec();
         self.left -= facts.len();
         // Another meeting may have brought some meanwhile, so each that comes is struck off.
-        let (sent, before) = (facts.iter().filter_map(Fact::revoked_key).collect_vec(), self.wanted.len());
-        self.wanted.retain(|short| !sent.iter().any(|key| key.0.starts_with(short)));
-        self.is_unanswered &= self.wanted.len() == before;
+        let mut sent: BTreeMap<ShortId, &Fact> =
+            facts.iter().filter_map(|fact| Some((prefix(&fact.revoked_key()?.0), fact))).collect();
+        sent.retain(|short, _| self.wanted.contains(short));
+        self.wanted.retain(|short| !sent.contains_key(short));
+        self.is_unanswered &= sent.is_empty();
         let mut heard = Heard::default();
         for (key, delivery) in eager::take_revocations(host, facts.iter().cloned())? {
             self.has_failed |= admission::is_forged(&delivery) && !host.view()?.is_revoked(&key)?;
             heard.new += delivery.new as u64;
-            let fact = facts.iter().find(|fact| fact.revoked_key() == Some(key)).filter(|_| delivery.new > 0);
-            // The size of its name pays for the framing.
-            heard.useful_bytes += fact.map_or(0, |fact| file::entry_bytes(fact) + size_of::<ShortId>());
         }
+        // One that was asked for was not sent in vain, even if an earlier one has cut its key off meanwhile.
+        for short in eager::still_trusted(host, &sent.keys().copied().collect_vec())? {
+            sent.remove(&short);
+        }
+        // The size of its name pays for the framing.
+        heard.useful_bytes =
+            sent.into_values().map(|fact| file::entry_bytes(fact) + size_of::<ShortId>()).sum();
         Ok(heard)
     }
 }

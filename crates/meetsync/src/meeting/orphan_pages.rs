@@ -54,11 +54,12 @@ enum Kind {
 }
 
 impl Lot {
-    /// How many that are not paid for may be asked for. A large group gets no more of one meeting than any other.
-    pub fn most_wanted(&self, asked: &BTreeSet<ShortId>) -> usize {
+    /// How many more that are not paid for may be asked for, if so many of those `asked` are `unpaid`. A large group gets no
+    /// more of one meeting than any other.
+    pub fn most_wanted(&self, asked: &BTreeSet<ShortId>, unpaid: usize) -> usize {
         let asked_here = || self.names.iter().filter(|name| asked.contains(&name.key)).count();
         match self.kind {
-            Kind::Chosen => ORPHANS_IN_ALL.saturating_sub(asked.len()),
+            Kind::Chosen => ORPHANS_IN_ALL.saturating_sub(unpaid),
             Kind::WholeGroup => ORPHANS_IN_GROUP.saturating_sub(asked_here()),
             Kind::PartOfGroup => ORPHANS_IN_GROUP.saturating_sub(asked.len()),
         }

@@ -51,6 +51,8 @@ pub struct OrphanSwap {
     /// Those that this side has asked for, and those that the peer has.
     asked: BTreeSet<ShortId>,
     served: BTreeSet<ShortId>,
+    /// How many of the first are not paid for.
+    unpaid: usize,
     /// Either side has declined an orphan for that reason.
     pub is_disk_full: bool,
     /// The revocations that were sent, and those that were new here.
@@ -107,6 +109,7 @@ impl OrphanSwap {
             named: BTreeSet::new(),
             asked: BTreeSet::new(),
             served: BTreeSet::new(),
+            unpaid: 0,
             is_disk_full: false,
             sent: 0,
             taken: 0,
@@ -387,10 +390,15 @@ impl OrphanSwap {
             let new = lot.names.iter().filter(|name| !self.asked.contains(&name.key));
             let new = new.unique_by(|name| name.key).copied().collect_vec();
             if !new.is_empty() {
-                let wanted = host.ledger.wanted_orphans(&new)?;
-                round.reserve.note_paid(wanted.paid.len());
-                let unpaid = wanted.unpaid.into_iter().take(lot.most_wanted(&self.asked));
-                round.wanted = wanted.paid.into_iter().chain(unpaid).collect();
+                let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid);
+                // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
+                for orphan in host.ledger.wanted_orphans(&new)? {
+                    if orphan.is_paid || self.unpaid < most {
+                        round.wanted.push_back(orphan.key);
+                        round.reserve.note_paid(usize::from(orphan.is_paid));
+                        self.unpaid += usize::from(!orphan.is_paid);
+                    }
+                }
                 self.asked.extend(&round.wanted);
             }
         }

@@ -53,6 +53,11 @@ impl Timeouts {
         }
     }
 
+    /// Notes more bytes of revocations from a refused peer. No facts cross after those.
+    pub fn handed_over(&mut self, now: Duration, bytes: u64) {
+        self.moved(now, self.bytes_moved + bytes);
+    }
+
     pub fn time_left(&self, now: Duration, idle_timeout: Duration, is_admitted: bool) -> Duration {
         let slowness = self.opening.as_secs().clamp(1, MAX_SLOWNESS);
         let idle_timeout = if is_admitted {

@@ -59,11 +59,10 @@ struct Enrolled {
     is_member: bool,
 }
 
-/// The first bytes of the keys to ask a peer for. One is paid for if an enrollment of it is held.
-#[derive(Default)]
-pub(crate) struct OrphansWanted {
-    pub paid: Vec<[u8; 8]>,
-    pub unpaid: Vec<[u8; 8]>,
+/// The first bytes of a key to ask a peer for. It is paid for if an enrollment of it is held.
+pub(crate) struct WantedOrphan {
+    pub key: [u8; 8],
+    pub is_paid: bool,
 }
 
 /// What came of the orphans that a peer sent.
@@ -122,15 +121,18 @@ impl Ledger {
     }
 
     /// Of the keys that a peer offers, those that are not revoked here, and are paid for or would have room.
-    pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<OrphansWanted> {
+    pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<Vec<WantedOrphan>> {
         self.with_orphans(|view, orphans| {
-            let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), OrphansWanted::default());
-            for Offered { key, signer } in offered {
-                if let Some(enrolled) = view.key_with_prefix(key)? {
-                    wanted.paid.extend((!view.is_revoked(&enrolled)?).then_some(*key));
-                } else if view.revoking_any(key)?.next().transpose()?.is_none() {
-                    let root = view.roots().iter().find(|root| root.0.starts_with(signer)).copied();
-                    wanted.unpaid.extend(room.take(root.or(view.key_with_prefix(signer)?))?.then_some(*key));
+            let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), Vec::new());
+            for &Offered { key, signer } in offered {
+                if let Some(enrolled) = view.key_with_prefix(&key)? {
+                    wanted.extend(
+                        (!view.is_revoked(&enrolled)?).then_some(WantedOrphan { key, is_paid: true }),
+                    );
+                } else if view.revoking_any(&key)?.next().transpose()?.is_none() {
+                    let root = view.roots().iter().find(|root| root.0.starts_with(&signer)).copied();
+                    let has_room = room.take(root.or(view.key_with_prefix(&signer)?))?;
+                    wanted.extend(has_room.then_some(WantedOrphan { key, is_paid: false }));
                 }
             }
             Ok(wanted)

@@ -75,3 +75,20 @@ fn a_device_completes_a_short_meeting_with_ever_new_peers() {
     let mut peers = (10..14).map(|team| holder(&net, &net.teams[team][4], &flood(&net)));
     assert!(peers.any(|peer| is_complete(&net, [&device, &peer])), "no meeting was complete");
 }
+
+/// The peer holds the enrollments of the thief's keys, so it takes every one of their revocations.
+#[test]
+fn nor_does_an_honest_orphan_wait_for_a_flood_that_is_paid_for() {
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[0][4], &net.teams[3][0]);
+    let puppets: Vec<Member> = (0..1000).map(|_| net.enroll(thief, Role::Subkey)).collect();
+    let enrollments: Vec<Fact> = puppets.iter().map(Member::enrollment).collect();
+    let [carrier, peer] = [20, 21].map(|team| holder(&net, &net.teams[team][4], &enrollments));
+    give(&carrier, &Vec::from_iter(puppets.iter().map(|key| net.revoke(thief, key))));
+    for meeting in 0..8 {
+        let honest = [net.revoke(admin, &net.enroll(admin, Role::Device))];
+        give(&carrier, &honest);
+        meet(&net, [&carrier, &peer], POOR, 3.0);
+        assert_eq!(count_held(&peer, &honest), 1, "in meeting {meeting}");
+    }
+}

@@ -1,9 +1,9 @@
 //! A coordinator falls, with more honest revocations below it than a meeting names.
 
 use itertools::Itertools;
-use meetsync::Device;
 use meetsync::fact::{Fact, Role};
-use meetsync_testkit::link::both_ways;
+use meetsync::{Device, Outcome};
+use meetsync_testkit::link::{both_ways, meet_through};
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
@@ -111,6 +111,23 @@ fn only_an_enrollment_that_is_held_buys_more_than_the_bound_of_a_meeting() {
         assert!(count_held(&peer, unpaid) - before <= 512);
         assert_eq!(count_held(&peer, paid), 700);
     }
+}
+
+/// The carrier gets it while those cross, so it is named only in the second round.
+#[test]
+fn thousands_that_are_paid_for_take_no_place_from_an_orphan_that_comes_midway() {
+    let region = Region::new(4200);
+    let (net, admin) = (&region.net, &region.net.teams[16][0]);
+    let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));
+    let honest = [net.revoke(admin, &net.enroll(admin, Role::Device))];
+    let reports = meet_through(&peer, &carrier, |to, bytes| {
+        to.receive(bytes);
+        if count_held(&peer, &region.revocations[..50]) > 0 {
+            give(&carrier, &honest);
+        }
+    });
+    assert!(reports.iter().all(|report| report.outcome == Outcome::Complete), "{reports:?}");
+    assert_eq!(count_held(&peer, &honest), 1);
 }
 
 #[test]
