@@ -68,6 +68,15 @@ impl Observer {
         self.is_excluded_by(&self.maybe_declined)
     }
 
+    /// Whether `why` asks for a second word on a key that needed none when it answered, since it lay on the device's own
+    /// chain. That chain has fallen since, and the device lives on under one without that key.
+    pub(super) fn has_left_branch(&self, why: &Staleness, given: &Given) -> bool {
+        let Staleness::Unconfirmed { branch } = why else { return false };
+        let has_fallen = |own: &[Key]| given.model.none_revoked(own) && !self.model.none_revoked(own);
+        given.model.member_chains(self.key).any(|own| own.contains(branch) && has_fallen(&own))
+            && self.model.live_grants(self.key).any(|grant| !grant.chain_to(self.key).contains(branch))
+    }
+
     /// Whether `why` names a key on its own chain, for which a mark may stand. It then answers nothing.
     pub(super) fn may_be_marked_itself(&self, why: &Staleness) -> bool {
         let Staleness::RevocationDeclined { key } = why else { return false };

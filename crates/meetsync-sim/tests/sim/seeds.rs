@@ -120,3 +120,8 @@ fn a_stall_while_a_meeting_opens_excuses_its_timeout() {
 fn an_answer_about_a_roster_does_not_lapse_as_unconfirmed() {
     assert_eq!(run_with(112_000_602, Damage::Widened, false).verdict, Ok(()));
 }
+
+#[test]
+fn a_device_that_falls_back_on_its_second_sponsor_may_want_a_second_word_on_its_first_root() {
+    assert_eq!(run_with(7_202_153, Damage::Widened, false).verdict, Ok(()));
+}
