@@ -37,15 +37,24 @@ The independent check of these is [below](#the-independent-check).
 
 A long offer takes one more round trip for each 32 pages that are lacking, and 8 bytes for each page. A device keeps up to 0.5 MB of heard pages in memory. Beyond the first 32, names no longer cross in the fair order.
 
+## Pages of strangers
+
+A device that met ever new peers, each with another part of a flood, still completed no short meeting on the poor link. It heard a thousand names for a room that was full.
+
+The orphans of which the giver knows neither key nor signer now have pages of their own, and once all is agreed it says which those are. A hearer whose room for strangers is full could want such an orphan only if it knows the key or the signer. The two hold the same live enrollments, so that is one of its dead keys.
+If those are at most 1,024, and cost fewer bytes than the pages, it skips the pages and makes [an inquiry](bug-146-a-large-dead-subtree.md#the-inquiry) about all of them, revoked or not. The giver names the keys that match, and the pages in which a signer does, which are then heard. So the same orphans cross as before.
+
+`a_device_completes_a_short_meeting_with_ever_new_peers` was expected to fail, and is unchanged. `no_page_is_skipped_with_a_key_or_a_signer_that_only_the_hearer_knows` guards the rule. It costs 8 bytes for each such page, and two lookups for each name in them. **This has had no independent check.**
+
 ## What is left
 
-A device that meets ever new peers, each with another part of a flood, completes no short meeting on the poor link. A test is expected to fail. One longer meeting, or a few with the same peer, end the refusal. A restart forgets the pages.
+Ever new peers still complete no short meeting on the poor link where the pages cannot be skipped: the device holds over 1,024 dead keys, it has room left for strangers, or the flood is by signers that the giver knows. `also_if_each_holds_as_many_dead_keys` is expected to fail. One longer meeting, or a few with the same peer, end the refusal. A restart forgets the pages.
 This is a refusal, and no wrong answer: a meeting that leaves names unheard is not complete. Since the fix of [bug 210](bug-210-a-cut-meeting-denies-an-unknown-key.md) it also holds up the denial of an unknown key.
 
 **That some link is too poor is forced, but not that this one is.** A complete meeting must find out whether any of the giver's n orphans is of a key that the hearer holds a dead enrollment of. A thief can choose both sets, anew for each device, and neither travels.
 That is the question whether two sets are disjoint, which takes a number of bits in proportion to n, also with chance. The link of the test carries about 10 bytes for each of the 2,048 names, the opening included, and a name takes 18.
 Names of 4 bytes with no signer might fit, and were not built. A thief could match such a name with a key that the hearer knows to be revoked, and so hide a revocation. Salting them would end the remembered pages, and without the signer a hearer cannot tell what it has room for.
-Leaving out the names for a room that is full was rejected, since the hearer may hold the key's enrollment although the giver does not.
+Skipping pages for the full rooms of known signers too was not tried. A thief that leaves enough dead keys defeats any such skipping, by the count above.
 
 ## The independent check
 

@@ -40,18 +40,33 @@ It bounded no total either, since further meetings brought the rest.
 Up to 2.3 KB of tags in an offer, and up to 40 more pages in a round, of about 1 KB at most. Up to 256 where orphans that are paid for turn up.
 A thief that had put enrollments on a device before it was revoked can have their revocations cross in one meeting, where it took ten: up to about 5,000 for a group, which is 1.2 MB. They cross last, and once. No meeting with their holder is complete until they have.
 
+## The inquiry
+
+That still left paid orphans behind: in a group of over about 5,000, which was offered in part, and behind more than 16 pages that differ by a thief's.
+Pages of tags would have mended only the first. Both come from going through the giver's list, which a thief makes as long as it likes. So the question is now turned round (`meeting/orphan_inquiry.rs`).
+
+A device that has left a page unheard, or is told that the offer is not whole, lists its **dead keys** that are not revoked (`ingest/orphans/dead_keys.rs`). It sends a salted hint of 3 bytes for each, 1,024 at a time, and the peer names those of all its orphans that match. A hint that matches by chance costs one name, and hides nothing.
+It stops after 8 lists that find nothing. The keys known longest take turns with all as shared down the tree, so a thief's dead keys push back neither older ones nor those of another subtree.
+A list that found nothing is remembered with the peer's key and the digest of its orphans, so short meetings go on where the last one ended. Nothing that is not paid for crosses this way.
+
+`one_meeting_brings_more_than_an_offer_has_pages_for` was expected to fail, and is unchanged. `thieves/carried/inquiries.rs` is new: its three tests of a missing revocation fail with the inquiry taken out. The simulator and the flood search count a key in `Found` as offered, and `frozen/wire/orphans.rs` has the three new messages. No limit was changed.
+**The inquiry has had no independent check.**
+
+It costs up to 24 KB and 8 round trips in vain, in a meeting that leaves orphans unheard, and a walk through the dead enrollments if the store has changed. A device keeps 8 bytes for each dead key and each orphan. A peer may now ask for any orphan once, offered or not.
+As many paid orphans as a device holds dead enrollments can cross in one meeting, up to 65,536, and only once.
+
 ## What is left
 
-- A device that lacks a few, in a group in which over 16 pages differ by a thief's orphans, may hear of them only in a further meeting. Some such bound is forced, as in [bug 13](bug-13-revocations-left-behind.md#what-is-left): the names that are heard in vain must end somewhere.
-- So may one that has no page of a group, and lacks none that is paid for among the 512. Hearing a group of up to 16 pages whole was tried: `no_piece_of_a_revoked_keys_flood…` then went over its bytes.
-- A group of over 128 pages, about 5,000 orphans, is offered in part, and the same part each time. `one_meeting_brings_more_than_an_offer_has_pages_for` is expected to fail. **This is not forced** where the enrollments are held: pages of tags would lift it, and were not tried.
+- A device with over 8,192 unrevoked dead keys may not ask about one that is neither among the oldest 4,096 nor within its subtree's share. If the peer's pages do not show it either, it stays behind, in further meetings too. `one_behind_more_dead_keys_than_are_asked_about` is expected to fail.
+  **Some such bound is forced.** A thief can choose both lists, and neither travels. To learn whether two sets share a member takes bits in proportion to the smaller, also with chance. Without a bound, a revoked thief would add its whole allowance to every meeting.
+- An orphan that is not paid for crosses only within the bounds of [bug 13](bug-13-revocations-left-behind.md#what-is-left). In a large group that may take a further meeting, and beyond about 5,000 the same 4,096 are offered each time.
 
 Refusing in place of that was rejected. The device would have to give no yes for a key that it knows from below the fallen one, on a peer's word that it has more. Any live thief could say that of any dead subtree, and only that peer could end the refusal.
 
 ## The independent check
 
 This was of the first fix. The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/promises.md` now says.
-The other device had no page of that group, and such a group is heard only 8 pages at a time, in about every other meeting, although it had just 14. That belongs to what is left of this bug.
+The other device had no page of that group, and such a group is heard only 8 pages at a time, in about every other meeting, although it had just 14. The inquiry now brings such ones, if they are paid for.
 
 The second fix was attacked on real daemons. One meeting brought all of 4,200, but it had caused [bugs 312 and 313](bug-312-paid-orphans-go-first.md). By reading, it leaves the bounds on a disk as they were, and each orphan that is paid for crosses once.
 The replaced tests were read against the new rule, and are as strict as that. The judges excuse only the first revocation of a key whose enrollment the receiver held before the meetings.

@@ -97,6 +97,7 @@ impl Link {
                 traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
                 nodes[end.node].observer.orphans_paged.note(&signers.0, &keys.0);
             }
+            Message::Orphans(OrphanMessage::Found { keys, .. }) => traffic.orphans_named.extend(&keys.0),
             Message::Orphans(OrphanMessage::Want(keys)) => traffic.orphans_wanted.extend(&keys.0),
             _ => {}
         }

@@ -78,6 +78,7 @@ impl Tap {
                     self.paged.note(&signers.0, &keys.0);
                 }
                 Message::Orphans(OrphanMessage::Want(keys)) => self.wanted.0.extend(keys.0),
+                Message::Orphans(OrphanMessage::Found { keys, .. }) => self.offered.0.extend(keys.0),
                 Message::Facts(bytes) => self.note_enrollments(&bytes, registry),
                 Message::Piece { bytes, is_last } => {
                     self.pieces.extend(bytes);

@@ -30,6 +30,10 @@ impl Reserve {
         self.earned += orphans * PAGES_FOR_PAID_ORPHAN;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     /// The groups take turns.
     pub fn next_lot(&mut self) -> Option<Lot> {
         let mut unheard = Vec::new();
@@ -51,9 +55,21 @@ enum Kind {
     /// All of a large group that this side lacks, or only some of that.
     WholeGroup,
     PartOfGroup,
+    /// What an inquiry has found.
+    Paid,
 }
 
 impl Lot {
+    /// Their signers do not matter.
+    pub fn of_paid(keys: Vec<ShortId>) -> Self {
+        let names = keys.into_iter().map(|key| Offered { key, signer: key }).collect();
+        Self { names, unheard: Vec::new(), kind: Kind::Paid }
+    }
+
+    pub fn of_pages(unheard: Vec<ShortId>) -> Self {
+        Self { unheard, ..Self::default() }
+    }
+
     /// How many more that are not paid for may be asked for, if so many of those `asked` are `unpaid`. A large group gets no
     /// more of one meeting than any other.
     pub fn most_wanted(&self, asked: &BTreeSet<ShortId>, unpaid: usize) -> usize {
@@ -62,6 +78,7 @@ impl Lot {
             Kind::Chosen => ORPHANS_IN_ALL.saturating_sub(unpaid),
             Kind::WholeGroup => ORPHANS_IN_GROUP.saturating_sub(asked_here()),
             Kind::PartOfGroup => ORPHANS_IN_GROUP.saturating_sub(asked.len()),
+            Kind::Paid => 0,
         }
     }
 }
@@ -93,6 +110,7 @@ pub fn plan(
     first: Vec<Offered>,
     chosen: &[ShortId],
     further: &[(ShortId, u8)],
+    skip: impl FnOnce(&mut Vec<ShortId>) -> Result<()>,
 ) -> Result<(VecDeque<Lot>, Reserve)> {
     if chosen.len().max(further.len()) > MAX_ORPHAN_PAGES {
         return Err(Failure::Protocol("it offers too many orphans"));
@@ -113,11 +131,12 @@ pub fn plan(
         }
         lot
     };
-    let Lot { names, unheard, .. } = lot_of(chosen);
+    let Lot { names, mut unheard, .. } = lot_of(chosen);
+    skip(&mut unheard)?;
     // Going blindly through a flood takes many meetings, so every other one is left free to end soon.
     let mut blindly = if unheard.is_empty() && salt[0].is_multiple_of(2) { PAGES_BLINDLY } else { 0 };
     let at_hand = Lot { names: [first, names].concat(), ..Lot::default() };
-    let mut lots = VecDeque::from([at_hand, Lot { unheard, ..Lot::default() }]);
+    let mut lots = VecDeque::from([at_hand, Lot::of_pages(unheard)]);
 
     let groups = further.chunk_by(|one, next| one.1 == next.1).map(|group| {
         let tags = group.iter().map(|(tag, _)| *tag).collect_vec();

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::codec::{List, ShortId};
-use super::limits::{ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE};
-use super::message::{Message, OrphanMessage};
+use super::limits::{KEYS_IN_INQUIRY, MAX_INQUIRIES, ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE};
+use super::message::{Message, MoreOrphans, OrphanMessage};
+use super::orphan_inquiry::{self, Inquiry};
 use super::orphan_pages::{self, Lot, Reserve, pack, tag, unpack};
 use super::parameters::Parameters;
 use super::{Failure, Host, Result, Side};
-use crate::fact::{Fact, file};
+use crate::fact::{Fact, Key, file};
 use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page};
 
 /// One when the leader has stopped asking, and one for what has changed until all else was done.
@@ -27,6 +28,7 @@ type Fingerprint = [u8; 16];
 pub struct OrphanSwap {
     side: Side,
     salt: [u8; 32],
+    peer: Option<Key>,
     /// Both sides have had the same revoked keys at some moment, or the peer is of a release that swaps no orphans.
     is_needless: bool,
     /// The last fingerprint that the follower has told.
@@ -46,6 +48,8 @@ pub struct OrphanSwap {
     /// This side's, as of the last round, and those of its pages that the peer has yet to ask for.
     offer: Arc<OrphanOffer>,
     unserved: Vec<(ShortId, Page)>,
+    /// What the peer has said ahead of its next offer.
+    more: Option<MoreOrphans>,
     /// The keys that either side has named outside a page.
     named: BTreeSet<ShortId>,
     /// Those that this side has asked for, and those that the peer has.
@@ -69,6 +73,8 @@ struct Round {
     lots: VecDeque<Lot>,
     pages_awaited: usize,
     reserve: Reserve,
+    inquiry: Option<Inquiry>,
+    inquiries_answered: usize,
     wanted: VecDeque<ShortId>,
     /// The keys of the last `Want`, and how many more revocations may come for them.
     awaited: BTreeSet<ShortId>,
@@ -94,6 +100,7 @@ impl OrphanSwap {
         Self {
             side: parameters.side,
             salt: parameters.salt,
+            peer: parameters.peer.last().copied(),
             is_needless: !parameters.swaps_orphans,
             followers: None,
             at_last_round: None,
@@ -106,6 +113,7 @@ impl OrphanSwap {
             round: None,
             offer: Arc::default(),
             unserved: Vec::new(),
+            more: None,
             named: BTreeSet::new(),
             asked: BTreeSet::new(),
             served: BTreeSet::new(),
@@ -161,7 +169,10 @@ impl OrphanSwap {
             in_lots + round.wanted.len() + round.awaited.len()
         });
         let keys = self.named.len() + self.asked.len() + self.served.len() + in_round;
-        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..])
+        let inquiry =
+            self.round.as_ref().and_then(|round| round.inquiry.as_ref()).map_or(0, Inquiry::memory_bytes);
+        let more = self.more.as_ref().map_or(0, |more| size_of_val(&more.strangers.0[..]));
+        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + inquiry + more
     }
 
     /// Adds what is due to `outgoing`. Call it after the other messages have been made.
@@ -182,7 +193,7 @@ impl OrphanSwap {
                     say(OrphanMessage::Same);
                 } else if self.rounds == 0 || (matches!(rest, Rest::Partial) && has_changed) {
                     (self.at_last_round, self.expected) = (Some(both), Some(both.0));
-                    say(self.begin_round(host)?);
+                    self.begin_round(host, rest)?.into_iter().for_each(say);
                 } else if matches!(rest, Rest::Complete)
                     && has_changed
                     && ![both.1, self.expected].contains(&Some(both.0))
@@ -190,8 +201,11 @@ impl OrphanSwap {
                     // A side that has heard of a sponsor's fall drops the revocations below it, which the other may not
                     // have named yet. This goes ahead of the last agreement, with which the follower would be complete.
                     let place = outgoing.iter().rposition(|said| matches!(said, Message::Orphans(_)));
-                    let names = Message::Orphans(self.begin_round(host)?);
-                    outgoing.insert(place.map_or(0, |last| last + 1), names);
+                    let place = place.map_or(0, |last| last + 1);
+                    outgoing.splice(
+                        place..place,
+                        self.begin_round(host, rest)?.into_iter().map(Message::Orphans),
+                    );
                 } else if matches!(rest, Rest::Complete) && self.rounds < MAX_ROUNDS {
                     self.is_needless = true;
                     say(OrphanMessage::Same);
@@ -209,7 +223,7 @@ impl OrphanSwap {
     }
 
     /// Returns the messages to send in reply.
-    pub fn handle(&mut self, host: &Host, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
+    pub fn handle(&mut self, host: &Host, rest: Rest, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
         self.has_news = self.side == Side::Listener;
         let replies = match (message, self.side) {
             (OrphanMessage::Fingerprint(theirs), Side::Listener) => {
@@ -225,8 +239,14 @@ impl OrphanSwap {
                 Vec::new()
             }
             (OrphanMessage::Names { signers, keys, chosen, further }, _) => {
-                self.on_names(host, unpack(&signers.0, &keys.0)?, &chosen.0, &further.0)?
+                self.on_names(host, rest, unpack(&signers.0, &keys.0)?, &chosen.0, &further.0)?
             }
+            (OrphanMessage::More(more), _) => {
+                self.more = Some(more);
+                Vec::new()
+            }
+            (OrphanMessage::Inquire(List(hints)), _) => vec![self.answer(&hints)?],
+            (OrphanMessage::Found { keys, pages }, _) => vec![self.on_found(host, &keys.0, &pages.0)?],
             (OrphanMessage::WantPages(List(tags)), _) => self.serve_pages(&tags)?,
             (OrphanMessage::Page { signers, keys }, _) => {
                 self.on_page(host, &unpack(&signers.0, &keys.0)?)?
@@ -253,7 +273,7 @@ impl OrphanSwap {
     }
 
     /// Makes this side's offer, without the first names that either side has given already.
-    fn begin_round(&mut self, host: &Host) -> Result<OrphanMessage> {
+    fn begin_round(&mut self, host: &Host, rest: Rest) -> Result<Vec<OrphanMessage>> {
         (self.rounds, self.round) = (self.rounds + 1, Some(Round::default()));
         self.offer = host.ledger.offered_orphans()?;
         let tag = |page| tag(&self.salt, page);
@@ -263,12 +283,16 @@ impl OrphanSwap {
         let ((signers, keys), groups) = (pack(&new), self.offer.further.iter().zip(0..=u8::MAX));
         let further = groups.flat_map(|(pages, group)| pages.iter().map(move |page| (tag(page), group)));
         let chosen = self.offer.chosen.iter().map(tag).collect();
-        Ok(OrphanMessage::Names { signers, keys, chosen, further: further.collect() })
+        let names = OrphanMessage::Names { signers, keys, chosen, further: further.collect() };
+        let is_agreed = matches!(rest, Rest::Complete);
+        let more = orphan_inquiry::announce(host, &self.salt, &self.offer, is_agreed)?;
+        Ok(more.map(OrphanMessage::More).into_iter().chain([names]).collect())
     }
 
     fn on_names(
         &mut self,
         host: &Host,
+        rest: Rest,
         mut first: Vec<Offered>,
         chosen: &[ShortId],
         further: &[(ShortId, u8)],
@@ -277,14 +301,35 @@ impl OrphanSwap {
         self.useful_bytes += ((first.len() + chosen.len() + further.len()) * size_of::<ShortId>()) as u64;
         let mut replies = Vec::new();
         if self.side == Side::Dialer && self.round.is_none() && self.rounds < MAX_ROUNDS {
-            replies.push(self.begin_round(host)?);
+            replies = self.begin_round(host, rest)?;
         }
         let round = self.round.as_mut().filter(|round| !round.has_heard_names).ok_or(Failure::OUT_OF_TURN)?;
         let known = (&*self.offer, host.ledger.heard_pages());
         round.has_heard_names = true;
-        (round.lots, round.reserve) = orphan_pages::plan(&self.salt, known, first, chosen, further)?;
+        let more = self.more.take().filter(|more| more.digest != self.offer.digest);
+        round.inquiry = more.map(|more| Inquiry::new(self.salt, self.peer, more));
+        let skip =
+            |unheard: &mut _| round.inquiry.as_mut().map_or(Ok(()), |it| it.skip_strangers(host, unheard));
+        (round.lots, round.reserve) = orphan_pages::plan(&self.salt, known, first, chosen, further, skip)?;
         replies.push(self.ask_on(host)?);
         Ok(replies)
+    }
+
+    fn answer(&mut self, hints: &[[u8; 3]]) -> Result<OrphanMessage> {
+        let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
+        round.inquiries_answered += 1;
+        if round.inquiries_answered > MAX_INQUIRIES || !(1..=KEYS_IN_INQUIRY).contains(&hints.len()) {
+            return Err(Failure::Protocol("it asks about too many orphans, or about none"));
+        }
+        let (keys, pages) = orphan_inquiry::answer(&self.salt, &self.offer, hints);
+        self.useful_bytes += size_of_val(hints) as u64;
+        Ok(OrphanMessage::Found { keys, pages })
+    }
+
+    fn on_found(&mut self, host: &Host, keys: &[ShortId], pages: &[ShortId]) -> Result<OrphanMessage> {
+        let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
+        round.lots.extend(round.inquiry.as_mut().ok_or(Failure::OUT_OF_TURN)?.on_found(host, keys, pages)?);
+        self.ask_on(host)
     }
 
     /// Each page is served once.
@@ -312,7 +357,7 @@ impl OrphanSwap {
         (round.pages_awaited == 0).then(|| self.ask_on(host)).into_iter().collect()
     }
 
-    /// Each key that this side has offered is served once, so a peer cannot ask without end.
+    /// Each orphan is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<OrphanMessage>> {
         if keys.is_empty()
             || keys.len() > ORPHANS_AT_ONCE
@@ -360,7 +405,7 @@ impl OrphanSwap {
         if let Some(round) = self.round.as_mut().filter(|_| stops) {
             round.wanted.clear();
             round.lots.clear();
-            round.reserve = Reserve::default();
+            (round.reserve, round.inquiry) = Default::default();
         }
         is_last.then(|| self.ask_on(host)).into_iter().collect()
     }
@@ -372,12 +417,18 @@ impl OrphanSwap {
         Ok(taken)
     }
 
-    /// Asks for the next orphans, or else for the next pages.
+    /// Asks for the next orphans, or else for the next pages, or else about its dead keys.
     fn ask_on(&mut self, host: &Host) -> Result<OrphanMessage> {
         let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
         round.awaited.clear();
         while round.wanted.is_empty() {
             let Some(mut lot) = round.lots.pop_front().or_else(|| round.reserve.next_lot()) else {
+                if let Some(inquiry) = &mut round.inquiry
+                    && let Some(hints) = inquiry.next(host, !round.reserve.is_empty())?
+                {
+                    self.useful_bytes += size_of_val(&hints[..]) as u64;
+                    return Ok(OrphanMessage::Inquire(List(hints)));
+                }
                 round.is_done = true;
                 return Ok(OrphanMessage::Done { is_disk_full: self.is_disk_full });
             };

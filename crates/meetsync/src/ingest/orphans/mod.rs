@@ -5,6 +5,7 @@
 //! orphans. A thief can make any number of them, so the offer is capped, and so is the `room` for those that no
 //! enrollment has paid for. `journal/bug-13-revocations-left-behind.md` has the reasons.
 
+mod dead_keys;
 mod digest;
 mod offer;
 mod pages;
@@ -24,18 +25,21 @@ use super::{Ledger, Refusal};
 use crate::fact::{Fact, Key, Role};
 use crate::store::{Position, Result, StoreError, Subtree, View};
 use crate::trust::LogPoint;
+use dead_keys::{DeadKeys, VainInquiries};
 use digest::RevokedDigest;
 use room::Room;
 
 /// With more new revocations than this, going through the index is quicker than reading them.
 const MOST_READ: usize = 1024;
 
-/// What is kept between meetings. All but `heard` follows from the store.
+/// What is kept between meetings. All but `heard` and `in_vain` follows from the store.
 #[derive(Default)]
 pub(super) struct OrphanCache {
     digest: Mutex<Option<RevokedDigest>>,
     orphans: Mutex<Option<Orphans>>,
     heard: HeardPages,
+    in_vain: VainInquiries,
+    dead: Mutex<Option<(LogPoint, Arc<DeadKeys>)>>,
 }
 
 struct Orphans {
@@ -81,13 +85,36 @@ impl Ledger {
 
     /// A digest of those of them that are orphans.
     pub(crate) fn orphans_digest(&self) -> Result<[u8; 32]> {
-        self.with_orphans(|_, orphans| {
-            Ok(*orphans.digest.get_or_insert_with(|| {
-                let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 orphans");
-                orphans.by_key.keys().for_each(|key| _ = hasher.update(&key.0));
-                hasher.finalize().into()
-            }))
-        })
+        self.with_orphans(|_, orphans| Ok(*orphans.digest.get_or_insert_with(|| digest_of(&orphans.by_key))))
+    }
+
+    pub(crate) fn vain_inquiries(&self) -> &VainInquiries {
+        &self.orphans.in_vain
+    }
+
+    pub(crate) fn dead_keys(&self) -> Result<Arc<DeadKeys>> {
+        let mut kept = self.orphans.dead.lock();
+        let view = self.store().view()?;
+        match &*kept {
+            Some((as_of, dead)) if *as_of == LogPoint::of(&view) => Ok(dead.clone()),
+            _ => Ok(kept.insert((LogPoint::of(&view), dead_keys::list(&view)?.into())).1.clone()),
+        }
+    }
+
+    /// Whether an orphan would be taken of which neither the key nor the signer is known.
+    pub(crate) fn has_room_for_strangers(&self) -> Result<bool> {
+        self.with_orphans(|view, orphans| Room::new(view, &orphans.by_key).take(None))
+    }
+
+    /// Whether no enrollment is held of any of these keys, or of their signers.
+    pub(crate) fn knows_none_of(&self, names: &[Offered]) -> Result<bool> {
+        let view = self.store().view()?;
+        for key in names.iter().flat_map(|name| [name.key, name.signer]).dedup() {
+            if view.key_with_prefix(&key)?.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(crate) fn heard_pages(&self) -> &HeardPages {
@@ -241,6 +268,12 @@ impl Orphans {
         }
         Ok(())
     }
+}
+
+fn digest_of(orphans: &BTreeMap<Key, Orphan>) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 orphans");
+    orphans.keys().for_each(|key| _ = hasher.update(&key.0));
+    hasher.finalize().into()
 }
 
 /// The revoked keys below `sponsors`. `None` if going through the index is quicker.

@@ -32,7 +32,12 @@ pub(crate) struct OrphanOffer {
     pub chosen: Vec<Page>,
     /// The orphans of each group that is over its cap: all of them, if they fit.
     pub further: Vec<Vec<Page>>,
+    /// Those of the `chosen` pages of which neither the keys nor the signers were known.
+    pub of_strangers: Vec<Page>,
+    /// The keys of all orphans, their digest, and whether each is named above.
     pub keys: BTreeSet<[u8; 8]>,
+    pub digest: [u8; 32],
+    pub is_whole: bool,
 }
 
 impl OrphanOffer {
@@ -94,8 +99,13 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
     if fair.len() > NAMES_IN_PAGE {
         offer.first.truncate(NAMED_FIRST);
         // The oldest stay ahead, since they are to have a room before the flood does.
-        let half = |is_old| pages::cut(fair.iter().filter(|one| one.1 == is_old).map(|(.., name)| *name));
-        offer.chosen = [half(true), half(false)].concat();
+        for (is_old, are_strangers) in [(true, false), (true, true), (false, false), (false, true)] {
+            let part =
+                fair.iter().filter(|(group, old, _)| (*old, group.is_empty()) == (is_old, are_strangers));
+            let pages = pages::cut(part.map(|(.., name)| *name));
+            offer.of_strangers.extend(pages.iter().filter(|_| are_strangers).cloned());
+            offer.chosen.extend(pages);
+        }
     }
     let large = groups.iter().filter(|(group, all)| all.len() > most(group)).collect();
     let mut left = FURTHER_PAGES;
@@ -109,7 +119,9 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
         }
     }
     let names = offer.pages().flat_map(|page| page.names.iter()).chain(&offer.first);
-    offer.keys = names.map(|name| name.key).collect();
+    let named = names.map(|name| name.key).unique().count();
+    offer.keys = groups.values().flatten().map(|placed| placed.name().key).collect();
+    (offer.digest, offer.is_whole) = (super::digest_of(orphans), named == offer.keys.len());
     Ok(offer)
 }
 

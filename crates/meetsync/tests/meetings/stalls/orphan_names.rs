@@ -68,7 +68,6 @@ fn a_wiped_device_catches_up() {
 }
 
 #[test]
-#[should_panic(expected = "no meeting was complete")] // Known issue: bug 145.
 fn a_device_completes_a_short_meeting_with_ever_new_peers() {
     let net = Network::new();
     let device = holder(&net, &net.teams[20][4], &flood(&net));
@@ -91,4 +90,17 @@ fn nor_does_an_honest_orphan_wait_for_a_flood_that_is_paid_for() {
         meet(&net, [&carrier, &peer], POOR, 3.0);
         assert_eq!(count_held(&peer, &honest), 1, "in meeting {meeting}");
     }
+}
+
+/// The thief has also left each device enrollments that the others lack, so neither list is short.
+#[test]
+#[should_panic(expected = "no meeting was complete")] // Known issue: bug 145.
+fn also_if_each_holds_as_many_dead_keys() {
+    let net = Network::new();
+    let with_both = |team: usize| {
+        let dead = (0..1100).map(|_| net.enroll(&net.teams[0][4], Role::Subkey).enrollment());
+        holder(&net, &net.teams[team][4], &Vec::from_iter(dead.chain(flood(&net))))
+    };
+    let device = with_both(20);
+    assert!((10..14).any(|team| is_complete(&net, [&device, &with_both(team)])), "no meeting was complete");
 }

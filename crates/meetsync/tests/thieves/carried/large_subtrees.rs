@@ -131,7 +131,6 @@ fn thousands_that_are_paid_for_take_no_place_from_an_orphan_that_comes_midway() 
 }
 
 #[test]
-#[should_panic(expected = "some stayed behind")] // Known issue: bug 146.
 fn one_meeting_brings_more_than_an_offer_has_pages_for() {
     let region = Region::new(6500);
     let (carrier, peer) = (region.holder(20, &region.revocations), region.holder(22, &[]));

@@ -3,6 +3,7 @@
 mod attacks;
 mod bounds;
 mod declined;
+mod inquiries;
 mod large_subtrees;
 mod midway;
 mod search;

@@ -1,6 +1,6 @@
 //! The messages of feature bit 0, which go only to a peer that has offered it. The bytes follow `docs/protocol.md`.
 
-use meetsync::meeting::wire::{List, Message, Offer, OrphanMessage};
+use meetsync::meeting::wire::{List, Message, MoreOrphans, Offer, OrphanMessage};
 
 use super::{assert_is_read_and_written_back, encode, variants};
 
@@ -12,7 +12,10 @@ fn they_are_still_written_and_read_in_the_same_way() {
     let page = OrphanMessage::Page { signers: signers.clone(), keys: keys.clone() };
     let (chosen, further) = (List(vec![*b"some tag"]), List(vec![(*b"next tag", 200)]));
     let names = OrphanMessage::Names { signers, keys, chosen, further };
-    let frozen: [(OrphanMessage, &[u8]); 9] = [
+    let strangers = List(vec![*b"some tag"]);
+    let found = OrphanMessage::Found { keys: List(vec![*b"some key"]), pages: strangers.clone() };
+    let more = MoreOrphans { digest: *b"the digest of all of its orphans", is_whole: true, strangers };
+    let frozen: [(OrphanMessage, &[u8]); 12] = [
         (OrphanMessage::Fingerprint(*b"its fingerprint."), b"\x00its fingerprint."),
         (OrphanMessage::Same, b"\x01"),
         (names, b"\x02\x01a signer\x01some key\xac\x02\x01some tag\x01next tag\xc8"),
@@ -22,6 +25,9 @@ fn they_are_still_written_and_read_in_the_same_way() {
         (OrphanMessage::WantPages(List(vec![*b"some tag"])), b"\x06\x01some tag"),
         (page, b"\x07\x01a signer\x01some key\xac\x02"),
         (OrphanMessage::Held(*b"its fingerprint."), b"\x08its fingerprint."),
+        (OrphanMessage::More(more), b"\x09the digest of all of its orphans\x01\x01some tag"),
+        (OrphanMessage::Inquire(List(vec![*b"one", *b"two"])), b"\x0a\x02onetwo"),
+        (found, b"\x0b\x01some key\x01some tag"),
     ];
     assert_eq!(usize::from(variants::<OrphanMessage>(&[])), frozen.len());
     for (message, bytes) in frozen {
