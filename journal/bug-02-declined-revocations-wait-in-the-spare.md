@@ -78,8 +78,8 @@ One of the tests found a fault in the first draft, which knew a compaction by a 
 197 KB more of disk, which a start reads only if it is in use. While there are bare keys, maintenance looks each up after a commit.
 A thief on a tight disk can leave bare keys and a mark in its own subtree. Until it is revoked, the device is then no witness there. If the device is compacted with a mark, it answers nothing until that is declared. An honest backlog of over a thousand revoked keys on a full disk can leave a mark too.
 
-Room that is fixed cannot tell any number of revoked keys from the others. So a key under a mark may still get a meeting: refusing the whole subtree would shut out its honest carriers, and with them the cure.
-A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. Both are expected failures in `thieves/spare_overflow.rs` (`under_the_mark`). Damage to the spare is [bug 110](bug-110-one-fault-of-the-spare.md).
+Room that is fixed cannot tell any number of revoked keys from the others. So a key under a mark may still get a meeting, unless it is [barred](#barred-keys): refusing the whole subtree would shut out its honest carriers, and with them the cure.
+A key that was passed over under a mark, and is first enrolled here under another sponsor, gets a yes. Both are expected failures in `thieves/` (`under_the_mark`). Damage to the spare is [bug 110](bug-110-one-fault-of-the-spare.md).
 
 ### The seals' last mends
 
@@ -108,7 +108,25 @@ With `n` well above `m`, it refuses nearly every key that it has never seen.
 - **A meeting.** A key under the marked subtree calls with a valid chain that the device has not seen. By the same count it cannot tell a dropped key from an honest newcomer there. An honest team's backlog leaves a mark too, so to refuse both keeps an honest tablet from hearing of any revocation from this carrier, and that tablet then says yes for a thief. A meeting gives the thief the facts, but no yes and no say as a witness, so that is the smaller harm.
 
 A filter in place of the bare keys would hold some thirty times as many in the same room, which is more than either test has. It would only move the bound, and refuse some honest keys on the way, so it was not built.
-The count does not cover a key whose enrollment the device holds, as in `a_key_under_the_mark_gets_no_meeting`. One bit for each enrollment, allocated as the store grows and carried through every compaction and repair, would keep those out. That is not forced, and was not tried.
+The count does not cover a key whose enrollment the device holds. That is mended below.
 
 An independent check read this count, and agrees that some bound is forced. It does not force the present one: the share of refused keys reaches a millionth only at `n = m/20`, which is over 100,000 keys for the room of the bare keys, while a team is marked at under 1,400.
 So for a backlog between those sizes the yes is a choice against a filter, and not forced.
+
+## Barred keys
+
+A key that leaves only a mark, and has a live enrollment as an admin or a device, is now **barred** (`spare/barred.rs`): its first 16 bytes go in a list at the end of the spare's files (`store/spare_tail.rs`), before its slot is used again. It gets no meeting, and nor do the keys below it.
+The list has a place for each such enrollment. The room is taken before the commit that stores it, so a thief's crowd brings its own room. One bit for each would have needed a numbering that outlasts every compaction and repair, and a key needs none.
+
+No answer rests on the list: the mark still stops every yes. A first draft let it count as a declined key everywhere, which changed the reason that a revoked device gives, and `a_device_whose_own_revocation_may_be_under_the_mark…` failed.
+So it needs no checksum. A damaged entry is that of no key, either file is mended from the other, and the list ends with the mark.
+
+`a_key_under_the_mark_gets_no_meeting` was expected to fail, and is unchanged. `thieves/spare_barred.rs` has 1,500 tablets with both disks full, a compaction, a lost file, and an honest tablet beside them that must still meet.
+`spare_stamps.rs::a_bad_sector_in_either_file…` took the end of the file for the second stamp. It now looks for that stamp, and spoils the same sectors. **None of this has had an independent check.**
+
+It costs 16 bytes for each admin and device in each file, 640 KB for 40,000, and a write and a sync of each for every 256 more. A compaction gives back what dropped enrollments took. A small store takes less: with a whole sector, `it_drops_the_junk_and_frees_its_allowance` went over its limit. An overflow of the slots looks up each key in them.
+
+A key under the mark still gets a meeting:
+
+- If it had no live enrollment here when it was dropped. That is forced for one that was never held, by the count above, and `a_key_under_the_mark_whose_enrollment_was_never_held…` is expected to fail. One that was held only as cut off or as a subkey needs a live sponsor to enroll it again.
+- After a second fault: the spare's disk was already full when the enrollment came, the store could not be read when the key was dropped, or the list is lost in each file.

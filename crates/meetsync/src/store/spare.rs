@@ -43,7 +43,7 @@ type Slots = Vec<(usize, Option<Vec<u8>>)>;
 type FileIfThere = Option<Arc<dyn File>>;
 
 pub struct SpareFile {
-    disk: Arc<dyn Disk>,
+    pub(super) disk: Arc<dyn Disk>,
     name: String,
     /// Its failures are none of the spare's, or a disk with room for only one file would keep nothing.
     twin: Option<String>,
@@ -103,7 +103,12 @@ impl SpareFile {
         self.offsets_of(self.small_slots().end).0
     }
 
-    fn file_size(&self) -> u64 {
+    pub(super) fn names(&self) -> impl Iterator<Item = &str> {
+        [&self.name].into_iter().chain(&self.twin).map(String::as_str)
+    }
+
+    /// Without the tail.
+    pub(super) fn file_size(&self) -> u64 {
         if self.twin.is_some() { Stamp::file_size(self.slots_end()) } else { self.slots_end() }
     }
 
@@ -307,7 +312,7 @@ impl SpareFile {
         Ok(self.disk.sync_names()?)
     }
 
-    fn open(&self, name: &str) -> Result<Arc<dyn File>> {
+    pub(super) fn open(&self, name: &str) -> Result<Arc<dyn File>> {
         let mut last = self.last_opened.lock();
         let file = match self.disk.open(name) {
             Err(error) if error.kind() == ErrorKind::NotFound => self.disk.create(name),

@@ -9,7 +9,7 @@ use std::io;
 use super::files::{self, CHECKSUM_BYTES};
 use crate::platform::File;
 
-const SECTOR_BYTES: u64 = 4096;
+pub(super) const SECTOR_BYTES: u64 = 4096;
 const STAMP_BYTES: usize = size_of::<u64>() + 2 * CHECKSUM_BYTES;
 
 /// The checksum of each slot that is in use.

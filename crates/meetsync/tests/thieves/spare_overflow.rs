@@ -253,7 +253,6 @@ fn a_key_under_the_mark_is_no_witness() {
 }
 
 #[test]
-#[should_panic(expected = "a thief got a meeting")] // Known issue: bug 2.
 fn a_key_under_the_mark_gets_no_meeting() {
     let scene = Tablet::new();
     let (tablet, thief, history) = with_a_marked_team(&scene);

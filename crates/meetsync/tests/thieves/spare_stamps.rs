@@ -63,7 +63,8 @@ fn witnesses_cannot_make_up_for_damage_beside_a_file_that_is_behind() {
 fn a_bad_sector_in_either_file_costs_nothing_that_waits_there() {
     for (file, place) in itertools::iproduct!(0..2, 0..4) {
         let scene = Tablet::new();
-        let size = decline_after_another(&scene)[0].len();
+        // The second stamp is the last that is not zero, since no key is barred.
+        let size = decline_after_another(&scene)[0].iter().rposition(|byte| *byte != 0).unwrap() + 1;
         scene.copy.spoil(&names(&scene)[file], [0, SECTOR, size - 1, size / SECTOR * SECTOR - 1][place]);
         scene.store.leave_free(0);
         scene.copy.leave_free(0);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::bare_keys::{BareKey, BareKeys};
+use super::barred::{Barred, start_of};
 use super::mark::Mark;
 use super::payers::Payers;
 use crate::fact::limits::MAX_REVOCATION_BYTES;
@@ -78,6 +79,7 @@ pub(super) struct Entries {
     pub is_allocated: bool,
     pub bare_keys: BareKeys,
     pub mark: Mark,
+    pub barred: Barred,
     /// The mark's `uncopied` is an earlier run's, and has not been held against the store.
     pub may_have_lost_uncopied: bool,
     /// The store's, when it was last readable.
@@ -190,6 +192,7 @@ impl Entries {
             is_allocated: false,
             bare_keys: BareKeys::default(),
             mark: Mark::default(),
+            barred: Barred::default(),
             may_have_lost_uncopied: false,
             generation: 0,
             lineage: Lineage::default(),
@@ -229,6 +232,9 @@ impl Entries {
                 self.mark.add(&Subtree::default(), self.lineage);
             }
         }
+        if self.mark.has_subtrees() {
+            self.barred.load(&self.file);
+        }
         self.is_loaded = true;
         self.renew();
         Ok(())
@@ -242,11 +248,32 @@ impl Entries {
             .is_ok();
         self.list.iter_mut().for_each(|entry| entry.is_durable = false);
         self.bare_keys.places.values_mut().for_each(|place| place.is_durable = false);
+        self.barred.renew();
         self.written_mark = None;
     }
 
+    /// Has the files hold so many more barred keys.
+    pub fn make_room_to_bar(&mut self, members: usize) {
+        if !self.barred.has_room_for(members) {
+            self.barred.make_room_for(&self.file, members);
+        }
+        // A file that was made again has had no room for them so far.
+        if self.is_loaded {
+            self.barred.save(&self.file);
+        }
+    }
+
+    pub fn keep_room_to_bar(&mut self, members: usize) {
+        // Until then it does not know how many places are in use.
+        if self.is_loaded {
+            self.barred.keep_room_for(&self.file, members);
+        }
+    }
+
     /// Returns the entry that made way, if there were too many. That may be the new one.
-    pub fn insert(&mut self, mut entry: Entry) -> Option<Entry> {
+    ///
+    /// `members` has those of all their keys that would get a meeting.
+    pub fn insert(&mut self, mut entry: Entry, members: &BTreeSet<Key>) -> Option<Entry> {
         if let Some(held) = self.list.iter().find(|held| held.covers(&entry.content)) {
             // The first to bring it may be a thief, whose share will have no place for its key.
             if held.content.why() == Why::Unsorted
@@ -274,6 +301,9 @@ impl Entries {
             let is_uncopied = |entry: &Entry| entry.content.why() == Why::Uncopied;
             let latest = self.list.iter().rfind(|entry| is_uncopied(entry) && is_uncopied(&self.list[index]));
             latest.unwrap_or(&self.list[index]).leave_in(&mut self.mark, self.lineage);
+            if let Some(key) = self.list[index].content.key().filter(|key| members.contains(key)) {
+                self.barred.add(start_of(&key));
+            }
         }
         Some(self.list.remove(index))
     }
@@ -285,7 +315,12 @@ impl Entries {
         if self.mark.has_lost || self.may_have_lost_uncopied {
             subtrees.insert(&Subtree::default(), 1);
         }
-        Dropped { keys: keys.collect(), subtrees, generation: self.generation }
+        Dropped {
+            keys: keys.collect(),
+            barred: self.barred.keys.clone(),
+            subtrees,
+            generation: self.generation,
+        }
     }
 
     /// The newest of the unsorted entries, which anyone can make, if those have half of the room. Otherwise the
@@ -348,6 +383,11 @@ impl Entries {
         self.list.iter().filter_map(|entry| entry.slot).chain(of_keys).chain(head).chain(of_mark).collect()
     }
 
+    pub fn clear_marked_subtrees(&mut self) {
+        self.mark.clear_subtrees();
+        self.barred.clear(&self.file);
+    }
+
     /// Brings the file up to date. It fails only if a restart would now forget something with no mark for it.
     pub fn save(&mut self) -> Result<()> {
         if !self.is_loaded {
@@ -359,6 +399,7 @@ impl Entries {
         }
         self.file.update_twin().ok();
         // These go first, since the slot of a dropped entry is about to be used again.
+        self.barred.save(&self.file);
         let has_keys = self.write_bare_keys().is_ok();
         let has_mark = (has_keys && self.mark.is_empty()) || self.write_mark().is_ok();
         if has_keys || has_mark {

@@ -5,9 +5,10 @@
 //! restart too, and maintenance keeps trying to store them.
 //!
 //! When the slots run out, a revocation leaves its key among the `bare_keys`. When its subtree has used up its share
-//! of those too, it leaves a `mark` on that subtree.
+//! of those too, it leaves a `mark` on that subtree, and an admin's or a device's key is `barred`.
 
 mod bare_keys;
+mod barred;
 mod entries;
 mod mark;
 mod payers;
@@ -23,9 +24,12 @@ use parking_lot::Mutex;
 use super::Ledger;
 use super::checking::{Checked, enrollment_of};
 use super::commit_builder::{CommitBuilder, FactSource};
-use crate::fact::{Fact, Key, Verified};
-use crate::store::{Result, SpareFile, StoreError, Subtree, View};
+use crate::fact::{Fact, Key, Role, Verified};
+use crate::store::address::Tier;
+use crate::store::sums::Counts;
+use crate::store::{EnrollmentFilter, Result, SpareFile, StoreError, Subtree, View};
 use crate::trust::validity;
+pub(super) use barred::start_of;
 pub(crate) use entries::Packing;
 pub(super) use entries::Why;
 use entries::{Content, Entries, Entry};
@@ -191,8 +195,9 @@ impl Ledger {
             return;
         }
         self.renew_seals();
+        let members = self.members_at_stake(&new);
         self.change_spare(|entries| {
-            let evicted = new.into_iter().filter_map(|entry| entries.insert(entry));
+            let evicted = new.into_iter().filter_map(|entry| entries.insert(entry, &members));
             let evicted = evicted.filter_map(|entry| entry.content.key()).collect_vec();
             self.follow_spare(entries, &evicted);
         })
@@ -203,6 +208,40 @@ impl Ledger {
     pub(super) fn maintain_spare_soon(&self) {
         self.spare.due_at.store(0, Ordering::Relaxed);
         self.store().notify();
+    }
+
+    /// The live admins and devices whose revocations `new` may push out of the slots.
+    fn members_at_stake(&self, new: &[Entry]) -> BTreeSet<Key> {
+        let held = self.spare_contents().unwrap_or_default();
+        let view = (held.len() + new.len() > self.spare.cap).then(|| self.store().view());
+        let Some(Ok(view)) = view else { return BTreeSet::new() };
+        let is_member = |key: &Key| {
+            let highest = view.live_enrollments(key, EnrollmentFilter::ANY, 0);
+            highest.is_ok_and(|links| links.iter().any(|link| link.enrollment().role != Role::Subkey))
+        };
+        let keys = held.iter().chain(new.iter().map(|entry| &entry.content)).filter_map(Content::key);
+        keys.filter(|key| view.roots().contains(key) || is_member(key)).collect()
+    }
+
+    /// Takes the room to bar each live admin and device, and so many more. Failing that, only the mark stands for them.
+    pub(super) fn make_room_to_bar(&self, more: usize) {
+        let Ok(members) = self.count_members().map(|held| held + more) else { return };
+        // On a tight disk it would take the room that is kept for revocations.
+        if !self.spare.entries.lock().barred.has_room_for(members) && !self.store().is_low_on_space() {
+            self.spare.entries.lock().make_room_to_bar(members);
+        }
+    }
+
+    /// After a compaction, gives back the room that was taken for the enrollments that it has dropped.
+    pub(crate) fn trim_room_to_bar(&self) {
+        if let Ok(members) = self.count_members() {
+            self.spare.entries.lock().keep_room_to_bar(members);
+        }
+    }
+
+    fn count_members(&self) -> Result<usize> {
+        let view = self.store().view()?;
+        Ok(view.sum(&Tier::Members.span(), &Counts::default())?.count as usize + view.roots().len())
     }
 
     fn follow_spare(&self, entries: &Entries, gone: &[Key]) {
@@ -326,6 +365,8 @@ impl Ledger {
                 entries.renew();
             }
         });
+        // The store may have been filled in another way than by commits.
+        self.make_room_to_bar(0);
         if self.spare.entries.lock().has_work() || stored.is_err() {
             self.spare.due_at.fetch_min(retry_at, Ordering::Relaxed);
         }
@@ -378,7 +419,7 @@ impl Ledger {
         if !self.spare.entries.lock().mark.has_subtrees() {
             return Ok(());
         }
-        self.change_spare(|entries| entries.mark.clear_subtrees())
+        self.change_spare(Entries::clear_marked_subtrees)
     }
 
     fn store_spare(&self) -> Result<bool> {
@@ -461,6 +502,7 @@ impl Ledger {
         if let Err(error) = self.change_spare(Entries::renew) {
             tracing::warn!(%error, "could not write the spare room for revocations again");
         }
+        self.make_room_to_bar(0);
     }
 }
 
