@@ -27,3 +27,7 @@ An unread fact that the device holds counts as a roster if a request that got no
 ## What it cost
 
 Nothing in the library.
+
+## An independent check
+
+It read the change and ran the judge's tests. An unread fact counts once, only where it is held, and only for a request for that team and version. A request that names no version counts for any, since the record does not show which the device chose.

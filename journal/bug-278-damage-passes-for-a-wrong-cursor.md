@@ -21,3 +21,7 @@ If the cursor's own check holds and no record can be read there, the log is read
 ## What it cost
 
 One reading of a file of the log, in that case only.
+
+## An independent check
+
+With a real daemon it flipped a bit in each of the 6 bytes before a cursor and the 12 after it. Each was mended, and the device stayed caught up. In the last 4 bytes before it, the cursor is still called unknown, since its check rests on them. The listing from 0 then finds the damage, and the repair voids the cursor anyway.

@@ -26,3 +26,8 @@ In two ways a repair lost no fact, and the device then refused everything as `no
 ## What it cost
 
 The check that the log is the one that was indexed has 26 bits in a repair, and not 32.
+
+## An independent check
+
+It killed a real daemon at each write, sync, rename and removal of a repair (66 runs), and each stayed caught up with all its facts. An I/O error at each write, sync and rename found [bug 365](bug-365-a-failed-write-at-the-end-of-a-repair.md).
+After a repair it put back old copies of the head, the acknowledgement, the manifest and the log, or emptied the last file, in 40 combinations. No device that had lost a fact stayed caught up. A snapshot that shared the flipped file could be provisioned afterwards. Power loss was tried only by the library's test.

@@ -17,7 +17,7 @@ The rest is as before: an admin's key is only erased, and a revocation waits for
 
 ## Test
 
-`test_moving.MovedUnderAnEarlierRelease` and `the_old_key_ends_although_…` in `library/device/retiring.rs` failed before. The tester's stories with both releases had shown each case. The fix has had no independent check.
+`test_moving.MovedUnderAnEarlierRelease` and `the_old_key_ends_although_…` in `library/device/retiring.rs` failed before. The tester's stories with both releases had shown each case.
 
 **A test that was replaced.** `nothing_ends_until_the_new_key_is_trusted` expected a device whose new key is cut off to keep the old one, which is this bug. That case is now in the new test, and the other two are as they were.
 
@@ -28,3 +28,8 @@ A device whose new key fell before it heard of it can no longer put the old one 
 ## What is left
 
 A device that is stolen before its upgrade keeps the key, as nothing runs on it any more. One that has lost its store keeps it until it has heard of either key. One that is never rescued meets nobody, so its old key is only erased.
+
+## An independent check
+
+With the real programs it ran: a new key that is cut off or revoked, two open requests of which the void one is granted, a revoked admin's invitation, restored credentials, and two moves and a request under `d65c0dc`. That found [bug 360](bug-360-the-voucher-of-a-request-is-erased.md) and [bug 361](bug-361-a-revoked-request-ends-a-trusted-key.md), which have narrowed the rule above. No team was cut off.
+The replaced test keeps its two other cases as they were, and the third asserted this bug, so it is as strict as the rule.

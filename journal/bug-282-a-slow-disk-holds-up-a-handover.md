@@ -18,8 +18,12 @@ The rest is twenty times the processor time of the thread. The judge is unchange
 
 ## Test
 
-`test_following.SlowDisk` slows syncs with strace, and failed before. The bindings have the same change and no test of their own. The fix has had no independent check.
+`test_following.SlowDisk` slows syncs with strace, and failed before. The bindings have the same change and no test of their own.
 
 ## What it cost
 
 Work that a look hands to other threads is no longer counted. Only a look that signs has any.
+
+## An independent check
+
+It read the change and ran its test, and found nothing. It made no attack of its own.

@@ -17,8 +17,12 @@ A paper also revokes the earlier keys that its signer is above, unless they are 
 
 ## Test
 
-Three in `test_earlier_keys.py` failed before: `test_a_paper_…` and `test_a_datagram_names_it`. The fix has had no independent check.
+Three in `test_earlier_keys.py` failed before: `test_a_paper_…` and `test_a_datagram_names_it`.
 
 ## What it cost
 
 A paper is longer by a revocation and a notice for each earlier key. `import` looks at the first few keys that it has revoked, and with `--json` these three commands name nothing: a program asks `/v1/earlier-keys`. A paper from `/v1/revocations-for-later` or the bindings is still for one key.
+
+## An independent check
+
+With the real programs, a root's paper revoked both keys of a tablet at a third device. For an admin it left the earlier key and her team trusted, and the paper and its import named that key. Revoking the key of a void request left the present one trusted. On a full disk it found [bug 364](bug-364-a-full-disk-is-blamed-on-the-paper.md).

@@ -16,8 +16,12 @@ It goes by the fault first. A meeting that ran to its end and could not be recor
 
 ## Test
 
-`test_a_meeting_that_the_devices_own_disk_has_cut_…` in `test_true_reasons.py` failed before. The advice for a limit has no test. The fix has had no independent check.
+`test_a_meeting_that_the_devices_own_disk_has_cut_…` in `test_true_reasons.py` failed before. The advice for a limit has no test.
 
 ## What it cost
 
 Nothing.
+
+## An independent check
+
+It read the change and ran its test, and found nothing. It made no attack of its own.

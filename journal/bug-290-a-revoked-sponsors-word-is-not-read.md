@@ -20,4 +20,8 @@ It reads those that are cut off too. That gives a revoked sponsor no new power, 
 
 ## What it cost
 
-Nothing. A compaction still drops that fact, with the new key's enrollment, and it still reaches no device that has revoked the sponsor first. This fix has had no independent check.
+Nothing. A compaction still drops that fact, with the new key's enrollment, and it still reaches no device that has revoked the sponsor first.
+
+## An independent check
+
+With the real programs, a tablet made three requests, and its last sponsor was revoked first. `revoke` ended both keys that the tablet had used. It did not name the key of the void request, which another admin had enrolled, and which stayed trusted: only the revoked sponsor had been told of that one.

@@ -21,4 +21,8 @@ The sponsor adds what it knows itself.
 
 ## What it cost
 
-Nothing. If neither the device, nor its sponsor at the time, nor the revoker knows of the promotion, the key is still ended, after the question that names it. This fix has had no independent check.
+Nothing. If neither the device, nor its sponsor at the time, nor the revoker knows of the promotion, the key is still ended, after the question that names it.
+
+## An independent check
+
+It read the change and ran its test, and found nothing. It made no attack of its own.

@@ -22,4 +22,8 @@ It gives a key from each of four sponsors, taken in turns down the tree. Of one 
 ## What it cost
 
 `revoke` may show decoys beside the real key. The most that it reads is unchanged, so some hiding is left, as found by reading: by 256 enrollments of the new key, by thieves in four branches,
-by 16,000 facts of a stolen sponsor or one that arrives before her own, and of the key before the earlier one. The sponsor still ends the old key when it hears. This fix has had no independent check.
+by 16,000 facts of a stolen sponsor or one that arrives before her own, and of the key before the earlier one. The sponsor still ends the old key when it hears.
+
+## An independent check
+
+It read the change and ran its test, and found nothing. It made no attack of its own.

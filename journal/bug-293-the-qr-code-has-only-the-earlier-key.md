@@ -20,4 +20,8 @@ If one of its last six revocations is of a key whose earlier key it revoked afte
 
 ## What it cost
 
-A place in the code for each earlier key, and up to five searches. With 4,000 revocations at a root the command took 0.2 s. Of two devices that were revoked in turn, only the second has a sure place. This fix has had no independent check.
+A place in the code for each earlier key, and up to five searches. With 4,000 revocations at a root the command took 0.2 s. Of two devices that were revoked in turn, only the second has a sure place.
+
+## An independent check
+
+With the real programs, the urgent bundle had all three revoked keys of a tablet that had moved twice, and its revoked sponsor. It added no thief's revocations of its own to the test's.

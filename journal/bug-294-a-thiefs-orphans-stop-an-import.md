@@ -24,3 +24,8 @@ Revocations of unknown keys beyond the first 1,000 wait in memory for the end of
 ## What it cost
 
 A bundle that a thief has signed before its revocation is known can store 4 MiB more junk unasked, each time that a person imports one. An earlier release still asks.
+
+## An independent check
+
+With the real programs, a new device caught up unasked from a bundle with 1,500 revoked devices and 1,300 orphans. Two bundles in one command, and one that was cut short, showed [bug 363](bug-363-one-bundles-orphans-stop-the-next.md).
+An urgent bundle still asks if over 1,000 of its keys are unknown to the importer, and up to 512 of those can be a thief's.

@@ -20,4 +20,8 @@ It carries the note over.
 
 ## What it cost
 
-Nothing. A snapshot still has no such note for another device. This fix has had no independent check.
+Nothing. A snapshot still has no such note for another device.
+
+## An independent check
+
+It read the change and ran its test, and found nothing. It made no attack of its own.

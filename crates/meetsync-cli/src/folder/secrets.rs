@@ -94,10 +94,21 @@ impl DeviceFolder {
         if self.key()? != device.key() {
             return Ok(());
         }
+        let request = self.last_request()?.map(|whole| whole.request);
+        let is_present_keys = request.as_ref().is_none_or(|request| request.consent.key == device.key());
+        let voucher = request.and_then(|request| request.rescue).map(|proof| proof.old);
         for name in &names {
             let is_over = match key_in(name) {
-                Some(key) if self.was_admin(&key) => device.retire(&key, None)?,
-                Some(key) => device.retire(&key, self.retired_signer_without_asking(&key).as_deref())?,
+                // The present key may be from a backup, and older than this one.
+                Some(key) if voucher == Some(key) && !is_present_keys => false,
+                Some(key) => {
+                    let signer =
+                        (!self.was_admin(&key)).then(|| self.retired_signer_without_asking(&key)).flatten();
+                    match voucher != Some(key) && is_present_keys {
+                        true => device.retire_unused(&key, signer.as_deref())?,
+                        false => device.retire(&key, signer.as_deref())?,
+                    }
+                }
                 // A `join` that was killed may have left a copy of a key.
                 None => name.starts_with(STAGED) && matches!(self.key_file(name), Ok(Some(_))),
             };

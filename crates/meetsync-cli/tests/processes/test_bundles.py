@@ -170,6 +170,19 @@ class WholeBundle(ProcessTest):
         self.assertTrue(new.ok("status")["caught_up"])
         self.assertGreater(new.ok("status")["facts"], 1100)
 
+    def test_one_bundles_orphans_do_not_stop_the_next(self):
+        root, new = self.after_a_thief(1001)
+        stolen = root.sponsor("stolen").key
+        root.ok("revoke", stolen, "--yes")
+        root.ok("export", self.home / "later")
+        new.ok("import", self.home / "stick", self.home / "later")
+        self.assertEqual(new.standing(stolen), "revoked")
+
+    def test_one_that_is_cut_short_owns_up_to_the_orphans_that_waited(self):
+        new = self.after_a_thief(1100)[1]
+        (self.home / "short").write_bytes((self.home / "stick").read_bytes()[:-100])
+        self.assertIn("but for 100 revocations", new.run("import", self.home / "short").stderr)
+
     def test_after_a_thief_has_revoked_1001_puppets(self):
         self.assert_it_is_taken_after_a_thief(1001)
 

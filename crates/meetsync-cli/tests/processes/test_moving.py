@@ -95,6 +95,50 @@ class MovedUnderAnEarlierRelease(ProcessTest):
         self.assertEqual(self.keys_kept_after_the_upgrade(), [self.second])
 
 
+class FallenNewKey(ProcessTest):
+    """The tablet has asked a stolen admin to enroll it."""
+
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+        self.thief, self.tablet = self.root.sponsor("thief", "--role", "admin"), self.root.sponsor("tablet")
+        self.tablet.meet(self.root)
+        self.first = self.tablet.key
+        asked = self.ask("join", self.thief)
+        self.second = asked["key"]
+        self.welcome = self.thief.ok("enroll", asked["request"], "--even-if-stale", "--yes")["welcome"]
+
+    def ask(self, command, sponsor):
+        return self.tablet.ok(command, sponsor.ok("invite")["invitation"], "--yes")
+
+    def kept(self):
+        self.tablet.ok("status")
+        return {file.stem.removeprefix("retired-") for file in self.tablet.dir.glob("retired-*")}
+
+    def test_one_that_was_never_trusted_vouches_until_the_rescue_is_granted(self):
+        other = self.root.sponsor("other", "--role", "admin")
+        self.root.ok("revoke", self.thief.key, "--yes")
+        self.tablet.ok("import", self.root.ok("export", "--urgent")["bundle"])
+        self.tablet.run("accept", self.welcome)
+        self.assertEqual(self.ask("rescue", other), self.ask("rescue", other))
+        self.assertEqual(self.kept(), {self.second})
+
+        asked = self.ask("rescue", self.root)
+        self.assertIn(self.second[:8], self.root.run("enroll", asked["request"], "--even-if-stale", "--yes").stderr)
+        for _ in range(2):
+            self.tablet.meet(self.root)
+        self.assertEqual(self.kept(), set())
+        self.assertEqual([self.root.standing(key) for key in (self.first, asked["key"])], ["revoked", "trusted"])
+
+    def test_one_that_is_revoked_and_not_known_to_be_enrolled_ends_nothing(self):
+        self.thief.ok("revoke", self.second, "--yes")
+        self.tablet.ok("import", self.thief.ok("export", "--urgent", "--key", self.second)["bundle"])
+        self.assertEqual(self.tablet.standing(self.second), "revoked")
+        self.assertEqual(self.kept(), {self.first})
+        self.ask("join", self.root)
+        self.assertIn(self.first, self.kept())
+
+
 class RestoredAdmin(ProcessTest):
     """Alma's store is put back to before her key was made an admin's. Ben's enrollment hangs from that key."""
 

@@ -96,5 +96,22 @@ class RaisedDuringAHandover(ProcessTest):
         self.assertTrue(comes_to_hold(lambda: self.status() == YES))
 
 
+class PaperOnAFullDisk(ProcessTest):
+    def test_the_disk_is_blamed_and_not_the_paper(self):
+        root = self.founder().serve()
+        depot, stolen = root.sponsor("depot"), root.sponsor("stolen").key
+        depot.meet(root)
+        paper = root.ok("revoke", stolen, "--for-later", "--yes")["paper"]
+        settings = depot.dir / "config.toml"
+        usual = settings.read_text()
+        settings.write_text(usual.replace("disk_reserve_bytes = ", "disk_reserve_bytes = 1000000000"))
+        said = depot.run("import", paper, "--yes").stdout
+        self.assertEqual(depot.standing(stolen), "revoked")
+        self.assertIn("Free some space, and give this device the same again", said)
+        self.assertNotIn("from a device of this network", said)
+        settings.write_text(usual)
+        self.assertEqual(depot.ok("import", paper, "--yes")["refused"], 0)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -72,6 +72,16 @@ impl Device {
         Ok(self.inner()?.declare_handed_in_again()?)
     }
 
+    /// Drops the facts that are cut off, but no revocation, and says how many. It is the cure for `NoRoom` once the
+    /// thieves that filled a subtree are revoked. It needs room for a second copy of what stays. If it drops any,
+    /// meetings are cut, cursors are void, and the device is stale until its next meeting.
+    #[uniffi::method(default(progress = None))]
+    pub fn compact(&self, progress: Option<Arc<dyn Progress>>) -> Result<u64> {
+        let compaction = self.inner()?.compact(&mut reporting_to(progress));
+        self.background.bell().ring();
+        Ok(compaction?.dropped_facts)
+    }
+
     /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key. A device that has
     /// caught up signs it, so the `KeyStore` is called.
     pub fn snapshot(&self, folder: String) -> Result<()> {

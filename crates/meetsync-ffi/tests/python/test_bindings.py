@@ -71,6 +71,26 @@ class Meetings(NetworkTest):
         self.meet(phone, self.root)
         self.assertEqual((phone.roster("north/t1").version, phone.status().allowances), (30, []))
 
+    def test_the_cure_for_a_subtree_that_revoked_thieves_have_filled_is_at_hand(self):
+        phone = self.join(settings=Settings(region_allowance_bytes=200_000, team_allowance_bytes=150_000))
+        admin, members = self.join(role=Role.ADMIN), [new_signer().key() for _ in range(100)]
+        for number in range(4):
+            signer = new_signer()
+            admin.enroll(signer.consent(admin.network(), admin.key()), Role.ADMIN, "north/t1", even_if_stale=True)
+            credentials = admin.credentials(signer.key())
+            thief = self.keep(Device.join(self.folder(f"thief-{number}"), signer, credentials))
+            phone.add_facts(credentials)
+            phone.add_facts([thief.sign_roster("north/t1", members, even_if_stale=True).encoded for _ in range(35)])
+            revocation = admin.revoke(admin.plan_revocation(signer.key()))
+            phone.add_facts([revocation.encoded])
+        self.meet(admin, self.root)
+        self.meet(phone, self.root)
+        with self.assertRaisesRegex(MeetsyncError.Stale, "compact this device"):
+            phone.roster("north/t1")
+        self.assertEqual(phone.compact(), 4 * 35)
+        self.meet(phone, self.root)
+        self.assertIsNone(phone.roster("north/t1"))
+
     def test_a_wiped_device_doubts_the_branch_that_it_caught_up_from_and_a_fresh_one_only_waits_for_a_second_word(self):
         phone, fresh, neighbour = self.join(start=Device.open), self.join(), self.join()
         self.meet(neighbour, self.root)

@@ -48,10 +48,15 @@ fn save(ledger: &Ledger, held: &[Held]) -> store::Result<()> {
         .unwrap_or(Ok(()))
 }
 
+/// A revocation does not show that: whoever made an invitation can revoke the key that answers it.
+fn is_or_was_enrolled(trust: &Trust, key: &Key) -> Result<bool, Error> {
+    Ok(trust.best_grant(key)?.is_some())
+}
+
 impl Device {
     /// Ends `old`, an earlier key of this device, and says whether its secret is now to be erased. Call it after
-    /// facts have come, and at each start, until it says so. It says no until the present key, or another
-    /// since `old`, is known to be enrolled, and for a root that is not revoked, which nothing can replace.
+    /// facts have come, and at each start, until it says so. It says no until the present key is known to be
+    /// enrolled, even if it has fallen since, and for a root that is not revoked, which nothing can replace.
     ///
     /// A device's or a subkey's old key revokes itself, if its `signer` is given, and its subkeys fall with it. An
     /// admin's is never revoked, since its teams would fall. Nor is a key of which the store may not know everything.
@@ -60,8 +65,24 @@ impl Device {
     /// The revocation is signed at once, but takes effect only when meetings with two peers, or one with a root, have
     /// run to their ends, and have not shown the key to be an admin's.
     pub fn retire(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
-        let (trust, own) = (self.trust()?, self.key());
-        if *old == own || !self.is_replaced(&trust, old)? {
+        let trust = self.trust()?;
+        Ok(is_or_was_enrolled(&trust, &self.key())? && self.end_key(&trust, old, signer)?)
+    }
+
+    /// The same, but also while a request is open, for a caller who knows that `old` has not vouched for that.
+    /// The key of the credentials is then kept, and so is one that a later request can still entrust.
+    #[doc(hidden)]
+    pub fn retire_unused(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
+        let (trust, in_credentials) = (self.trust()?, self.0.identity.chain.last().and_then(Fact::subject));
+        if in_credentials.is_some_and(|key| key != *old) && trust.standing(old)? != Standing::Unknown {
+            return self.end_key(&trust, old, signer);
+        }
+        self.retire(old, signer)
+    }
+
+    fn end_key(&self, trust: &Trust, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
+        let own = self.key();
+        if *old == own {
             return Ok(false);
         }
         if trust.is_revoked(old)? {
@@ -72,12 +93,12 @@ impl Device {
         }
         if let Some(signer) = signer.filter(|signer| signer.key() == *old)
             && !trust.best_grant(&own)?.is_some_and(|grant| grant.chain.contains(old))
-            && self.was_no_admin(&trust, old)?
+            && self.was_no_admin(trust, old)?
         {
             let (network, date) = (self.network(), self.clock().date());
             let body = Body::Revocation(Revocation { key: *old, proof: Proof::Itself });
             let revocation = Author { signer, network, via: network }.sign(date, body)?;
-            let notice = self.notice_if_trusted(&trust, &revocation)?;
+            let notice = self.notice_if_trusted(trust, &revocation)?;
             let mut held = self.0.held_back.0.lock();
             held.retain(|one| one.key != *old);
             let facts =
@@ -88,14 +109,6 @@ impl Device {
             self.release_held_back()?;
         }
         Ok(true)
-    }
-
-    /// Admins know a device by the latest key that they have enrolled, even once that has fallen. While a request is
-    /// open, the key of the credentials vouches for it, and no other that is known here is of any use.
-    fn is_replaced(&self, trust: &Trust, old: &Key) -> Result<bool, Error> {
-        let last_in_use = self.0.identity.chain.last().and_then(Fact::subject);
-        Ok(trust.standing(&self.key())? != Standing::Unknown
-            || (last_in_use.is_some_and(|last| last != *old) && trust.standing(old)? != Standing::Unknown))
     }
 
     fn notice_if_trusted(&self, trust: &Trust, revocation: &Fact) -> Result<Option<Fact>, Error> {

@@ -29,6 +29,8 @@ pub(super) struct Jobs {
     /// The last job failed, as on a full disk. Retrying at once would only spin.
     stalled: bool,
     pub repaired: Option<String>,
+    /// A repair has written its manifest, and has yet to move the head.
+    pub is_head_behind: bool,
 }
 
 enum Job {

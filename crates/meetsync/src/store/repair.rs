@@ -47,6 +47,7 @@ impl Store {
             manifest.write(disk)?;
             manifest.remove_discarded(disk)?;
         }
+        self.move_head_if_behind(&manifest)?;
         // Restoring takes long, and a restart must not forget the damage meanwhile.
         manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
         damage_note::remove(disk)?;
@@ -125,7 +126,8 @@ impl Store {
             Appender::create_segment(disk, repaired.segment)?;
             repaired.write(disk)?;
             *manifest = repaired;
-            Head::move_to(disk, manifest.id, manifest.segment)?;
+            self.jobs.lock().is_head_behind = true;
+            self.move_head_if_behind(&manifest)?;
         } else {
             *manifest = opening::create(disk, repaired)?;
         }
@@ -139,6 +141,16 @@ impl Store {
         self.jobs.lock().repaired = Some(what);
         *appender = Some(reopened);
         *self.current.write() = view;
+        Ok(())
+    }
+
+    /// If a repair fails at this step, the next must begin with it, or it would take the old head for a sign of lost facts.
+    fn move_head_if_behind(&self, manifest: &Manifest) -> Result<()> {
+        if self.jobs.lock().is_head_behind {
+            // One that has been lost since is left to the repair.
+            unless_damaged(Head::move_to(&*self.disk, manifest.id, manifest.segment))?;
+            self.jobs.lock().is_head_behind = false;
+        }
         Ok(())
     }
 

@@ -208,7 +208,7 @@ fn import_one(
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
     for part in reader.by_ref() {
         let part = part.map_err(|error| {
-            let stored = count(importer.summary.stored, "new fact");
+            let stored = importer.kept_so_far();
             Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
         })?;
         // Only now, so that a bundle of one part needs no note.

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use indicatif::HumanCount;
 use itertools::Itertools;
+use meetsync::Refusal;
 use meetsync::fact::{Body, Fact, FactId, FormatError, Key};
 use meetsync_admin::fact_file;
 use meetsync_cli::Client;
@@ -136,7 +137,9 @@ impl AddSummary {
         for refusal in &self.refusals {
             text += &format!("Fact {} was refused: {}\n", refusal.index + 1, refusal.message);
         }
-        if self.refused > 0 {
+        if self.refusals.iter().any(|refusal| refusal.code == Refusal::DiskFull.code()) {
+            text += "The rest is kept. Free some space, and give this device the same again.\n";
+        } else if self.refused > 0 {
             text += "The rest is kept. Get the refused facts again, from a device of this network.\n";
         }
         text

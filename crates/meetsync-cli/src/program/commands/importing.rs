@@ -78,20 +78,39 @@ impl Importer {
 
     /// Stores the revocations that have waited: unasked if the bundle has a `signer` who is a trusted member.
     pub fn finish_bundle(&mut self, signer: Option<Key>, progress: &ProgressDisplay) -> Result<()> {
-        if self.waiting.is_empty() {
+        if self.waiting.is_empty() && self.strays.as_ref().is_none_or(HashSet::is_empty) {
             return Ok(());
         }
-        let signers = self.client.summaries(signer.as_slice())?;
+        let signers = match self.client.summaries(signer.as_slice()) {
+            // A store that is being repaired can tell nothing of a key.
+            Err(ClientError::Api(_)) => Vec::new(),
+            signers => signers?,
+        };
         let is_vouched_for =
             signers.iter().any(|one| one.standing == Standing::Trusted && one.role != Some(Role::Subkey));
-        if self.strays.is_some() && !is_vouched_for {
-            progress.pause(|| self.ask())?;
+        match &mut self.strays {
+            // Or they would leave no room for the next bundle.
+            Some(strays) if is_vouched_for => strays.clear(),
+            Some(_) if !self.waiting.is_empty() => progress.pause(|| self.ask())?,
+            _ => {}
         }
         self.waiting_bytes = 0;
         for facts in std::mem::take(&mut self.waiting).chunks(MAX_UNKNOWN_UNASKED) {
             self.summary.add_part(&mut self.client, &fact_file::encode(facts))?;
         }
         Ok(())
+    }
+
+    /// What is kept of a bundle that cannot be read to its end.
+    pub fn kept_so_far(&self) -> String {
+        let stored = count(self.summary.stored, "new fact");
+        match self.waiting.len() as u64 {
+            0 => stored,
+            left => format!(
+                "{stored}, but for {} of unknown keys that would need --yes",
+                count(left, "revocation")
+            ),
+        }
     }
 
     /// Only revocations can wait. An enrollment may be needed by the facts that follow it.

@@ -280,12 +280,14 @@ fn show(context: &Context, mut made: WholeRequest, Join { label, carry, .. }: &J
     Ok(Exit::Yes)
 }
 
-/// The key that the credentials are still for, if it has been replaced.
+/// The key that the credentials are still for, if it has been replaced. If that has ended, it is the key that vouched for
+/// the last request: one that fell before the device heard of it, or that is newer than restored credentials.
 fn replaced_signer(context: &Context) -> Result<Option<Arc<dyn Signer>>> {
     let credentials = context.folder.joined()?;
     let enrolled = credentials.chain.last().and_then(|fact| fact.as_enrollment()).map(|own| vec![own.key]);
     let roots = || credentials.charter.as_charter().map(|charter| charter.roots.clone());
-    let keys = enrolled.or_else(roots).unwrap_or_default();
+    let mut keys = enrolled.or_else(roots).unwrap_or_default();
+    keys.extend(context.folder.last_request()?.and_then(|last| last.request.rescue).map(|proof| proof.old));
     Ok(keys.iter().find_map(|key| context.folder.retired_signer(key).transpose()).transpose()?)
 }
 

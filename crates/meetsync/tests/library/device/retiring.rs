@@ -72,6 +72,18 @@ fn nothing_ends_until_the_new_key_is_enrolled() {
 }
 
 #[test]
+fn nor_if_that_is_only_revoked_or_the_credentials_are_for_yet_another() {
+    let [root, ..] = roots();
+    let [first, old, new] = ["first", "old", "new"].map(|name| root.enroll(name, Role::Device, "n"));
+    let waiting = Member::without_chain("new", &root.charter);
+    assert!(!retire(&Phone::caught_up(&waiting).holding(&[old.enrollment(), root.revoke(&new)]), &old));
+
+    // The app may have erased the first key, and have had the old one vouch for its request.
+    let waiting = Member { secret: new.secret, ..first };
+    assert!(!retire(&Phone::caught_up(&waiting).holding(&[old.enrollment()]), &old));
+}
+
+#[test]
 fn the_old_key_ends_although_the_new_one_has_fallen() {
     let [root, ..] = roots();
     let (old, stolen) = (root.enroll("old", Role::Device, "n"), root.enroll("stolen", Role::Admin, "n"));

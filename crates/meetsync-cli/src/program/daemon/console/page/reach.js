@@ -112,7 +112,8 @@ const summariesOrKeys = (keys) => summaries(keys).catch(() => keys.map((key) => 
 
 const showImported = (keys, { refusals }) =>
   step(refusals.length ? "Not all of it was taken" : "The revocation is in force here", async () => [
-    refusals.length > 0 && banner("bad", "It may be forged or damaged", refusals[0].message),
+    refusals.length > 0 &&
+      banner("bad", refusals[0].code === "disk_full" ? "The disk is full" : "It may be forged or damaged", refusals[0].message),
     rows(
       (await summariesOrKeys(keys)).map(({ key, standing }) =>
         row(who(key), undefined, standing && (standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked"))),
