@@ -113,7 +113,9 @@ def may_miss_revocation(history, key, signer):
     """A yes below `signer` may wait if a subtree around it that can fill has as many revoked keys as a peer sends, and one is below `signer`."""
     def above(each):
         return set().union(*history.catalog.lineages(each)) - {each}
-    revoked = [above(each) for each, revocations in history.catalog.revocations.items() if revocations]
+    # A device counts a key once under each of its sponsors, whether or not it holds theirs.
+    keys = (each for each, revocations in history.catalog.revocations.items() if revocations)
+    revoked = [lineage[1:] for lineage in {lineage for each in keys for lineage in history.catalog.lineages(each)}]
     tops = ({signer} | above(signer)) & set(history.items.fillable_keys)
     is_flooded = any(sum(top in chain for chain in revoked) >= SAMPLE_FACTS for top in tops)
     return is_flooded and signer in above(key) and any(signer in chain for chain in revoked)

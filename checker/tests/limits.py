@@ -226,6 +226,30 @@ class AwaitedEnrollment(Limits):
         self.ask("a", "trusted", stale("fact_awaited", signer="F"), None, key="K")
 
 
+class AwaitedRevocations(Limits):
+    """F's subtree can be full. Its deputy H has enrolled and revoked seven keys, and F the first of them again."""
+    KIT = [
+        *Limits.KIT, enrollment("eh", "F", "ef", "H", "admin", "n/f"), enrollment("ei", "H", "eh", "I", "device", "n/f"),
+        *(enrollment(f"ep{n}", "H", "eh", f"P{n}", "device", "n/f") for n in range(7)),
+        *(revocation(f"rp{n}", "H", f"P{n}") for n in range(7)), enrollment("ep", "F", "ef", "P0", "device", "n/f"),
+    ]
+
+    def __init__(self, lies):
+        self.KIT = [fact for fact in self.KIT if fact["id"] not in {"rg", *lies.get("never signed", ())}]
+        super().__init__(lies)
+
+    def chapters(self):
+        return (self.awaits,)
+
+    def awaits(self):
+        self.said("never signed", ())
+        for device in "ab":
+            self.start(device, *FIRST, "eh", "ei", *self.said("held", []))
+            self.link(device)
+        self.call("a", "meetings", COMPLETE, address="b")
+        self.ask("a", "trusted", stale("fact_awaited", signer=self.said("signer", "H")), None, key=self.said("key", "I"))
+
+
 class WitnessInSmallTeam(Limits):
     DEVICES = "bdg"
 

@@ -11,7 +11,7 @@ from ..judge.reasons import REASON, STATUS
 from ..judge.revocations import ALWAYS, DECLINED, RESERVE
 from ..judge.travel import ALLOWANCE, TAKEN
 from ..judge.verdicts import FINAL, VERDICT
-from .limits import ALL_CLEAR, FIRST, AnswersOnPendingNotices, AwaitedEnrollment, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, WitnessInSmallTeam, declined, refusal
+from .limits import ALL_CLEAR, FIRST, AnswersOnPendingNotices, AwaitedEnrollment, AwaitedRevocations, DeclinedWitness, FloodAfterRepair, Limits, PendingNotice, WitnessInSmallTeam, declined, refusal
 from .story import CUT, JUST_STARTED, NOT_AGREED, NOT_CAUGHT_UP, export, page, results, stale, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
@@ -122,6 +122,12 @@ class Doctored(unittest.TestCase):
     def test_only_a_no_may_wait_for_a_declined_enrollment(self):
         self.assertEqual(violations({}, AwaitedEnrollment), {})
         self.assertIn(REASON, violations({"what cuts K off": []}, AwaitedEnrollment))
+
+    def test_a_yes_may_wait_only_below_a_sponsor_among_eight_revoked_keys_in_a_subtree_that_can_fill(self):
+        self.assertEqual(violations({}, AwaitedRevocations), {})
+        for lies in {"never signed": ["rp6"]}, {"key": "G"}, {"key": "H"}, {"signer": "A"}, {"key": "P1", "held": ["ep1", "rp1"]}:
+            with self.subTest(lies=lies):
+                self.assertIn(REASON, violations(lies, AwaitedRevocations))
 
     def test_a_complete_meeting_outside_a_subtree_that_can_be_full_ends_the_doubt_about_it(self):
         self.assertEqual(violations({}, WitnessInSmallTeam), {})

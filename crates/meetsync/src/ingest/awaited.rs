@@ -19,7 +19,7 @@ use super::Ledger;
 use crate::fact::limits::MAX_FACT_BYTES;
 use crate::fact::{Body, Fact, FactId, Key, NetworkId, Role, Scope};
 use crate::platform::Disk;
-use crate::store::{Generation, Position, Result, Subtree, View, busiest_subtree, read_note, write_note};
+use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
 use crate::trust::{Grant, validity};
 
 const FILE: &str = "awaited";
@@ -62,9 +62,12 @@ enum Kind {
         key: Key,
     },
     /// Revocations of keys below the signer that had no place among the `unpaid`, or were held back. Only a key that has
-    /// been enrolled here `since` can be one of them. `None` if that place in the log is not known.
+    /// been enrolled here `since` can be one of them.
     Revocations {
-        since: Option<(Generation, Position)>,
+        /// A cursor, so that no other log's position is taken for it. Zero if that place is not known.
+        since: u64,
+        /// It stands for the sponsors below the signer too.
+        is_merged: bool,
     },
 }
 
@@ -99,8 +102,8 @@ impl AwaitedFacts {
         let (first, mut second) = (read(disk), second_disk.and_then(read));
         // The second may be left from another store, with another log.
         for fact in second.iter_mut().flat_map(|list| &mut list.facts) {
-            if let Kind::Revocations { since } = &mut fact.kind {
-                *since = None;
+            if let Kind::Revocations { since, .. } = &mut fact.kind {
+                *since = 0;
             }
         }
         let mut lists = first.into_iter().chain(second);
@@ -114,10 +117,8 @@ impl AwaitedFacts {
 impl Awaited {
     /// Whether it could change which roster of `team` is in force, if that is now version `lowest`.
     pub fn matters_to(&self, view: &View, team: &Scope, lowest: u64) -> Result<bool> {
-        for scope in team.and_above().filter(|_| self.is_sample) {
-            if view.has_admin_in(&self.chain, &scope)? {
-                return Ok(true);
-            }
+        if self.is_sample && self.has_admin_for(view, team)? {
+            return Ok(true);
         }
         Ok(match &self.kind {
             Kind::Roster { team: its_team, version } => its_team == team && *version >= lowest,
@@ -126,15 +127,27 @@ impl Awaited {
         })
     }
 
+    /// Whether it could be the revocation of any admin of `team`.
+    pub fn may_revoke_admin(&self, view: &View, team: &Scope) -> Result<bool> {
+        Ok(self.class() == Class::Revocations && self.has_admin_for(view, team)?)
+    }
+
+    fn has_admin_for(&self, view: &View, team: &Scope) -> Result<bool> {
+        for scope in team.and_above() {
+            if view.has_admin_in(&self.chain, &scope)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether it could be the revocation of a key on the chain of `grant`.
     pub fn may_revoke(&self, view: &View, grant: &Grant) -> Result<bool> {
-        let Kind::Revocations { since } = self.kind else { return Ok(false) };
+        let Kind::Revocations { since, .. } = self.kind else { return Ok(false) };
         if !self.chain.holds(&grant.chain) {
             return Ok(false);
         }
-        let Some((_, end)) = since.filter(|(generation, _)| *generation == view.generation()) else {
-            return Ok(true);
-        };
+        let end = view.position_of(since)?.unwrap_or(0);
         Ok(view.get(&grant.id)?.is_none_or(|record| record.at >= end))
     }
 
@@ -159,10 +172,16 @@ impl Awaited {
     }
 
     /// Its id is that of no fact, so it stays missing until its signer is cut off.
-    fn revocations(chain: Subtree, since: Option<(Generation, Position)>) -> Self {
+    fn revocations(chain: Subtree, since: u64, is_merged: bool) -> Self {
         let id = FactId::of(&chain.iter().flat_map(|key| key.0).collect_vec());
-        let (kind, declined_in) = (Kind::Revocations { since }, Default::default());
+        let (kind, declined_in) = (Kind::Revocations { since, is_merged }, Default::default());
         Self { id, chain, kind, waited: None, declined_in, is_sample: false }
+    }
+
+    /// Whether `new` needs no place beside it. A sponsor below can lack room for longer, so it gets its own if it can.
+    fn covers(&self, new: &Awaited) -> bool {
+        let is_merged = matches!(self.kind, Kind::Revocations { is_merged: true, .. });
+        self.id == new.id || (is_merged && new.class() == Class::Revocations && self.chain.holds(&new.chain))
     }
 
     fn is_missing(&self, view: &View) -> Result<bool> {
@@ -218,14 +237,20 @@ impl Ledger {
     /// Notes that the revocation of a key with this `sponsor` is not kept, or may have been held back.
     pub(crate) fn await_revocations(&self, sponsor: Subtree) -> Result<()> {
         let view = self.store().view()?;
-        self.add_awaited(vec![Awaited::revocations(sponsor, Some((view.generation(), view.end())))]);
+        self.add_awaited(vec![Awaited::revocations(sponsor, view.cursor_at(view.end())?, false)]);
         Ok(())
     }
 
     fn add_awaited(&self, new: Vec<Awaited>) {
         let (_turn, before) = (self.awaited.started.lock(), self.awaited.list.lock().clone());
         let mut list = List::clone(&before);
-        new.into_iter().for_each(|fact| list.add(fact));
+        for fact in new {
+            if fact.class() == Class::Revocations {
+                // These may be others than those for which it has waited so far.
+                list.facts.iter_mut().filter(|old| old.covers(&fact)).for_each(|old| old.waited = None);
+            }
+            list.add(fact);
+        }
         list.note_samples();
         if list.facts != before.facts {
             self.save_awaited(list);
@@ -257,7 +282,14 @@ impl Ledger {
             let waited =
                 has_room.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
             if waited.is_none_or(|waited| waited < period) && fact.is_missing(view)? {
-                list.facts.push(Awaited { waited, ..fact.clone() });
+                let mut fact = Awaited { waited, ..fact.clone() };
+                // Merging takes the lowest cursor, which is the earliest only within one log.
+                if let Kind::Revocations { since, .. } = &mut fact.kind
+                    && view.position_of(*since)?.is_none()
+                {
+                    *since = 0;
+                }
+                list.facts.push(fact);
             }
         }
         let with_room = |list: &List| list.facts.iter().map(|fact| fact.waited.is_some()).collect_vec();
@@ -286,11 +318,7 @@ impl Ledger {
 impl List {
     fn add(&mut self, fact: Awaited) {
         let (all, class) = (&mut self.facts, fact.class());
-        let covers = |old: &Awaited| {
-            old.id == fact.id
-                || (class == Class::Revocations && old.class() == class && old.chain.holds(&fact.chain))
-        };
-        match all.iter().position(covers) {
+        match all.iter().position(|old| old.covers(&fact)) {
             None => all.push(fact),
             Some(at) => {
                 all[at].is_sample |= fact.is_sample;
@@ -316,13 +344,13 @@ impl List {
     fn widen_revocations(&mut self, subtree: Subtree) {
         let mut places = Vec::new();
         self.facts.retain(|fact| match fact.kind {
-            Kind::Revocations { since } if subtree.holds(&fact.chain) => {
+            Kind::Revocations { since, .. } if subtree.holds(&fact.chain) => {
                 places.push(since);
                 false
             }
             _ => true,
         });
-        self.facts.push(Awaited::revocations(subtree, places.into_iter().min().flatten()));
+        self.facts.push(Awaited::revocations(subtree, places.into_iter().min().unwrap_or(0), true));
     }
 
     /// Marks the rosters and admins of each subtree in which they are as many as a peer sends.

@@ -25,8 +25,8 @@ pub struct Delivery {
     pub released: Vec<Fact>,
     /// Why some of the group was not stored. Facts that are cut off are dropped without one.
     pub obstacle: Option<Obstacle>,
-    /// The subtree of a revoked key whose enrollment a full subtree has declined.
-    pub unpaid: Option<Subtree>,
+    /// The subtree of a revoked key whose enrollment was new here, or was declined by a full subtree.
+    pub revoked_key: Option<Subtree>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -187,8 +187,13 @@ impl CommitBuilder<'_> {
                 }
             }
         }
-        if let Some(Obstacle::OverAllowance(_)) = delivery.obstacle {
-            delivery.unpaid = self.ledger.keep_unpaid(&self.transaction, group)?;
+        if let Some(Obstacle::OverAllowance(full)) = &delivery.obstacle {
+            delivery.revoked_key = self.ledger.keep_unpaid(&self.transaction, group, full)?;
+        } else if let Some(revocation) = group.revocations.last()
+            && let Some(key) = revocation.revoked_key()
+            && let Some(enrollment) = enrollment_of(revocation, new.iter().map(|fact| &***fact))
+        {
+            delivery.revoked_key = Some(self.transaction.chain_of(enrollment)?.child(key));
         }
         for fact in new {
             (delivery.new, delivery.new_bytes) = (delivery.new + 1, delivery.new_bytes + fact.bytes().len());

@@ -54,12 +54,19 @@ impl Unpaid {
 impl Ledger {
     /// Keeps the revocations of a declined group, if it gives their keys valid live chains. The caller holds the commit
     /// lock, so no other commit can enroll such a key meanwhile. Returns the subtree of the last such key.
-    pub(super) fn keep_unpaid(&self, view: &View, group: &Checked) -> Result<Option<Subtree>> {
+    /// Those keys must lie in the subtree that is `full`: a peer can put any fact into a group.
+    pub(super) fn keep_unpaid(
+        &self,
+        view: &View,
+        group: &Checked,
+        full: &Subtree,
+    ) -> Result<Option<Subtree>> {
         let mut last = None;
         for revocation in &group.revocations {
             if let Some(key) = revocation.revoked_key()
                 && !view.is_revoked(&key)?
                 && let Some(subtree) = group.shown_subtree_of(&self.trust_at(view.clone()), revocation)?
+                && full.holds(&subtree)
             {
                 last = Some(subtree.clone());
                 let dropped = add(&mut self.unpaid.list.lock(), (key, subtree), revocation.bytes());

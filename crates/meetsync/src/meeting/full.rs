@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
+
 use super::limits::MAX_NAMED_SUBTREES;
 use super::{Host, Result};
-use crate::ingest::{Overflow, SAMPLE_FACTS};
-use crate::store::{Subtree, SubtreeSet};
+use crate::ingest::{MAX_UNPAID, Overflow, SAMPLE_FACTS};
+use crate::store::{Subtree, SubtreeSet, busiest_subtree};
 
 #[derive(Default)]
 pub struct FullSubtrees {
@@ -17,8 +19,8 @@ pub struct FullSubtrees {
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
     declined: SubtreeSet,
-    /// For each subtree that is full on both sides, the revoked keys that it has declined. One can come twice.
-    unpaid: BTreeMap<Subtree, BTreeSet<Subtree>>,
+    /// For each subtree that is full here, the revoked keys that were new to it. One can come twice.
+    revoked: BTreeMap<Subtree, BTreeSet<Subtree>>,
 }
 
 /// A change to this side's list, which the peer must be told.
@@ -60,16 +62,21 @@ impl FullSubtrees {
         self.here().find(|full| full.holds(chain) && self.at_peer.contains(full)).cloned()
     }
 
-    /// Notes that the revoked key at the top of `subtree` was declined. Once those are as many as a peer sends that is
-    /// full itself, it returns their sponsors, of whose keys the peer may have held back more.
-    pub fn note_unpaid(&mut self, subtree: Subtree) -> Vec<Subtree> {
-        let Some(full) = self.on_both_sides(&subtree) else { return Vec::new() };
-        let keys = self.unpaid.entry(full).or_default();
+    /// Notes that the revoked key at the top of `subtree` has come, whether or not it fitted. Once those are as many as a
+    /// peer sends into a full subtree, it returns the sponsors of whose keys the peer may have held back more.
+    pub fn note_revoked(&mut self, subtree: Subtree) -> Vec<Subtree> {
+        let sponsor = |key: &Subtree| key.up_to(key.len().saturating_sub(1));
+        let (chain, most) = (sponsor(&subtree), most_revoked(self, &sponsor(&subtree)));
+        let only_here = || self.here().find(|full| full.holds(&chain)).cloned();
+        let Some(full) = self.on_both_sides(&chain).or_else(only_here) else { return Vec::new() };
+        let keys = self.revoked.entry(full).or_default();
         keys.insert(subtree);
-        if keys.len() < SAMPLE_FACTS {
+        if keys.len() < most {
             return Vec::new();
         }
-        std::mem::take(keys).iter().map(|key| key.up_to(key.len().saturating_sub(1))).collect()
+        // Sponsors take turns, and among so many each has had its own. So a thief's keys make no other sponsor's wait.
+        let crowd = if most > SAMPLE_FACTS { busiest_subtree(&*keys) } else { Subtree::default() };
+        std::mem::take(keys).iter().filter(|key| crowd.holds(key)).map(sponsor).dedup().collect()
     }
 
     /// Takes the peer's list, and says whether a subtree has room again.
@@ -95,6 +102,12 @@ impl FullSubtrees {
         let has_changed = (kept, self.here.len()) != (before, before);
         Ok(has_changed.then_some(Change { has_room_again: kept < before }))
     }
+}
+
+/// How many revoked keys are sent into the subtree around `chain`. That is one more than the peer can keep, so that it sees
+/// for itself if some are missing. But two devices that are both full would swap a thief's junk in every meeting.
+pub fn most_revoked(full: &FullSubtrees, chain: &Subtree) -> usize {
+    if full.on_both_sides(chain).is_some() { SAMPLE_FACTS } else { MAX_UNPAID + 1 }
 }
 
 #[cfg(test)]

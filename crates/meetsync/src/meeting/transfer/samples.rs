@@ -8,8 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 
 use crate::fact::Role;
-use crate::ingest::{MAX_UNPAID, SAMPLE_BYTES, SAMPLE_FACTS};
-use crate::meeting::full::FullSubtrees;
+use crate::ingest::{SAMPLE_BYTES, SAMPLE_FACTS};
 use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::store::address::{self, Tier};
 use crate::store::{Item, Position, Record, Result, Subtree, View, in_fair_order};
@@ -42,12 +41,6 @@ impl Kind {
             Self::Unsought => 3,
         }
     }
-}
-
-/// How many revoked keys are sent into the subtree around `chain`. That is one more than the peer can keep, so that it sees
-/// for itself if some are missing. But two devices that are both full would swap a thief's junk in every meeting.
-pub fn most_revoked(full: &FullSubtrees, chain: &Subtree) -> usize {
-    if full.on_both_sides(chain).is_some() { SAMPLE_FACTS } else { MAX_UNPAID + 1 }
 }
 
 #[derive(Default)]
