@@ -56,12 +56,12 @@ A peer sent the same eight revoked keys in every meeting, and the 257th that cam
 1. **A peer sends 257**, one more than the list holds (`samples.rs`). So the device keeps them all, or sees for itself that it cannot.
 2. **It sends its latest unasked** once the subtree is left out, sponsor by sponsor. Point 1 alone failed: of 700 keys the meeting found 233 before it stopped searching, and the device trusted the other 467.
 3. **A revocation that has no place is awaited, unnamed** (`awaited.rs`). The device notes the key's sponsor and the end of its log. A key that is enrolled below that sponsor afterwards gets no yes (`fact_awaited`), until the sponsor is cut off or there has been room for one period. Over 64 such sponsors are merged in the busiest subtree.
-4. **Two devices that are both full swap only eight**, and one that declines all eight awaits the rest in the same way (`meeting/full.rs`). With 257, `junk_that_was_declined_is_not_sent_again` failed: such a meeting took 162 KB against a limit of 20. It now takes 16, and took 12.
+4. **Two devices that are both full swap only eight**, and one to which all eight are new awaits the rest in the same way (`meeting/full.rs`). With 257, `junk_that_was_declined_is_not_sent_again` failed: such a meeting took 162 KB against a limit of 20. It now takes 16, and took 12.
 
 **Tests.** `the_ninth_revoked_key_…` has lost its mark, and is otherwise unchanged. In `held_back.rs`, `no_key_of_a_flood_of_revoked_ones_…` fails without point 2 or 3, and `a_revocation_that_the_search_never_finds_…` without point 2, and `a_peer_that_is_full_too_…` without point 4. In `unpaid.rs`, `more_revocations_than_…_leave_no_yes_…` and `a_stolen_deputys_flood_…` fail without point 3.
 
 **Replaced.** `more_revocations_than_a_full_subtrees_list_holds_are_kept` demanded that the last of 600 is stored, which promise 8 forbids for some number. Its successor demands, for each of the 600, the revocation or the refusal, and a yes for the keys beside them.
-The simulator allows `fact_awaited` in place of a yes only for a key below the signer, and only if eight enrollments may have been declined. It then also lets the device refuse about its witness after a complete meeting. It caught a first version of point 4, which counted one key twice (seed 465). `checker/judge/reasons.py` does the same if eight keys are revoked in a subtree that can fill. None of these changes has had an independent check.
+The simulator allows `fact_awaited` in place of a yes only for a key below the signer, and only if eight enrollments may have been declined. It then also lets the device refuse about its witness after a complete meeting. It caught a first version of point 4, which counted one key twice (seed 465). `checker/judge/reasons.py` does the same if eight keys are revoked in a subtree that can fill.
 
 **Cost.** Each subtree that is left out can cost every meeting with a peer that has room there 257 revocations and their enrollments in vain, at that subtree's share of the link. Not timed.
 After more than 256, or eight from a peer that is full too, an honest sponsor's new keys get no yes for one period after the raise, even once every revocation has come, since the device cannot tell that. After a wipe, a provision, a repair or a compaction in that time, nor do its earlier keys.
@@ -69,3 +69,14 @@ After more than 256, or eight from a peer that is full too, an honest sponsor's 
 **Left, and forced.** A bounded device cannot name the keys of any number of revocations. So for a new key below that sponsor it must refuse for good, which would strand an honest one, or say yes in the end. It says yes after one period with room. Under another sponsor it says yes at once, or one thief could stop every new key in the network.
 
 **Left, and not forced.** If a carrier holds more revoked keys in the subtree than it sends, the device holds enough of those that are sent, and the search does not find the one that it lacks, nothing overflows (`so_is_one_behind_many_later_revocations_…` is expected to fail). Nor is anything awaited for a sponsor that gets no turn among those, or whose marks lie behind 4,096 others. To find those, the meeting would have to go on searching the marks of a subtree that it has left out. That was not tried.
+
+### The independent check of these four points
+
+It broke them in six ways, three of them on real daemons: bugs [350](bug-350-some-of-the-sample-fitted.md), [351](bug-351-the-roster-of-an-awaited-key.md), [352](bug-352-a-position-in-another-log.md), [353](bug-353-a-wait-ended-with-an-earlier-one.md), [354](bug-354-a-thief-repeats-honest-revocations.md) and [355](bug-355-a-deputy-makes-its-admins-keys-wait.md), which is open. On real daemons the wait outlasted a compaction with a restart, and a provision.
+By reading, it found no honest set-up that refuses for good: the wait ends one period after a raise. The argument for the yes after that period holds for a device that learns nothing more. It does not force the length of the wait, nor that a complete meeting with the same carrier cannot end it.
+
+- The replaced test was wrong, and its successor is as strict as the rule.
+- The simulator's `may_await_revocation` was too wide: any eight declined enrollments would do, in any subtrees, revoked or not. It now wants eight of revoked keys, in one subtree that may have been full. The excuse in `link/ending.rs` rests on it, and on the refusal that was really given.
+- `may_miss_revocation` in `checker/judge/reasons.py` does not undercount below a declined sponsor, since it goes by all that was signed. It did count a key with two sponsors once, where a device counts it twice. That is mended, and `test_a_yes_may_wait_only_below_…` has both. A run of real daemons revokes at most four keys below a thief that fills its allowance, so it does not reach this rule.
+- The refitted `yes-without-agreement` is caught in 22 of 200 seeds.
+- 3,000 fresh seeds passed before the mends, and 7,998 of 8,000 others after them. The two fail with the same trace without the mends, have no full subtree in their last meeting, and were not mended. In 351001913 (`Lapse`) a device answers during an open meeting, hears that its peer's disk is full, and then refuses; the judge seems to know only of a witness that takes back a subtree. In 351007300 (`Work`) a device with a flood of revocations makes 10,245 reads in a meeting in which it names its orphans. That cause was not found.

@@ -93,7 +93,7 @@ An admin signed rosters for 40 teams while its subtree was full. A peer sent 16,
 Now, once a subtree has declined as many rosters and admins as a peer sends (eight, or so many bytes that the largest would not follow), each of them stops the answers about **all its signer's teams** until it has come, is cut off or is given up. Signers take turns in what a peer sends, so each of the first eight has one.
 To stop all the teams of the full subtree would close more. But one stolen admin could then keep a whole region refusing after its raise.
 
-`no_team_is_answered_from_an_older_roster_…` in `held_back.rs` fails without it. The simulator's `Room` allows the refusal only for such a signer and its teams. That change has had no independent check.
+`no_team_is_answered_from_an_older_roster_…` in `held_back.rs` fails without it. The simulator's `Room` allows the refusal only for such a signer and its teams. An independent check read the rule and `may_await_held_back`, and found that they agree, and that a thief stops only teams for which it could sign. It ran no attack on this but fresh seeds.
 The cost: if one of those rosters is lost, its signer's other teams also refuse for a period. The list's file has a new layout, which no release had.
 
 ### Why the no for a subkey stays
@@ -101,3 +101,4 @@ The cost: if one of those rosters is lost, its signer's other teams also refuse 
 Three demands cannot all hold: a tablet adds a bounded number of bytes (promise 8); one thief stops no answer outside its subtree, so a stranger's key is still denied beside a full tablet; and two devices that have met never differ.
 Let a device keep b bits about a full tablet, and be shown n new subkeys. To deny none of them, and yet all but a share e of the strangers, takes about n log2(1/e) bits, whatever the filter. The thief chooses n. A filter would only move the bound, and would not help with the subkeys that a peer holds back.
 So either some such subkey is denied, or a tablet can have nearly every unknown key refused. The first was kept: it lets nobody in, and touches only the keys of a tablet that is beyond its allowance. `nor_is_one_of_more_subkeys_…` itself demands both the refusal and the stranger's denial.
+An independent check agrees with this argument, by reading. It forces some bound, and not one as low as eight.

@@ -21,3 +21,7 @@ The places are shared down the tree (`leader/resuming.rs`): the oldest search of
 ## What it cost
 
 Nothing that was measured. The places of the surveys are still kept for the latest 64 peers; a survey that has lost its place begins at a random one.
+
+## The independent check
+
+The first test fails if the oldest search goes, as before the fix, and the second if a search is never outdated. By reading it found no fault. It staged no meeting.

@@ -21,3 +21,7 @@ Once the queue holds 6 MiB, further items share one line for each child of a roo
 ## What it cost
 
 Those further items are not shared fairly within their region. A budget well below the default can still be exceeded.
+
+## The independent check
+
+It only read the fix, and found no fault.

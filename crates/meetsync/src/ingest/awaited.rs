@@ -237,7 +237,9 @@ impl Ledger {
     /// Notes that the revocation of a key with this `sponsor` is not kept, or may have been held back.
     pub(crate) fn await_revocations(&self, sponsor: Subtree) -> Result<()> {
         let view = self.store().view()?;
-        self.add_awaited(vec![Awaited::revocations(sponsor, view.cursor_at(view.end())?, false)]);
+        // A read that fails must not lose the note.
+        let since = view.cursor_at(view.end()).unwrap_or(0);
+        self.add_awaited(vec![Awaited::revocations(sponsor, since, false)]);
         Ok(())
     }
 

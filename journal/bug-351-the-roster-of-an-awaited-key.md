@@ -1,0 +1,23 @@
+# Bug 351: the roster of an admin whose revocation had no place let keys in
+
+**Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
+
+## How it showed
+
+On real daemons. A full team dropped the revocations of eight deputies. After a raise the device refused about each of them, and yet said yes for a key that only their rosters listed.
+
+## Cause
+
+Only a question about a key's own chain looked at the revocations that are awaited.
+
+## Fix
+
+So does an answer about a team, for the signers of the roster in force and of the conflicting ones above it (`device/answers.rs`). So does an edit of that roster.
+
+## Test
+
+`the_roster_of_an_admin_whose_revocation_…` in `meetings/no_room/unnamed.rs`, which failed before. On real daemons the yes is now a refusal. The simulator allows it only for such a roster.
+
+## What it cost
+
+An honest admin that is enrolled below that sponsor during the wait stops its team's answers with its first roster, until the wait ends or an earlier admin signs a higher one. The fix has had no independent check.
