@@ -26,6 +26,8 @@ A thief could get the same by enrolling one of its bare keys over 512 times, whi
 The simulator now allows that a device which caught up in such a meeting still doubts those keys after its second witness, as it does for a skipped subtree.
 
 The Python client's `test_a_peer_that_does_not_vouch_for_a_subtree_catches_no_device_up` pinned the bug, and was replaced. For a root's subtree it demands the same. For an admin's it now demands that the device is not confirmed, and refuses about that admin.
+An independent check ran the replacement, and found it too weak. That witness is the root above the admin, so the device is not confirmed and refuses about the admin even if nothing is left out: a run without the message showed all that it asserted.
+It now demands the reason `not_agreed`, that the admin's key is doubted, and that the reason changes once the peer vouches. The run without the message gives neither of the first two. That the device catches up at all is the intended change of the rule.
 
 ## What it cost
 

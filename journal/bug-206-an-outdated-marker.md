@@ -30,11 +30,11 @@ The first case was staged again eight times with a real daemon and 5,500 enrollm
 ## What it cost
 
 In a store that has had a long release, a start reads up to 4 MB of the log and writes one small file. If more has come since the last start, it reads all the facts that were once pending: 4 s after 400,000.
-A device that cannot read its pending facts answers nothing until it can.
+A device that cannot read a fact that may be overdue answers nothing until it can.
 
 ## The independent check
 
 In a library test that was not kept, eight logs diverged from one store, and each stopped halfway through a release. Each was started with every note that the earlier ones had written when killed at some step, of about 450 in all. No fact stayed pending.
 
 The cost above is wider than it sounds. A bad sector under the old record of a fact that was released long ago also fails the start's search. Every question and `status` then failed, naming the file and the place, until the sector could be read. Maintenance did not spin, and a revocation that a meeting brought meanwhile counted afterwards.
-That is left as part of bug 90, since without that record nothing shows that its fact is in force. None of this was run with real daemons.
+None of this was run with real daemons. A second check did so, and [mended it](bug-370-a-bad-sector-stops-every-answer.md).

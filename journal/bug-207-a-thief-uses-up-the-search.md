@@ -48,9 +48,9 @@ A remnant whose enrollment never comes back costs a pass over the gaps behind it
 ## Limits
 
 - A roster gets 256 tries. A thief that wants more for an honest one must find, for nine of its members, a key with the same six first bytes: about 2^44 keys for each.
-- Once the device has caught up, a compaction drops the remnants whose enrollments its peer did not have. So does [the rewriting](bug-321-a-late-conversion-drops-remnants.md) of a store that had no room for its conversion. By reading, that includes enrollments that it declined for a full subtree.
+- Once the device has caught up, a compaction drops the remnants whose enrollments its peer did not have. So does [the rewriting](bug-321-a-late-conversion-drops-remnants.md) of a store that had no room for its conversion. That includes enrollments that it [declined for a full subtree](bug-372-a-compaction-drops-remnants.md).
 - Records of format 13 have no hints.
-- By reading, answers do not wait for the search. Until it ends, they are those of a device that has lost these facts.
+- Answers [wait only for the first pass](bug-371-an-answer-before-the-remnants.md) after catching up.
 
 ## The independent check
 
@@ -61,3 +61,4 @@ Two of the fix's limits lost acknowledged facts, and are mended: [an allowance](
 - **Collisions:** with the lookups cut to one byte of a `via` and two of a member, the tests of `only_copies.rs` still passed. No true collision was ground. A forged remnant with good checksums is not taken, which is now a test.
 - **A compaction beside maintenance** kept all of 8,500 remnants in 14 runs. By reading, maintenance could still take the next step in the instant between two of the compaction's, which then went ahead without the rest. Its search no longer asks whether maintenance has looked. No test can stage that instant.
 - **The simulator** accepted the refusal from any corrupted device that was not confirmed, which was wider than the rule. It now does so only if the device has not been seen to catch up. It still does not know whether a remnant is left.
+  A second check read that: a status that says caught up ends the excuse, so it is as strict as the rule in that half. A refusal with no remnant left would pass.

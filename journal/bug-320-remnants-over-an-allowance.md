@@ -18,8 +18,13 @@ It is taken as the operator's: verified and judged, but stored as excess if it d
 ## Test
 
 `nor_if_their_subtree_is_over_its_allowance` and `nor_if_they_are_cut_off` in `library/store/faults/only_copies.rs` were seen to fail without the fix. `a_remnant_with_a_false_signature_is_not_taken` guards against a fault of the fix.
-With the real daemon, all 400 came back. Nobody else has checked this fix.
+With the real daemon, all 400 came back.
 
 ## What it cost
 
 Well-signed facts that a thief has planted inside a fact of its own are stored beyond its allowance, if just that fact is damaged and the index is rebuilt. They are bounded by the bytes of the damaged facts, times about five.
+
+## The independent check
+
+It ran the daemons again, and all 400 came back. It planted no record, and only read this: a planted record does get past an allowance, as the cost says, but only from bytes that lie in a gap. Those include a thief's own remnants, whose members without cards are its to choose, so the fact itself need not be damaged.
+Each is still verified and judged, is stored once, and is refused on a full disk. A thief can make no gap. The check found bugs [371](bug-371-an-answer-before-the-remnants.md) and [372](bug-372-a-compaction-drops-remnants.md) nearby.

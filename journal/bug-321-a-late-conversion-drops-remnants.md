@@ -18,8 +18,13 @@ The rewriting is left to a later start while a remnant can be taken back, or whi
 ## Test
 
 `the_room_that_comes_later_costs_no_record_that_waits_for_a_lost_enrollment` in `library/frozen/conversion.rs` was seen to fail without the fix.
-With real daemons the roster came back, and the next start converted the store. Nobody else has checked this fix.
+With real daemons the roster came back, and the next start converted the store.
 
 ## What it cost
 
 Such a start reads the gaps. The store keeps its earlier records for longer, and also while a gap cannot be read.
+
+## The independent check
+
+It ran the daemons again, with the same result, and only read the rest. The start and maintenance judge a remnant by the same rule, and maintenance takes whatever passes, so no planted record puts the conversion off for good.
+It waits for as long as a gap cannot be read, or the device has not caught up. It also waits until the next enrollment of a device if a lost member has come back only as a subkey, since that asks for no pass. The store works meanwhile.

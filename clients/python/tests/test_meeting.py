@@ -58,11 +58,16 @@ def test_a_peer_that_does_not_vouch_for_a_subtree_is_no_witness_for_it(world, de
     # It may be the first witness of the rest, or one thief's junk would keep all from catching up.
     status = device.get("status")
     assert (status["caught_up"], status["confirmed"]) == (depth > 1, False)
-    with pytest.raises(AssertionError, match="'code': 'stale'"):
+    # Any first witness leaves a refusal about its own branch, so only the reasons show that the message has counted.
+    with pytest.raises(AssertionError, match="'reason': 'not_agreed'" if depth > 1 else "'reason': 'not_caught_up'"):
         device.get("trusted", key=standby.key.hex())
+    if depth > 1:
+        assert status["partly_stale"] == {"reason": "unconfirmed", "branch": standby.key.hex()}
     monkeypatch.undo()
     meet(world.roots[1], vouches=True)
     assert device.get("status")["caught_up"]
+    with pytest.raises(AssertionError, match="'reason': 'unconfirmed'"):
+        device.get("trusted", key=standby.key.hex())
 
 
 def test_a_wrong_fingerprint_is_never_agreed(meet, monkeypatch):

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 
-use super::error::Result;
-use super::index::schema;
+use super::error::{Result, StoreError};
+use super::index::{SHORT_BYTES, schema};
 use super::log::{Position, Record};
 use super::view::View;
 use crate::fact::{Fact, FactId, Key};
@@ -41,12 +41,11 @@ impl View {
         scan.skip_to(from)?;
         while let Some((fields, at)) = scan.rest().filter(|_| bytes < most_bytes && entries < MOST_ENTRIES) {
             entries += 1;
-            if !self.has_come(fields)? {
+            if !self.may_have_come(fields)? {
                 scan.skip_group(size_of::<FactId>())?;
                 continue;
             }
-            let fact = self.read(at)?.fact;
-            if self.get(&fact.id())?.is_none() {
+            if let Some(fact) = self.unless_released(fields, at)? {
                 bytes += fact.bytes().len();
                 facts.push(fact);
             }
@@ -55,9 +54,51 @@ impl View {
         Ok((facts, scan.entry().map(<[u8]>::to_vec)))
     }
 
+    /// The fact of this entry, unless it is held by now. A bad sector under one that was released long ago must not stop
+    /// every answer, so where a record cannot be read, the index says that.
+    fn unless_released(&self, fields: &[u8], at: Position) -> Result<Option<Fact>> {
+        let unless_held =
+            self.read(at).and_then(|Record { fact, .. }| Ok(self.get(&fact.id())?.is_none().then_some(fact)));
+        match unless_held {
+            Err(StoreError::Io(_)) if self.seems_released(fields, at)? => Ok(None),
+            unless_held => unless_held,
+        }
+    }
+
+    /// Whether a later record is in force that fits this entry as far as it can be read.
+    fn seems_released(&self, fields: &[u8], at: Position) -> Result<bool> {
+        let Some((via, rest)) = fields.split_first_chunk() else { return Ok(false) };
+        let Some((id, author)) = rest.split_at_checked(SHORT_BYTES) else { return Ok(false) };
+        let fits = |fact: Fact| {
+            fact.id().0.starts_with(id) && fact.via() == Some(FactId(*via)) && fact.author().0 == author
+        };
+        let mut scan = self.index.scan(&schema::ids().starting_with(id))?;
+        while let Some((is_mark, later)) = scan.rest() {
+            if is_mark.is_empty() && later > at {
+                match self.read(later) {
+                    Err(StoreError::Io(_)) => return Ok(true),
+                    read => {
+                        if fits(read?.fact) {
+                            return Ok(true);
+                        }
+                    }
+                }
+            }
+            scan.advance()?;
+        }
+        Ok(false)
+    }
+
     /// Whether a fact may be overdue for an enrollment that has come since the log ended at `cursor`. It may if this log
-    /// did not give that cursor, or if more than `most_bytes` follow it.
+    /// did not give that cursor, or if what follows it is more than `most_bytes` or cannot be read.
     pub fn may_have_overdue_since(&self, cursor: u64, most_bytes: u64) -> Result<bool> {
+        match self.look_for_overdue_since(cursor, most_bytes) {
+            Err(StoreError::Io(_)) => Ok(true),
+            found => found,
+        }
+    }
+
+    fn look_for_overdue_since(&self, cursor: u64, most_bytes: u64) -> Result<bool> {
         let Some(start) = self.position_of(cursor)?.filter(|start| self.end - start <= most_bytes) else {
             return Ok(true);
         };
@@ -86,17 +127,25 @@ impl View {
         self.for_each_pending(|at, author| _ = pending.insert(at, author)).map(|()| pending)
     }
 
-    /// After damage they can be most of the store.
+    /// After damage they can be most of the store. It is only for showing, so it does without a record that cannot be read.
     pub fn count_pending(&self) -> Result<usize> {
         let mut count = 0;
-        self.for_each_pending(|_, _| count += 1).map(|()| count)
+        self.visit_pending(Self::may_have_come, |_, _| count += 1).map(|()| count)
     }
 
-    pub fn for_each_pending(&self, mut visit: impl FnMut(Position, Key)) -> Result<()> {
+    pub fn for_each_pending(&self, visit: impl FnMut(Position, Key)) -> Result<()> {
+        self.visit_pending(Self::has_come, visit)
+    }
+
+    fn visit_pending(
+        &self,
+        has_come: fn(&Self, &[u8]) -> Result<bool>,
+        mut visit: impl FnMut(Position, Key),
+    ) -> Result<()> {
         let mut scan = self.index.scan(&schema::pending())?;
         while let Some((fields, _)) = scan.rest() {
             let missing = fields[..size_of::<FactId>().min(fields.len())].to_vec();
-            if self.has_come(&missing)? {
+            if has_come(self, &missing)? {
                 scan.skip_group(missing.len())?;
             }
             while let Some((fields, at)) = scan.rest().filter(|(fields, _)| fields.starts_with(&missing)) {
@@ -105,6 +154,16 @@ impl View {
             }
         }
         Ok(())
+    }
+
+    /// As [`Self::has_come`], but also if the index has such an id and its record cannot be read.
+    fn may_have_come(&self, fields: &[u8]) -> Result<bool> {
+        match self.has_come(fields) {
+            Err(StoreError::Io(_)) => {
+                Ok(self.index.scan(&schema::ids().starting_with(fields))?.entry().is_some())
+            }
+            has_come => has_come,
+        }
     }
 
     /// Whether the fact that this entry waited for is now held.

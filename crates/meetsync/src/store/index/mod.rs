@@ -32,6 +32,7 @@ pub(super) use card_file::{CARD_FILES, CardFile, Cards};
 use entry::Posting;
 use filter::Hash;
 use key::IndexKey;
+pub(super) use key::SHORT_BYTES;
 use memtable::Memtable;
 pub(super) use scan::Scan;
 use schema::Keyspace;

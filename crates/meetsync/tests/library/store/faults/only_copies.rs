@@ -6,10 +6,11 @@ use meetsync::platform::Disk;
 use meetsync::{Device, Error, Settings, Staleness, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::link::meet_through;
 use meetsync_testkit::network::{count_held, give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Network};
 
-use super::support::{BEYOND_CORRECTION, LOG, Tablet, find};
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find};
 
 const SECTOR: usize = 4096;
 /// In a card, the key follows the length of its fact.
@@ -568,4 +569,73 @@ fn a_remnant_with_a_false_signature_is_not_taken() {
         // This audits it too, which verifies every record.
         assert_eq!(held_after_repair(tablet, &roster).1, usize::from(bit == 0));
     }
+}
+
+/// The peer's roster still lists the member that the depot's has removed. No maintenance runs after the meeting.
+#[test]
+fn no_answer_comes_from_an_older_roster_before_the_search() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, true);
+    let (team, peer) = (&net.teams[1], net.device(&net.root, &facts[..1]));
+    let scope = facts[0].as_roster().unwrap().team.clone();
+    give(&tablet.device, &[net.roster(&team[0], 51, &team[..2])]);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let tablet = tablet.mended();
+    (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
+    assert!(!tablet.device.is_allowed(&team[3].key(), &scope).unwrap());
+    assert_eq!(tablet.device.roster(&scope).unwrap().unwrap().version, 51);
+}
+
+/// Another team's roster lists a lost member, whose own team has been filled since. Returns whether it comes back.
+fn outlasts_a_full_subtree(compacts: bool) -> bool {
+    let net = Network::new();
+    let mut settings = settings();
+    settings.allowances.team_bytes = 20_000;
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], settings);
+    tablet.device.snapshot(&FaultyDisk::default()).unwrap();
+    tablet.device.release_memory().unwrap();
+    let roster = [net.roster(&net.teams[2][0], 1, &net.teams[1])];
+    give(&tablet.device, &roster);
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let tablet = tablet.mended();
+    let (admin, thief) = (&net.teams[1][0], net.enroll(&net.teams[1][0], Role::Admin));
+    let junk = (0..200).map(|_| net.enroll(&thief, Role::Device).enrollment()).collect_vec();
+    give(&tablet.device, &[&admin.identity().chain[..], &[thief.enrollment()], &junk].concat());
+    (0..2).for_each(|_| dock(&tablet.device, &net.device(&net.root, &[])));
+    assert!(tablet.device.status().unwrap().caught_up && count_held(&tablet.device, &roster) == 0);
+    give(&tablet.device, &[net.revoke(admin, &thief)]);
+    if compacts {
+        tablet.device.compact(&mut |_, _| {}).unwrap();
+    }
+    give(&tablet.device, &net.enrollments());
+    maintain(&tablet.device);
+    count_held(&tablet.device, &roster) == 1
+}
+
+#[test]
+fn control_a_remnant_outlasts_a_full_subtree() {
+    assert!(outlasts_a_full_subtree(false));
+}
+
+#[test]
+#[should_panic(expected = "the roster is lost")] // Known issue: bug 372.
+fn and_the_compaction_that_frees_that_subtree() {
+    assert!(outlasts_a_full_subtree(true), "the roster is lost");
+}
+
+/// Its first witness lacks the lost enrollments, and a later one brings them.
+#[test]
+#[should_panic(expected = "it answers from the older roster")] // Known issue: bug 371.
+fn nor_before_a_later_search() {
+    let net = Network::new();
+    let (tablet, facts) = depot(&net, true);
+    let (team, peer) = (&net.teams[1], net.device(&net.root, &facts[..1]));
+    lose_the_first_file_and_every_copy_of_its_cards(&tablet);
+    let tablet = tablet.mended();
+    let without = Tablet::empty(&net, &net.root, settings());
+    (0..2).for_each(|_| dock(&tablet.device, &without.device));
+    assert!(tablet.device.status().unwrap().caught_up);
+    (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
+    let roster = tablet.device.roster(&facts[0].as_roster().unwrap().team).unwrap().unwrap();
+    assert!(roster.lists(&team[0].key()) && roster.version == 50, "it answers from the older roster");
 }
