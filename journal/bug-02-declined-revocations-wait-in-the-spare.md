@@ -122,7 +122,7 @@ No answer rests on the list: the mark still stops every yes. A first draft let i
 So it needs no checksum. A damaged entry is that of no key, either file is mended from the other, and the list ends with the mark.
 
 `a_key_under_the_mark_gets_no_meeting` was expected to fail, and is unchanged. `thieves/spare_barred.rs` has 1,500 tablets with both disks full, a compaction, a lost file, and an honest tablet beside them that must still meet.
-`spare_stamps.rs::a_bad_sector_in_either_file…` took the end of the file for the second stamp. It now looks for that stamp, and spoils the same sectors. **None of this has had an independent check.**
+`spare_stamps.rs::a_bad_sector_in_either_file…` took the end of the file for the second stamp. It now looks for that stamp, and spoils the same sectors. An independent check agrees.
 
 It costs 16 bytes for each admin and device in each file, 640 KB for 40,000, and a write and a sync of each for every 256 more. A compaction gives back what dropped enrollments took. A small store takes less: with a whole sector, `it_drops_the_junk_and_frees_its_allowance` went over its limit. An overflow of the slots looks up each key in them.
 
@@ -130,3 +130,9 @@ A key under the mark still gets a meeting:
 
 - If it had no live enrollment here when it was dropped. That is forced for one that was never held, by the count above, and `a_key_under_the_mark_whose_enrollment_was_never_held…` is expected to fail. One that was held only as cut off or as a subkey needs a live sponsor to enroll it again.
 - After a second fault: the spare's disk was already full when the enrollment came, the store could not be read when the key was dropped, or the list is lost in each file.
+
+### The check of the barred keys
+
+A real daemon on a full disk declined the revocations of 4,400 tablets and then a thief's, and was killed. The thief got no meeting and an honest tablet did, over three starts and a `compact`. Without the fix the thief got one.
+So it was after `provision --same-machine`, with the twin lost, and with the first file's list cut off or overwritten by noise and the twin lost after the next start.
+On the library, in 600 histories with failing writes and power losses, a key that had been kept got a meeting only where files had been removed while the store stayed full (62). A file that is made again takes no room for the list until the disk has some.

@@ -41,6 +41,6 @@ It staged the mark over 16,384 enrollments, which one stolen tablet can arrange,
 
 - The tops come first among the doubts, so they stay while any later key does. A thief that names its own tops can reorder the doubts, as it could by a full subtree, but needs a second stolen key to gain by that.
 - A top on the device's own chain is cleared by any next witness if the second copy is whole, even by that key's thief. Such a device has never heard of the revocation, so it is no worse off than one that lost nothing.
-- The simulator's allowance needs a word from outside the first witness's branch, as the rule does. But it was also given for a witness that left out a whole root, from which nobody catches up. That is tightened. The simulator does not ask that the tops are doubted: only `spare_witness.rs` does.
+- The simulator's allowance needs a word from outside the first witness's branch, as the rule does. But it was also given for a witness that left out a whole root, from which nobody catches up. That is tightened, and a second check read that it now matches `only_unvouched`. The simulator does not ask that the tops are doubted: only `spare_witness.rs` does.
 
 The refitted planted bug `first-witness-believed` was run, and is caught in 219 of the first 500 seeds.

@@ -12,14 +12,18 @@ A write made the file if it was missing, but the earlier entries still counted a
 
 ## Fix
 
-Before each save the spare looks whether a file is gone or short. If so it takes the room and writes everything again (`Entries::save`). Maintenance saves every ten seconds while anything waits.
+Before each save the spare looks whether a file is gone or short. If so it takes the room and writes everything again (`Entries::save`). Maintenance saves every ten seconds while a whole revocation waits.
 
 ## Test
 
-`test_the_files_go_while_some_wait` in `processes/test_removed_copy.py`, which was seen to fail without the fix. The fix has had no independent check.
+`test_the_files_go_while_some_wait` in `processes/test_removed_copy.py`, which was seen to fail without the fix.
 
 ## What it cost
 
 Two files are opened at each save.
 
 **Left:** a restart before the next save finds that [every copy](bug-69-what-was-ever-held.md) is lost.
+
+## The independent check
+
+It held in [the attacks on bug 300](bug-300-a-removed-second-folder.md#the-independent-check), but does not cover [bare keys alone](bug-381-bare-keys-alone-are-not-written-again.md).

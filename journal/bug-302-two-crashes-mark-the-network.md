@@ -17,8 +17,13 @@ A start reads the small slots without their head too, unless both files have the
 
 ## Test
 
-`thieves/spare_crashes.rs`, which fails for ten of its seeds without the fix. It also asks that no key gets a yes whose revocation had reached the spare. With the fix 8,000 seeds left no mark, and the 3,000 of them that were asked gave no such yes. The fix has had no independent check.
+`thieves/spare_crashes.rs`, which fails for ten of its seeds without the fix. It also asks that no key gets a yes whose revocation had reached the spare. With the fix 8,000 seeds left no mark, and the 3,000 of them that were asked gave no such yes.
 
 ## What it cost
 
 A start after a torn write reads 660 KB more.
+
+## The independent check
+
+The wider read caused [bug 380](bug-380-a-bad-sector-that-holds-nothing.md). On the library, 300 histories of five runs with power losses and 20 keys left no mark and no wrong yes.
+With 60 keys, enough to mark their team, 18 of 300 ended with a mark on the whole network, and none with a wrong yes. By reading, a torn slot makes the device catch up again, and that widens a mark which is there anyway. The cure is the same.

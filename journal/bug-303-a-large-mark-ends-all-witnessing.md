@@ -16,8 +16,14 @@ Maintenance goes through the subtree with no bound (`Ledger::look_up_marked`), a
 
 ## Test
 
-`a_thiefs_mark_keeps_nobody_from_catching_up_however_many_subkeys_it_covers` in `thieves/spare_witness.rs`, which was seen to fail without the fix. The fix has had no independent check.
+`a_thiefs_mark_keeps_nobody_from_catching_up_however_many_subkeys_it_covers` in `thieves/spare_witness.rs`, which was seen to fail without the fix.
 
 ## What it cost
 
-After each start, and each change of the mark, maintenance reads all the enrollments under the mark, and holds their keys in memory meanwhile. That was not measured for a whole region. Until it has ended, the device is no witness, as before.
+After each start, and each change of the mark, maintenance reads all the enrollments under the mark, and holds their keys in memory meanwhile. Until it has ended, the device is no witness, as before.
+
+## The independent check
+
+With a mark over 120,000 enrollments, on the library and a disk in memory, the first maintenance took 2.3 s and 1.5 million reads of 1.3 GB in all. The next took no read.
+A release daemon with a mark over 40,000 devices had used 2.8 to 4 s of the processor soon after each start, and 36 MB at most. It met a peer at once. A slow disk was not tried, and other maintenance waits meanwhile.
+By reading: a snapshot, or a meeting whose view is older than the last lookup, makes it start over.

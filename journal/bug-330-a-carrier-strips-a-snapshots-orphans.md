@@ -19,9 +19,9 @@ What an earlier release signed still counts. This release never signs that, so a
 ## Test
 
 `processes/test_bundles.py`: `test_a_snapshot_from_which_its_carrier_…` failed without the fix. `library/store/snapshots.rs` has a bare orphan, one in a notice, and one in a notice that waits.
-`processes/test_upgrading.py` provisions from a snapshot that `d65c0dc` signed. The fix has had no independent check.
+`processes/test_upgrading.py` provisions from a snapshot that `d65c0dc` signed.
 
-One test's set-up was changed, which has had no independent check either. `an_old_snapshot_of_either_provenance_…` signs a frozen store with a stand-in, which lacked that store's pending notice, and so one revoked key. It now holds it. The assertions are the same.
+One test's set-up was changed. `an_old_snapshot_of_either_provenance_…` signs a frozen store with a stand-in, which lacked that store's pending notice, and so one revoked key. It now holds it. The assertions are the same.
 
 ## What it cost
 
@@ -30,3 +30,9 @@ Taking a snapshot and provisioning each read the index of revoked keys once more
 ## What is left
 
 A snapshot that an earlier release took can still be stripped, since it has signed no more. To refuse those would leave a fleet that has only such a stick with no way back. Like any snapshot it [can be any age](bug-17-coming-back.md#what-is-left) anyway.
+
+## The independent check
+
+No honest snapshot failed to count. On the library, 150 stores had random orphans, second sponsors and notices that waited or were unauthorised, with meetings, compactions, lost indexes and flipped bits between. Each snapshot counted, of either provenance, also beside a second copy with another orphan.
+With real processes, a store of `d65c0dc` with a cut-off key's revocation gave snapshots that count, before and after the upgrade, compacted or not.
+The changed set-up is right: the stand-in must hold what the frozen store does. That test signs in the new way, so only `test_upgrading.py` covers the earlier signature.

@@ -21,7 +21,7 @@ One that was written after it last changed is (`File::is_dated_ahead`). A `chown
 ## Test
 
 `processes/test_upgrading.py`: `test_a_backup_that_is_put_back_under_a_clock_…` failed without the fix, and `test_after_the_upgrade_such_times_cost_nothing` guards the other side.
-For the false alarm, `a_file_that_was_written_after_the_clock_went_back_is_no_copy`, and on a real disk `scripts/comeback-disks`. The fix has had no independent check.
+For the false alarm, `a_file_that_was_written_after_the_clock_went_back_is_no_copy`, and on a real disk `scripts/comeback-disks`.
 
 ## What it cost
 
@@ -30,3 +30,8 @@ After such a `chown`, a folder that is then upgraded must catch up again, and a 
 ## What is left
 
 An earlier release's empty [`fresh`](bug-223-a-backup-from-just-after-join.md) goes by the first sign alone.
+
+## The independent check
+
+With real processes, a folder of `d65c0dc` that was put back by `cp -a`, by `tar`, or with times ahead of the clock, refused about its admin. The original answered, also after a `chmod`. The machine's clock was not set.
+One that was put back with times ahead, and got a `chmod` after the clock had passed them, answered. Its times are then those of such an original, so this is [bug 181](bug-181-a-backup-from-before-the-upgrade.md)'s rest.

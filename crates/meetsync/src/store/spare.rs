@@ -186,7 +186,8 @@ impl SpareFile {
             }
         }
         let head = files::read(file, self.offsets_of(SMALL_SLOTS_HEAD).0, FLAG_BYTES)?;
-        if head.first_chunk().is_some_and(is_set) {
+        let has_head = head.first_chunk().is_some_and(is_set);
+        if has_head {
             slots.push((SMALL_SLOTS_HEAD, Some(Vec::new())));
         } else if !may_be_torn {
             return Ok(slots);
@@ -195,7 +196,9 @@ impl SpareFile {
             file,
             self.offsets_of(self.small_slots().start).0,
             self.small_slots * SMALL_SLOT_BYTES,
-        )?;
+        );
+        // None of them was kept yet, so a bad sector among them must not keep the rest from being read.
+        let small = if has_head { small? } else { small.unwrap_or_default() };
         for (slot, bytes) in self.small_slots().zip(small.chunks(SMALL_SLOT_BYTES)) {
             if let Some((_, framed)) = bytes.split_first_chunk().filter(|(flag, _)| is_set(flag)) {
                 slots.push((slot, parse(slot, framed)));

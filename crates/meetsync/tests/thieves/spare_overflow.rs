@@ -1,6 +1,7 @@
 //! More revocations come than the spare has slots, and then more than it can keep the keys of.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
@@ -328,4 +329,34 @@ fn revoking_that_thief_is_a_cure() {
     give(&tablet, &[scene.net.revoke(&team[0], &team[4])]);
     maintain(&tablet);
     assert!(lets_a_newcomer_catch_up(&scene, &tablet));
+}
+
+/// The slots have been stored, and only bare keys are left. The files go, and the device runs for another minute.
+fn assert_no_yes_after_a_restart(removes_files: bool) {
+    let scene = Tablet::new();
+    let (keys, enrollments, junk) = scene.junk();
+    let tablet = decline_and_restart(&scene, &enrollments[..10], &junk[..10]);
+    maintain(&tablet);
+    for name in scene.copy.list().unwrap().iter().filter(|name| removes_files && name.starts_with("spare-")) {
+        scene.copy.remove(name).unwrap();
+    }
+    scene.net.clock.advance(Duration::from_secs(60));
+    while tablet.needs_maintenance() {
+        tablet.maintain().unwrap();
+    }
+    drop(tablet);
+    let tablet = start_small(&scene);
+    meet_witnesses(&scene, &tablet, &enrollments[..10]);
+    assert!(keys[..10].iter().all(|key| !says_yes(&tablet, key)), "a yes for a revoked key");
+}
+
+#[test]
+fn control_bare_keys_outlast_a_quiet_minute_and_a_restart() {
+    assert_no_yes_after_a_restart(false);
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 381.
+fn removed_files_are_made_again_for_bare_keys_alone() {
+    assert_no_yes_after_a_restart(true);
 }

@@ -75,6 +75,16 @@ fn a_bad_sector_in_either_file_costs_nothing_that_waits_there() {
     }
 }
 
+/// Bug 380. A crash has come between the two files, and the sector is one of the small slots, which are not in use.
+#[test]
+fn nor_does_one_that_holds_nothing_beside_a_twin_that_is_behind() {
+    let scene = Tablet::new();
+    let (earlier, [first, twin]) = (decline_after_another(&scene), names(&scene));
+    scene.copy.corrupt(&twin, |bytes| bytes.clone_from(&earlier[1]));
+    scene.copy.spoil(&first, 100 * SECTOR);
+    scene.assert_thief_stays_out(&scene.start());
+}
+
 /// The other file is old, or has lost its table.
 #[test]
 fn it_waits_for_a_bad_sector_that_has_the_only_copy() {
