@@ -1,0 +1,23 @@
+# Bug 382: enrollments that were held took room to be barred again
+
+**Found by:** an existing test, in an independent check of [the barred keys](bug-02-declined-revocations-wait-in-the-spare.md#barred-keys), which had caused it.
+
+## How it showed
+
+Handing a device enrollments that it held made the spare's files grow. No answer changed.
+
+## Cause
+
+A commit took room for every admin and device in its batch, on top of those in the store.
+
+## Fix
+
+It counts only those that the store lacks (`CommitBuilder::begin`).
+
+## Test
+
+`a_fact_that_is_held_is_not_written_again` in `library/store/keeping.rs`, which failed without the fix and is unchanged. The fix has had no independent check.
+
+## What it cost
+
+One more lookup in the index for each such enrollment in a batch. That was not timed.
