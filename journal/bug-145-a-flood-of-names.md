@@ -44,7 +44,7 @@ A device that met ever new peers, each with another part of a flood, still compl
 The orphans of which the giver knows neither key nor signer now have pages of their own, and once all is agreed it says which those are. A hearer whose room for strangers is full could want such an orphan only if it knows the key or the signer. The two hold the same live enrollments, so that is one of its dead keys.
 If those are at most 1,024, and cost fewer bytes than the pages, it skips the pages and makes [an inquiry](bug-146-a-large-dead-subtree.md#the-inquiry) about all of them, revoked or not. The giver names the keys that match, and the pages in which a signer does, which are then heard. So the same orphans cross as before.
 
-`a_device_completes_a_short_meeting_with_ever_new_peers` was expected to fail, and is unchanged. `no_page_is_skipped_with_a_key_or_a_signer_that_only_the_hearer_knows` guards the rule. It costs 8 bytes for each such page, and two lookups for each name in them. **This has had no independent check.**
+`a_device_completes_a_short_meeting_with_ever_new_peers` was expected to fail, and is unchanged. `no_page_is_skipped_with_a_key_or_a_signer_that_only_the_hearer_knows` guards the rule. It costs 8 bytes for each such page, and two lookups for each name in them. An independent check read the rule and found no fault in it, but see [bug 390](bug-390-dead-keys-are-listed-in-every-meeting.md) for what the list of dead keys costs.
 
 ## What is left
 

@@ -47,12 +47,12 @@ Pages of tags would have mended only the first. Both come from going through the
 
 A device that has left a page unheard, or is told that the offer is not whole, lists its **dead keys** that are not revoked (`ingest/orphans/dead_keys.rs`). It sends a salted hint of 3 bytes for each, 1,024 at a time, and the peer names those of all its orphans that match. A hint that matches by chance costs one name, and hides nothing.
 It stops after 8 lists that find nothing. The keys known longest take turns with all as shared down the tree, so a thief's dead keys push back neither older ones nor those of another subtree.
-A list that found nothing is remembered with the peer's key and the digest of its orphans, so short meetings go on where the last one ended. Nothing that is not paid for crosses this way.
+A list that found nothing is remembered with the peer's key and the digest of its large groups, so short meetings go on where the last one ended. Nothing that is not paid for crosses this way.
 
 `one_meeting_brings_more_than_an_offer_has_pages_for` was expected to fail, and is unchanged. `thieves/carried/inquiries.rs` is new: its three tests of a missing revocation fail with the inquiry taken out. The simulator and the flood search count a key in `Found` as offered, and `frozen/wire/orphans.rs` has the three new messages. No limit was changed.
-**The inquiry has had no independent check.**
+Its independent check is [below](#the-check-of-the-inquiry).
 
-It costs up to 24 KB and 8 round trips in vain, in a meeting that leaves orphans unheard, and a walk through the dead enrollments if the store has changed. A device keeps 8 bytes for each dead key and each orphan. A peer may now ask for any orphan once, offered or not.
+It costs up to 24 KB and 8 round trips in vain, in a meeting that leaves orphans unheard, and a walk through the dead enrollments if those may have changed. A device keeps 8 bytes for each dead key and each orphan. A peer may now ask for any orphan once, offered or not.
 As many paid orphans as a device holds dead enrollments can cross in one meeting, up to 65,536, and only once.
 
 ## What is left
@@ -70,3 +70,11 @@ The other device had no page of that group, and such a group is heard only 8 pag
 
 The second fix was attacked on real daemons. One meeting brought all of 4,200, but it had caused [bugs 312 and 313](bug-312-paid-orphans-go-first.md). By reading, it leaves the bounds on a disk as they were, and each orphan that is paid for crosses once.
 The replaced tests were read against the new rule, and are as strict as that. The judges excuse only the first revocation of a key whose enrollment the receiver held before the meetings.
+
+## The check of the inquiry
+
+It had caused bugs [390](bug-390-dead-keys-are-listed-in-every-meeting.md) and [391](bug-391-an-inquiry-about-what-both-hold.md), both of them stalls.
+Real daemons held random parts of up to 14,000 enrollments and revocations below three fallen admins, some with a flood of strangers besides. In 36 meetings before those fixes and 40 after them, each was complete and left no paid orphan behind.
+With such a subtree on one side, meetings with the earlier release were complete whichever dialed, and swapped the revocations of live keys.
+The bounds on a lying peer were only read: 64 lists each way in each of two rounds, and nothing is taken that was not asked about.
+The judges now count a key in `Found` as offered. They were read, and are as strict as for a key in `Names`: it must still have been asked for on that link. `frozen/wire/orphans.rs` only gained messages, and the two tests that lost their marks are otherwise unchanged.

@@ -23,4 +23,8 @@ The daemons now store all 200, and all 700, in one call.
 
 ## What it cost
 
-A refused peer can hold its meeting for another second with each revocation of a trusted key. The carrier still gives up if one turn takes its peer over 30 s, and says to call again. The fix has had no independent check.
+A refused peer can hold its meeting for about another second with each revocation of a trusted key, or for up to 10 s if it has drawn out its opening. The carrier still gives up if one turn takes its peer over 30 s, and says to call again.
+
+## The independent check
+
+The case with 700 was run again on real daemons, and passed. The bounds were only read. A revocation earns time only if a trusted key loses its trust, so a stranger with none earns nothing, and a batch is never larger than what would be verified one by one.

@@ -21,4 +21,9 @@ A revocation that was asked for does not count, if the named key is no longer tr
 
 ## What it cost
 
-A refused thief can send a revocation in vain, unverified, for each key that it names and then cuts off. The fix has had no independent check.
+A refused thief can send a revocation in vain, unverified, for each key that it names and then cuts off.
+
+## The independent check
+
+The case was run again on real daemons, and passed. The bound was only read, and is wide. A thief that can cut off 8,192 trusted keys with one revocation can then send about 11 MB, and draw that out for up to 10 s a key, which is most of a day.
+It can do so in each call that has named those keys by then. It needs such a revocation anew each time, and nothing of that is verified or stored.

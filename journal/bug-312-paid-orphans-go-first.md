@@ -23,4 +23,4 @@ It asks in the order of the offer, and counts only those that are not paid for a
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing. An independent check read the fix, and ran both cases again on real daemons. They passed.

@@ -58,6 +58,8 @@ pub struct Inquiry {
     salt: [u8; 32],
     peer: Option<Key>,
     more: MoreOrphans,
+    /// This side holds all the orphans that the peer's chosen names leave out.
+    has_the_rest: bool,
     /// The pages of strangers that are heard only if the peer finds a signer in them that is known here.
     skipped: BTreeSet<ShortId>,
     /// The keys that are still to be asked about, once they have been listed, and those of the open question.
@@ -67,8 +69,9 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    pub fn new(salt: [u8; 32], peer: Option<Key>, more: MoreOrphans) -> Self {
-        Self { salt, peer, more, skipped: BTreeSet::new(), keys: None, open: None, in_vain: 0 }
+    pub fn new(salt: [u8; 32], peer: Option<Key>, more: MoreOrphans, own: &OrphanOffer) -> Self {
+        let has_the_rest = more.digest == own.digest;
+        Self { salt, peer, more, has_the_rest, skipped: BTreeSet::new(), keys: None, open: None, in_vain: 0 }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -97,7 +100,7 @@ impl Inquiry {
 
     /// The next question, once all names that are to be heard have been gone through.
     pub fn next(&mut self, host: &Host, has_unheard: bool) -> Result<Option<Vec<[u8; 3]>>> {
-        if self.keys.is_none() && (has_unheard || !self.more.is_whole) {
+        if self.keys.is_none() && !self.has_the_rest && (has_unheard || !self.more.is_whole) {
             let dead = host.ledger.dead_keys()?;
             self.keys = Some(dead.unrevoked.iter().copied().take(MAX_INQUIRIES * KEYS_IN_INQUIRY).collect());
         }

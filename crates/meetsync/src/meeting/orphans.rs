@@ -306,8 +306,7 @@ impl OrphanSwap {
         let round = self.round.as_mut().filter(|round| !round.has_heard_names).ok_or(Failure::OUT_OF_TURN)?;
         let known = (&*self.offer, host.ledger.heard_pages());
         round.has_heard_names = true;
-        let more = self.more.take().filter(|more| more.digest != self.offer.digest);
-        round.inquiry = more.map(|more| Inquiry::new(self.salt, self.peer, more));
+        round.inquiry = self.more.take().map(|more| Inquiry::new(self.salt, self.peer, more, &self.offer));
         let skip =
             |unheard: &mut _| round.inquiry.as_mut().map_or(Ok(()), |it| it.skip_strangers(host, unheard));
         (round.lots, round.reserve) = orphan_pages::plan(&self.salt, known, first, chosen, further, skip)?;

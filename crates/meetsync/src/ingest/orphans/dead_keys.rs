@@ -7,8 +7,10 @@ use std::collections::{BTreeSet, VecDeque};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use super::MOST_READ;
 use crate::fact::{Key, Role};
-use crate::store::{Result, View, in_fair_order};
+use crate::store::{Record, Result, View, in_fair_order};
+use crate::trust::LogPoint;
 
 /// Those of 16 peers at least, in 32 KB.
 const REMEMBERED: usize = 1024;
@@ -19,6 +21,36 @@ pub(crate) struct DeadKeys {
     pub unrevoked: Vec<[u8; 8]>,
     /// These matter only as signers.
     pub revoked: Vec<[u8; 8]>,
+}
+
+impl DeadKeys {
+    /// Whether nothing that has come since they were listed can have changed them. Listing them takes seconds after a
+    /// thief's flood, which every meeting would pay otherwise. Where reading the news is no quicker, this says no.
+    pub(super) fn still_hold(&self, as_of: LogPoint, view: &View) -> Result<bool> {
+        if as_of.generation != view.generation() {
+            return Ok(false);
+        }
+        let most = MOST_READ + self.unrevoked.len() + self.revoked.len();
+        for (read, record) in view.records_from(as_of.end).enumerate() {
+            if read == most || may_change_them(view, &record?)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Whether it names a dead key, enrolls a key again that may have been one, or revokes a sponsor.
+fn may_change_them(view: &View, record: &Record) -> Result<bool> {
+    let Some(key) = record.fact.subject().filter(|_| !record.pending) else { return Ok(false) };
+    let first = view.first_enrollment(&key)?;
+    if first.is_some() && !view.is_enrolled(&key)? {
+        return Ok(true);
+    }
+    Ok(match record.fact.as_enrollment() {
+        Some(_) => first.is_none_or(|first| first.at != record.at),
+        None => view.enrollments_by(&key)?.next().transpose()?.is_some(),
+    })
 }
 
 /// Digests of the inquiries that have found nothing, so that the next meeting goes on where a short one ended.

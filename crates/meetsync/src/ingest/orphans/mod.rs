@@ -85,7 +85,9 @@ impl Ledger {
 
     /// A digest of those of them that are orphans.
     pub(crate) fn orphans_digest(&self) -> Result<[u8; 32]> {
-        self.with_orphans(|_, orphans| Ok(*orphans.digest.get_or_insert_with(|| digest_of(&orphans.by_key))))
+        self.with_orphans(|_, orphans| {
+            Ok(*orphans.digest.get_or_insert_with(|| digest_of(orphans.by_key.keys())))
+        })
     }
 
     pub(crate) fn vain_inquiries(&self) -> &VainInquiries {
@@ -95,10 +97,11 @@ impl Ledger {
     pub(crate) fn dead_keys(&self) -> Result<Arc<DeadKeys>> {
         let mut kept = self.orphans.dead.lock();
         let view = self.store().view()?;
-        match &*kept {
-            Some((as_of, dead)) if *as_of == LogPoint::of(&view) => Ok(dead.clone()),
-            _ => Ok(kept.insert((LogPoint::of(&view), dead_keys::list(&view)?.into())).1.clone()),
-        }
+        let dead = match &*kept {
+            Some((as_of, dead)) if dead.still_hold(*as_of, &view)? => dead.clone(),
+            _ => dead_keys::list(&view)?.into(),
+        };
+        Ok(kept.insert((LogPoint::of(&view), dead)).1.clone())
     }
 
     /// Whether an orphan would be taken of which neither the key nor the signer is known.
@@ -270,9 +273,9 @@ impl Orphans {
     }
 }
 
-fn digest_of(orphans: &BTreeMap<Key, Orphan>) -> [u8; 32] {
+fn digest_of<'a>(in_order: impl Iterator<Item = &'a Key>) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 orphans");
-    orphans.keys().for_each(|key| _ = hasher.update(&key.0));
+    in_order.for_each(|key| _ = hasher.update(&key.0));
     hasher.finalize().into()
 }
 

@@ -34,10 +34,11 @@ pub(crate) struct OrphanOffer {
     pub further: Vec<Vec<Page>>,
     /// Those of the `chosen` pages of which neither the keys nor the signers were known.
     pub of_strangers: Vec<Page>,
-    /// The keys of all orphans, their digest, and whether each is named above.
+    /// The keys of all orphans, and whether each is named above.
     pub keys: BTreeSet<[u8; 8]>,
-    pub digest: [u8; 32],
     pub is_whole: bool,
+    /// Of all orphans in the groups of which not all are chosen. A peer hears of every other one.
+    pub digest: [u8; 32],
 }
 
 impl OrphanOffer {
@@ -121,7 +122,10 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
     let names = offer.pages().flat_map(|page| page.names.iter()).chain(&offer.first);
     let named = names.map(|name| name.key).unique().count();
     offer.keys = groups.values().flatten().map(|placed| placed.name().key).collect();
-    (offer.digest, offer.is_whole) = (super::digest_of(orphans), named == offer.keys.len());
+    offer.is_whole = named == offer.keys.len();
+    let chosen = fair.iter().map(|(group, ..)| *group).counts();
+    let in_part = groups.iter().filter(|(group, all)| chosen.get(group) != Some(&all.len()));
+    offer.digest = super::digest_of(in_part.flat_map(|(_, all)| all).map(|placed| placed.key).sorted());
     Ok(offer)
 }
 

@@ -104,3 +104,19 @@ fn also_if_each_holds_as_many_dead_keys() {
     let device = with_both(20);
     assert!((10..14).any(|team| is_complete(&net, [&device, &with_both(team)])), "no meeting was complete");
 }
+
+/// A fallen admin had revoked more tablets than an offer names, and left others. Each device has one orphan of its own.
+#[test]
+fn one_orphan_beside_a_large_dead_subtree_leaves_a_short_meeting_complete() {
+    let net = Network::new();
+    let (fallen, admin) = (&net.teams[3][0], &net.teams[9][0]);
+    let tablets: Vec<Member> = (0..15_000).map(|_| net.enroll(fallen, Role::Device)).collect();
+    let revocations = tablets[..6000].iter().map(|tablet| net.revoke(fallen, tablet));
+    let common = Vec::from_iter(tablets.iter().map(Member::enrollment).chain(revocations));
+    let with_own = |team: usize| {
+        let own = net.revoke(admin, &net.enroll(admin, Role::Device));
+        net.device(&net.teams[team][4], &[&common[..], &[net.depose(3), own]].concat())
+    };
+    let device = with_own(20);
+    assert!((10..13).all(|team| is_complete(&net, [&device, &with_own(team)])), "a meeting was not complete");
+}

@@ -1,12 +1,14 @@
 //! A device does not hear all of a peer's orphans, and asks about its own dead keys instead.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{List, Message, MoreOrphans, Offer, OrphanMessage};
 use meetsync::{Device, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use super::{complete, device, says_yes};
 use crate::by_hand::{Call, assert_ended_because, channel_of};
@@ -157,4 +159,73 @@ fn a_peer_may_not_inquire_without_end_nor_answer_what_was_not_asked() {
     let mut call = call_with_more(&net, &victim, 0, [1; 32]);
     call.say(found(Vec::new())).listen();
     assert_ended_because(call.session.finish(), "out of turn");
+}
+
+fn count_asked_about(net: &Network, victim: &Device) -> usize {
+    let hints = |one: &Message| match one {
+        Message::Orphans(OrphanMessage::Inquire(hints)) => hints.0.len(),
+        _ => 0,
+    };
+    call_with_more(net, victim, 20, [1; 32]).heard.iter().map(hints).sum()
+}
+
+#[test]
+fn everyday_facts_do_not_have_a_thiefs_dead_keys_listed_again() {
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let (admin, puppets) = (&net.teams[9][0], enrolled(&net, &net.teams[0][0], Role::Device, 20_000).1);
+    let victim = net.device_on(disk.clone(), &net.teams[21][4], &[puppets, vec![net.depose(0)]].concat());
+    let reads = || disk.reads_during(|| assert_eq!(count_asked_about(&net, &victim), 1024));
+    let first = reads();
+    let [phone, lost, unknown] = [(); 3].map(|()| net.enroll(admin, Role::Device));
+    let app = net.enroll(&phone, Role::Subkey);
+    give(&victim, &[&phone, &app, &lost].map(Member::enrollment));
+    give(&victim, &[net.revoke(admin, &lost), net.revoke(admin, &unknown), net.roster(admin, 9, &[phone])]);
+    let second = reads();
+    assert!(second < first / 10, "{second} reads, and {first} the first time");
+}
+
+#[test]
+fn each_fact_that_changes_the_dead_keys_changes_the_next_inquiry() {
+    let net = Network::new();
+    let admin = net.enroll(&net.coordinators[0], Role::Admin);
+    let (phones, known) = enrolled(&net, &admin, Role::Device, 5);
+    let app = net.enroll(&phones[4], Role::Subkey);
+    let victim = device(&net, &net.teams[21][4], &[&[admin.enrollment()], &known[..3]].concat());
+    let again = net.enroll_again(&net.teams[9][0], &phones[1], Role::Device);
+    for (news, dead) in [
+        (vec![], 0),
+        (vec![net.revoke(&net.coordinators[0], &admin)], 3),
+        (vec![phones[3].enrollment()], 4),
+        (vec![net.revoke(&admin, &phones[0])], 3),
+        (vec![again.enrollment()], 2),
+        (vec![app.enrollment()], 2),
+        (vec![phones[4].enrollment()], 4),
+        (vec![net.depose(9)], 4 + net.teams[9].len()),
+    ] {
+        victim.add_facts(&news).unwrap();
+        assert_eq!(count_asked_about(&net, &victim), dead, "after {news:?}");
+    }
+}
+
+/// The two hold the same orphans but one, which no page has.
+#[test]
+fn a_peer_is_asked_whenever_its_large_groups_have_changed() {
+    let net = Network::new();
+    let admin = &net.teams[3][0];
+    let (lost, enrollments) = enrolled(&net, admin, Role::Device, 12_000);
+    let revocations = lost.iter().map(|key| net.revoke(admin, key)).collect_vec();
+    let missed = [6000, 7000];
+    let others = revocations.iter().enumerate().filter(|(place, _)| !missed.contains(place));
+    let mut history = Vec::from_iter(enrollments.into_iter().chain(others.map(|(_, fact)| fact.clone())));
+    history.push(net.depose(3));
+    let [carrier, peer] = [20, 22].map(|team| device(&net, &net.teams[team][4], &history));
+    for place in missed {
+        // Enough come after it that it is not among the latest.
+        let later = enrolled(&net, admin, Role::Device, 4100).0;
+        let later = later.iter().map(|key| net.revoke(admin, key)).collect_vec();
+        give(&peer, &later);
+        give(&carrier, &[&revocations[place..=place], &later].concat());
+        complete(&carrier, &peer);
+        assert!(is_revoked(&peer, &lost[place]), "{place} stayed behind");
+    }
 }
