@@ -25,3 +25,4 @@ Nothing. A compaction still drops that fact, with the new key's enrollment, and 
 ## An independent check
 
 With the real programs, a tablet made three requests, and its last sponsor was revoked first. `revoke` ended both keys that the tablet had used. It did not name the key of the void request, which another admin had enrolled, and which stayed trusted: only the revoked sponsor had been told of that one.
+That is still open. `test_a_void_request_that_only_a_revoked_sponsor_was_told_of` shows it, and is marked as expected to fail. Its control, with that sponsor trusted, passes.

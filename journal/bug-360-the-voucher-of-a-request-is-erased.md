@@ -17,8 +17,12 @@ While a request was open, the key of the credentials was taken for the one that 
 
 ## Test
 
-`FallenNewKey.test_one_that_was_never_trusted_…` in `test_moving.py`, and `test_old_credentials_…` in `test_restoring.py`. Both failed before. The fix has had no independent check.
+`FallenNewKey.test_one_that_was_never_trusted_…` in `test_moving.py`, and `test_old_credentials_…` in `test_restoring.py`. Both failed before.
 
 ## What it cost
 
 An app keeps all its earlier keys while a request is open, as before bug 280.
+
+## An independent check
+
+Both tests pass with a release build. The loss of `request` alone, followed by the guide's restore, does not end the key in use either (`test_nor_does_an_old_request`). The library's side was only read.

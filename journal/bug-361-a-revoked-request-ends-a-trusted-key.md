@@ -16,8 +16,12 @@ The device must hold an enrollment of its present key.
 
 ## Test
 
-`FallenNewKey.test_one_that_is_revoked_…` in `test_moving.py` failed before. `nor_if_that_is_only_revoked_…` in `library/device/retiring.rs` has the library's side of this and of bug 360. The fix has had no independent check.
+`FallenNewKey.test_one_that_is_revoked_…` in `test_moving.py` failed before. `nor_if_that_is_only_revoked_…` in `library/device/retiring.rs` has the library's side of this and of bug 360.
 
 ## What it cost
 
 A device that hears of its new key's revocation, and never of its enrollment, keeps the old secret until a later key is enrolled.
+
+## An independent check
+
+The program's test passes with a release build. Beyond that the fix was only read, and nothing was found. A thief who also enrolls the new key still makes the device end its old one, as `docs/cli.md` says.

@@ -17,8 +17,12 @@ They no longer count then. The message for a short bundle says how many are not 
 
 ## Test
 
-`test_one_bundles_orphans_…` in `test_bundles.py` failed before, and `test_one_that_is_cut_short_…` has the message. The fix has had no independent check.
+`test_one_bundles_orphans_…` in `test_bundles.py` failed before, and `test_one_that_is_cut_short_…` has the message.
 
 ## What it cost
 
 One more question to the store after such a bundle.
+
+## An independent check
+
+Both tests pass with a release build. An unsigned bundle with 1,100 orphans still asks in one command with a signed one, before it or after it. After it, it asks although the device holds them all by then.

@@ -16,8 +16,12 @@ Both now name the disk, and `import` says to free space and import the same agai
 
 ## Test
 
-`PaperOnAFullDisk` in `test_true_reasons.py` failed before. The console's words have no test. The fix has had no independent check.
+`PaperOnAFullDisk` in `test_true_reasons.py` failed before. The console's words have no test.
 
 ## What it cost
 
 Nothing.
+
+## An independent check
+
+The test passes with a release build. The change to `import` was only read beyond that, and the console's words were not checked.

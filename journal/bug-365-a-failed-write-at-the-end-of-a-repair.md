@@ -17,8 +17,12 @@ Ignoring the error was tried first. That fails when errors come in runs.
 
 ## Test
 
-`so_do_failed_writes_…` in `library/store/damage.rs` failed before. The fix has had no independent check.
+`so_do_failed_writes_…` in `library/store/damage.rs` failed before.
 
 ## What it cost
 
 Nothing.
+
+## An independent check
+
+A real daemon repaired one flipped bit while strace failed the first, the second or every write of its head, or the same of its syncs, for four seconds. Each was run with and without a kill afterwards, and had one failed call. All 12 runs kept every fact and stayed caught up. Before the fix, the two with a failed first write and no kill had to catch up again. Damage to the head between two attempts was only read.

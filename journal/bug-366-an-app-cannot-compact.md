@@ -16,8 +16,12 @@ The bindings have `Device.compact`.
 
 ## Test
 
-`test_the_cure_for_a_subtree_…` in the bindings' `test_bindings.py` gets the refusal, compacts, and gets an answer. The fix has had no independent check.
+`test_the_cure_for_a_subtree_…` in the bindings' `test_bindings.py` gets the refusal, compacts, and gets an answer.
 
 ## What it cost
 
 One more call in the bindings.
+
+## An independent check
+
+The new call was only read, not run. Nothing was found.

@@ -4,6 +4,7 @@ import shutil
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -169,6 +170,21 @@ class WholeBundle(ProcessTest):
         new.ok("import", self.home / "stick")
         self.assertTrue(new.ok("status")["caught_up"])
         self.assertGreater(new.ok("status")["facts"], 1100)
+
+    def assert_an_urgent_one_is_taken(self, puppets):
+        """The importer knows none of the 600 devices that the root has revoked."""
+        root, new = self.after_a_thief(puppets)
+        enroll_and_revoke(root, 600)
+        self.assertEqual(root.ok("export", "--urgent", self.home / "urgent")["left_out"], 0)
+        done = new.run("import", self.home / "urgent")
+        self.assertEqual(done.returncode, YES, done.stderr)
+
+    @known_issue(294, "To store the rest, add --yes")
+    def test_an_urgent_one_that_a_thiefs_orphans_take_past_the_limit(self):
+        self.assert_an_urgent_one_is_taken(500)
+
+    def test_control_with_one_orphan_in_it(self):
+        self.assert_an_urgent_one_is_taken(1)
 
     def test_one_bundles_orphans_do_not_stop_the_next(self):
         root, new = self.after_a_thief(1001)

@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -219,6 +220,24 @@ class EarlierKeys(ProcessTest):
         self.root.ok("revoke", "sol", "--yes")
         self.root.ok("revoke", new, "--yes")
         self.assertEqual(self.root.standing(self.old), "revoked")
+
+    def assert_a_void_requests_key_is_ended_or_named(self, sponsor_is_revoked):
+        self.gather(self.tablet)
+        void, new = self.move_to(self.alma), self.move_to(self.sol)
+        self.gather()
+        if sponsor_is_revoked:
+            self.root.ok("revoke", "sol", "--yes")
+        named = self.root.ok("revoke", new, "--yes").get("not_revoked", [])
+        self.gather()
+        self.assertEqual(self.root.standing(self.old), "revoked")
+        self.assertTrue(void in named or self.root.standing(void) != "trusted", "it is trusted and was not named")
+
+    @known_issue(290, "it is trusted and was not named")
+    def test_a_void_request_that_only_a_revoked_sponsor_was_told_of(self):
+        self.assert_a_void_requests_key_is_ended_or_named(sponsor_is_revoked=True)
+
+    def test_control_with_that_sponsor_trusted(self):
+        self.assert_a_void_requests_key_is_ended_or_named(sponsor_is_revoked=False)
 
     def test_one_that_only_the_sponsor_knows_as_an_admins_is_only_named(self):
         """The promotion is cut off before alma hears of it, and waits for a handover."""
