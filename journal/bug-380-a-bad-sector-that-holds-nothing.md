@@ -16,8 +16,12 @@ Without their head no small slot was ever kept. So if they cannot be read they c
 
 ## Test
 
-`nor_does_one_that_holds_nothing_…` in `thieves/spare_stamps.rs`, which was seen to fail without the fix. The daemon's case was run again, and it answers. The fix has had no independent check.
+`nor_does_one_that_holds_nothing_…` in `thieves/spare_stamps.rs`, which was seen to fail without the fix. The daemon's case was run again, and it answers.
 
 ## What it cost
 
 Beside such a sector, bug 302's first case can still leave a mark.
+
+## The independent check
+
+The change was read, and the tests in `thieves/spare_stamps.rs` were run. Nothing was found. No real daemon was run for this.

@@ -16,8 +16,12 @@ It counts only those that the store lacks (`CommitBuilder::begin`).
 
 ## Test
 
-`a_fact_that_is_held_is_not_written_again` in `library/store/keeping.rs`, which failed without the fix and is unchanged. The fix has had no independent check.
+`a_fact_that_is_held_is_not_written_again` in `library/store/keeping.rs`, which failed without the fix and is unchanged.
 
 ## What it cost
 
 One more lookup in the index for each such enrollment in a batch. That was not timed.
+
+## The independent check
+
+The change was read, and its test was run. Nothing was found. No real daemon was run for this.

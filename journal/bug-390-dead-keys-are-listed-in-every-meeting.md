@@ -22,4 +22,9 @@ On the daemons the first meeting still takes 2.7 s, and the others 0.03 s.
 ## What it cost
 
 A meeting with an inquiry reads the facts that have come since the last. The list is still made whole after a start and after each such fact, and that meeting may be cut for it. If pages of strangers may be skipped, that comes before any orphan is asked for.
-A thief that is not yet revoked can send such facts at will. `compact` drops the dead enrollments. The fix has had no independent check.
+A thief that is not yet revoked can send such facts at will. `compact` drops the dead enrollments.
+
+## The independent check
+
+The rule was only read, against notices, released facts, second enrollments and a revoked root. No fact was found that changes the dead keys and passes it. The times were not measured again.
+Real daemons with a bad sector among the facts that it reads showed [bug 430](bug-430-a-bad-sector-among-the-news.md), which this fix caused.

@@ -22,6 +22,11 @@ Pages of strangers are no exception: a device that skips them always asks, whate
 
 ## What it cost
 
-The digest in `More` means something else. It has not been released. The fix has had no independent check.
+The digest in `More` means something else. It has not been released.
 
 Where the large groups themselves differ for good, by what a thief has left in them, the inquiry is still made with each new peer. That is [what is left of bug 145](bug-145-a-flood-of-names.md#what-is-left), and the inquiry has made it worse: up to 24 KB more each way.
+
+## The independent check
+
+Two real daemons held 13,000 dead keys of one admin, nearly 12,000 of them revoked, and 480 orphans of another. Seven times one of them got a further orphan, in the large group or the small one, as dialer or as listener. Each crossed in one complete meeting.
+The rest was only read: the same digest means the same keys in the groups that are chosen in part, and every other orphan is chosen. No way to leave one behind was found. Short meetings and pages of strangers were not run.

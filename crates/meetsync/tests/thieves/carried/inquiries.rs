@@ -229,3 +229,37 @@ fn a_peer_is_asked_whenever_its_large_groups_have_changed() {
         assert!(is_revoked(&peer, &lost[place]), "{place} stayed behind");
     }
 }
+
+/// The sector has an everyday fact that came after the dead keys were listed.
+fn inquires_beside_a_bad_sector(restarts: bool) -> bool {
+    const LOG: &str = "facts-000000000000";
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let (owner, admin) = (&net.teams[21][4], &net.teams[9][0]);
+    let mut victim =
+        net.device_on(disk.clone(), owner, &[net.revoke(&net.coordinators[0], &net.teams[3][0])]);
+    let dead = count_asked_about(&net, &victim);
+    // A read of one record takes in some of the next.
+    give(&victim, &net.filler_in(12..14, 100));
+    let offset = disk.image()[LOG].len() + 50;
+    give(&victim, &[net.roster(admin, 9, &net.teams[9])]);
+    give(&victim, &net.filler_in(10..12, 100));
+    victim.release_memory().unwrap();
+    if restarts {
+        drop(victim);
+        let platform = meetsync::Platform { disk: disk.clone(), second_disk: None, ..net.platform() };
+        victim = Device::open(platform, owner.identity(), meetsync::Settings::default()).unwrap();
+    }
+    disk.spoil(LOG, offset);
+    dead > 0 && count_asked_about(&net, &victim) == dead
+}
+
+#[test]
+fn control_listing_the_dead_keys_needs_no_everyday_fact() {
+    assert!(inquires_beside_a_bad_sector(true));
+}
+
+#[test]
+#[should_panic(expected = "it asks nothing")] // Known issue: bug 430.
+fn nor_does_keeping_the_list_of_dead_keys() {
+    assert!(inquires_beside_a_bad_sector(false), "it asks nothing");
+}

@@ -639,3 +639,38 @@ fn nor_before_a_later_search() {
     let roster = tablet.device.roster(&facts[0].as_roster().unwrap().team).unwrap().unwrap();
     assert!(roster.lists(&team[0].key()) && roster.version == 50, "it answers from the older roster");
 }
+
+/// A depot with remnants that has just caught up, and whose maintenance has not run since. `harm` gets a lost card's place.
+fn answer_after_catching_up(
+    net: &Network,
+    harm: impl Fn(&Tablet, usize),
+) -> (Tablet<'_>, Result<bool, Error>) {
+    let (tablet, _) = depot(net, false);
+    let (lost, peer) = (net.teams[1][1].enrollment(), net.device(&net.root, &[]));
+    let at = find(&tablet.log(), lost.bytes()) + lost.bytes().len() + CARD_KEY;
+    lose_every_copy_of_the_cards_near(&tablet, &lost);
+    let tablet = tablet.mended();
+    (0..2).for_each(|_| drop(meet_through(&tablet.device, &peer, |to, bytes| to.receive(bytes))));
+    harm(&tablet, at);
+    let answer = tablet.device.is_trusted(&net.teams[19][4].key());
+    (tablet, answer)
+}
+
+#[test]
+fn a_disk_that_is_too_full_for_the_remnants_stops_answers_only_until_it_has_room() {
+    let net = Network::new();
+    let (tablet, answer) = answer_after_catching_up(&net, |tablet, _| tablet.store.fill_up());
+    assert!(matches!(answer, Err(Error::Disk(_))), "{answer:?}");
+    tablet.store.make_room();
+    assert!(tablet.device.is_trusted(&net.teams[19][4].key()).unwrap());
+    assert_eq!(tablet.device.roster(&net.teams[1][0].scope).unwrap().unwrap().version, 50);
+}
+
+/// The repair has given that sector up, and the enrollment is back.
+#[test]
+#[should_panic(expected = "nothing cures it")] // Known issue: bug 431.
+fn a_compaction_ends_the_wait_for_a_lost_card_that_cannot_be_read() {
+    let net = Network::new();
+    let (tablet, answer) = answer_after_catching_up(&net, |tablet, at| tablet.store.spoil(LOG, at));
+    assert!(answer.is_ok() || tablet.device.compact(&mut |_, _| {}).is_ok(), "nothing cures it");
+}

@@ -1,0 +1,20 @@
+# Bug 430: a bad sector under an everyday fact cuts every meeting with an inquiry
+
+**Found by:** an independent check of the fix of [bug 390](bug-390-dead-keys-are-listed-in-every-meeting.md), which caused it.
+
+## How it showed
+
+Two real daemons held 12,000 dead keys, most of them revoked, and each had 700 other orphans. After some complete meetings, one took 600 honest enrollments, and a sector under those became unreadable.
+Every further meeting was cut with an error that named the file. Answers went on, and a new orphan that was named still crossed. Without the bad sector all were complete, and so they were beside it after a restart.
+
+## Cause
+
+`DeadKeys::still_hold` reads every record since the list was last checked, and a failed read fails the inquiry. That point then never moves on. To make the list anew needs none of those records.
+
+## Fix
+
+None yet. A failed read there should only mean that the list is made anew. That was not tried. A restart cures it.
+
+## Test
+
+`nor_does_keeping_the_list_of_dead_keys` in `thieves/carried/inquiries.rs` is an expected failure. Its control restarts the device.
