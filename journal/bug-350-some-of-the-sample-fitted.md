@@ -20,4 +20,8 @@ It counts every revoked key that is new to it in a full subtree, as the sender d
 
 ## What it cost
 
-The wait of one period now also follows if the eight or 257 fitted. The fix has had no independent check.
+The wait of one period now also follows if the eight or 257 fitted.
+
+## An independent check
+
+It ran meetings in the library and on real daemons. The wait held for 270 to 400 revoked keys of one admin and for eight tablets, and in the library for a full tablet in a full team and for an admin's 200 beside a deputy's 300. It found bugs 410 and 412, in which a revoked key still gets a yes.

@@ -20,4 +20,9 @@ So does an answer about a team, for the signers of the roster in force and of th
 
 ## What it cost
 
-An honest admin that is enrolled below that sponsor during the wait stops its team's answers with its first roster, until the wait ends or an earlier admin signs a higher one. The fix has had no independent check.
+An honest admin that is enrolled below that sponsor during the wait stops its team's answers with its first roster, until the wait ends or an earlier admin signs a higher one.
+
+## An independent check
+
+It ran this test, and found in the library that the keys which such a deputy had enrolled get no yes either, even if their enrollments were pending before the wait began. Such a deputy still counts as a witness for other keys, like any thief that is not known to be revoked. It only read the rule for rosters and edits, and found no fault.
+It read the simulator's allowance, and ran 600 fresh seeds, of which none failed. The allowance needs eight revoked keys on offer in a subtree that may have been full, and a deciding roster that is signed below the named sponsor. But it never ends, and does not ask when that roster's signer was enrolled. So the simulator would not notice a wait that lasts too long, or one that holds up an earlier admin's roster.

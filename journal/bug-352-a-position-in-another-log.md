@@ -20,4 +20,8 @@ The place is kept as a cursor, which checks the history before it. If that is no
 
 ## What it cost
 
-A read or two of the log for each question below such a sponsor. The list's file has a new layout, which no release had. The fix has had no independent check.
+A read or two of the log for each question below such a sponsor. The list's file has a new layout, which no release had.
+
+## An independent check
+
+It ran this test and read the code, and found no fault. It restored no backup on real daemons.

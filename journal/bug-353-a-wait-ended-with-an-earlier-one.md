@@ -20,4 +20,8 @@ A sponsor gets a note of its own, unless over 64 have been merged above it. A fu
 
 ## What it cost
 
-A flood by many sponsors has the list written up to 64 times more. A merged note still goes by the room of its top alone, so it can end while a tablet below it is full. The fix has had no independent check.
+A flood by many sponsors has the list written up to 64 times more. A merged note still goes by the room of its top alone, so it can end while a tablet below it is full.
+
+## An independent check
+
+It ran this test, and showed in the library that a merged note does end early: bug 411.

@@ -20,4 +20,8 @@ It takes only those of keys in the subtree that had no room. The thief could as 
 
 ## What it cost
 
-Nothing. The fix has had no independent check.
+Nothing.
+
+## An independent check
+
+It ran this test and read the code, and found no fault. It made no further attack.

@@ -175,3 +175,84 @@ fn a_revoked_deputy_leaves_no_wait_for_the_new_keys_of_its_admin() {
     (0..3).for_each(|_| _ = west.meet(&carrier));
     assert_eq!(west.trusts(&new.key()), Some(true), "an honest key waits");
 }
+
+/// How many of an admin's 400 revoked keys get a yes, if its carrier also held so many revoked subkeys of one tablet.
+fn trusted_beside_revoked_subkeys(count: usize) -> usize {
+    let net = Network::new();
+    let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+    let west = Node::new(&net, 16, &[]);
+    fill(&net, &west, admin, TEAM_BYTES);
+    west.hear(&junk(&net, admin, 20_000));
+    let (keys, groups) = revoked(&net, admin, Role::Device, 400);
+    west.hear(&[groups, revoked(&net, tablet, Role::Subkey, count).1].concat().concat());
+    give(&west, &[raise(&net.coordinators[0], admin)]);
+    west.hear(&enrollments(&keys));
+    trusted(&west, &keys)
+}
+
+#[test]
+#[should_panic(expected = "the wait is below the tablet alone")] // Known issue: bug 410.
+fn two_revoked_subkeys_do_not_draw_the_wait_away_from_their_admin() {
+    assert_eq!(trusted_beside_revoked_subkeys(0), 0);
+    assert_eq!(trusted_beside_revoked_subkeys(2), 0, "the wait is below the tablet alone");
+}
+
+/// How many of a full tablet's revoked subkeys get a yes, if so many other tablets had lost a revocation before.
+fn trusted_after_earlier_waits(count: usize) -> usize {
+    let net = Network::new();
+    let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+    let others: Vec<Member> = (0..count).map(|_| net.enroll(admin, Role::Device)).collect();
+    let west = Node::new(&net, 16, &enrollments(&others));
+    fill(&net, &west, admin, TEAM_BYTES);
+    west.ledger().deliver(&revoked(&net, admin, Role::Device, 256).1, || ()).unwrap();
+    for other in &others {
+        west.ledger().deliver(&revoked(&net, other, Role::Subkey, 1).1, || ()).unwrap();
+    }
+    give(&west, &[raise(&net.coordinators[0], admin)]);
+    west.hear(&[]);
+    fill(&net, &west, tablet, DEVICE_BYTES);
+    let (keys, groups) = revoked(&net, tablet, Role::Subkey, 20);
+    west.ledger().deliver(&groups, || ()).unwrap();
+    west.hear(&[]);
+    net.clock.advance(25 * HOUR);
+    west.hear(&[]);
+    give(&west, &[raise(admin, tablet)]);
+    west.hear(&enrollments(&keys));
+    trusted(&west, &keys)
+}
+
+#[test]
+#[should_panic(expected = "the wait ended while the tablet was full")] // Known issue: bug 411.
+fn a_merged_wait_lasts_while_a_tablet_below_it_is_full() {
+    assert_eq!(trusted_after_earlier_waits(10), 0);
+    assert_eq!(trusted_after_earlier_waits(70), 0, "the wait ended while the tablet was full");
+}
+
+/// How many revoked subkeys get a yes, if so many tablets have three each, and their team is full on both devices.
+fn trusted_below_tablets(count: usize) -> usize {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let tablets: Vec<Member> = (0..count).map(|_| net.enroll(admin, Role::Device)).collect();
+    let [west, carrier] = [16, 19].map(|team| Node::new(&net, team, &enrollments(&tablets)));
+    let mut keys = Vec::new();
+    for tablet in &tablets {
+        let (its_keys, groups) = revoked(&net, tablet, Role::Subkey, 3);
+        give(&carrier, &groups.concat());
+        keys.extend(its_keys);
+    }
+    for node in [&west, &carrier] {
+        fill(&net, node, admin, TEAM_BYTES);
+        node.hear(&junk(&net, admin, 20_000));
+    }
+    (0..3).for_each(|_| _ = west.meet(&carrier));
+    give(&west, &[raise(&net.coordinators[0], admin)]);
+    west.hear(&[enrollments(&tablets), enrollments(&keys)].concat());
+    trusted(&west, &keys)
+}
+
+#[test]
+#[should_panic(expected = "nothing is awaited below the other tablets")] // Known issue: bug 412.
+fn the_rest_are_awaited_below_more_than_eight_sponsors() {
+    assert_eq!(trusted_below_tablets(8), 0);
+    assert_eq!(trusted_below_tablets(12), 0, "nothing is awaited below the other tablets");
+}
