@@ -13,8 +13,8 @@ Every further meeting was cut with an error that named the file. Answers went on
 
 ## Fix
 
-None yet. A failed read there should only mean that the list is made anew. That was not tried. A restart cures it.
+A failed read there now only means that the list is made anew. That costs one listing. The check proposed this line, but has not attacked it, and its case with daemons was not run again.
 
 ## Test
 
-`nor_does_keeping_the_list_of_dead_keys` in `thieves/carried/inquiries.rs` is an expected failure. Its control restarts the device.
+`nor_does_keeping_the_list_of_dead_keys` in `thieves/carried/inquiries.rs` failed before, and has lost its mark. Its control restarts the device.

@@ -98,7 +98,8 @@ impl Ledger {
         let mut kept = self.orphans.dead.lock();
         let view = self.store().view()?;
         let dead = match &*kept {
-            Some((as_of, dead)) if dead.still_hold(*as_of, &view)? => dead.clone(),
+            // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
+            Some((as_of, dead)) if dead.still_hold(*as_of, &view).unwrap_or(false) => dead.clone(),
             _ => dead_keys::list(&view)?.into(),
         };
         Ok(kept.insert((LogPoint::of(&view), dead)).1.clone())

@@ -259,7 +259,6 @@ fn control_listing_the_dead_keys_needs_no_everyday_fact() {
 }
 
 #[test]
-#[should_panic(expected = "it asks nothing")] // Known issue: bug 430.
 fn nor_does_keeping_the_list_of_dead_keys() {
     assert!(inquires_beside_a_bad_sector(false), "it asks nothing");
 }
