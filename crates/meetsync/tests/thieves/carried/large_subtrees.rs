@@ -137,3 +137,23 @@ fn one_meeting_brings_more_than_an_offer_has_pages_for() {
     complete(&carrier, &peer);
     assert!(count_held(&peer, &region.revocations) == 6500, "some stayed behind");
 }
+
+/// The reads of the meeting that follows the coordinator's fall, if so many tablets below it were revoked before.
+fn reads_after_the_fall(tablets: usize) -> usize {
+    let Region { net, mut common, revocations, .. } = Region::new(tablets);
+    let fall = common.pop().unwrap();
+    let [carrier, peer] =
+        [20, 22].map(|team| device(&net, &net.teams[team][4], &[&common[..], &revocations].concat()));
+    complete(&carrier, &peer);
+    give(&carrier, &[fall]);
+    crate::bulk::work_of(|| {
+        complete(&carrier, &peer);
+    })
+}
+
+#[test]
+#[should_panic(expected = "it goes through them all")] // Known issue: bug 299.
+fn the_meeting_after_the_fall_takes_no_longer_for_many_revoked_keys() {
+    let [few, many] = [10, 3000].map(reads_after_the_fall);
+    assert!(many < few + 1000, "it goes through them all: {few} reads, and {many}");
+}
