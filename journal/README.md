@@ -119,9 +119,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | bug | what happened | state |
 | --- | --- | --- |
 | [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed, up to the spare's bounds |
-| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed, up to the spare's bounds |
+| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed, up to the spare's bounds; some bound is forced |
 | [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | partly fixed |
-| [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | partly fixed |
+| [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
 | [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
 | [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
 | [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed, for 224 revocations a call |
@@ -134,10 +134,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
 | [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
 | [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | partly fixed |
-| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | fixed; the rest is forced |
+| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | fixed; the rest has honest twins, so that a refusal would need the operator |
 | [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
 | [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
-| [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | partly fixed |
+| [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | fixed up to a bound; some bound is forced |
 | [21](bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
 | [22](bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
 | [23](bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
@@ -145,7 +145,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | fixed; the rest is forced |
 | [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
 | [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
-| [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed |
+| [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | fixed; a restored admin is forced, and a sponsor of an earlier release names no earlier key |
 | [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
 | [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | fixed; the rest is forced |
@@ -174,7 +174,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed |
 | [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
 | [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
-| [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | partly fixed |
+| [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
 | [58](bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
 | [59](bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
 | [60](bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
@@ -221,7 +221,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [110](bug-110-one-fault-of-the-spare.md) | One fault of the spare brought revoked keys back | fixed |
 | [111](bug-111-one-word-for-two-things.md) | Declaring a moved folder current brought revoked keys back | fixed |
 | [112](bug-112-charged-to-the-thief.md) | A thief had a carrier's revocation charged to a share that it had used up | fixed |
-| [113](bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up (open) | **open**: a fix is drafted |
+| [113](bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up (open) | fixed |
 | [114](bug-114-an-idle-daemon-scrubs-late.md) | An idle daemon read nothing in its first hour | fixed |
 | [115](bug-115-a-provision-loses-a-revocation.md) | `provision` lost the revocation of a device's old key | fixed |
 | [116](bug-116-the-wrong-earlier-keys.md) | `revoke` missed an earlier key, or ended an admin's | fixed |
@@ -239,8 +239,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [138](bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
 | [139](bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
 | [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed |
-| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | partly fixed |
-| [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | partly fixed |
+| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
+| [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
 | [148](bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
 | [150](bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
 | [151](bug-151-the-console-and-an-admins-new-key.md) | The console revoked an admin's old key with no word of her new one | fixed |
@@ -252,13 +252,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [157](bug-157-an-unknown-asker-and-an-unknown-ward.md) | A guardian who knew neither the asker nor the ward was told nothing | fixed |
 | [160](bug-160-a-reply-of-two-moments.md) | The strict check asked for one moment for a roster and its conflicts | fixed |
 | [161](bug-161-a-via-that-came-back-unseen.md) | The judge missed notices that waited between a repair and the next listing | fixed |
-| [162](bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed; the judge's excuse is a little too wide |
+| [162](bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed |
 | [163](bug-163-cut-among-the-orphans.md) | The judge took a meeting that was cut among the orphans for one that had left a span open | fixed |
 | [165](bug-165-half-a-release-was-passed-on.md) | Half of a release was passed on as all | fixed |
 | [166](bug-166-a-lost-marker.md) | One lost file left acknowledged facts pending for good | fixed |
 | [167](bug-167-named-keys-were-forgotten.md) | The keys that the mark named were forgotten in the next run | fixed |
 | [168](bug-168-a-twin-that-stayed-behind.md) | A failed write to the spare's twin was not tried again | fixed |
-| [170](bug-170-a-signer-that-only-repeats.md) | A snapshot does not say whose word its signer repeats | **open**: not tried |
+| [170](bug-170-a-signer-that-only-repeats.md) | A snapshot does not say whose word its signer repeats | fixed |
 | [171](bug-171-a-snapshot-makes-a-root-its-own.md) | A snapshot made its signer's root the device's own | fixed |
 | [172](bug-172-a-bundle-after-a-meeting.md) | A bundle began no wait if the device had met its signer | fixed |
 | [173](bug-173-a-second-copy-from-a-snapshot.md) | A second copy that was filled from a thief's snapshot counted as whole | fixed |
@@ -266,10 +266,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [176](bug-176-one-team-for-each-admin.md) | Of an admin that signs for several teams, only one team's rosters were sent unasked | fixed |
 | [177](bug-177-unasked-rosters-hold-up-orphans.md) | A thief's rosters, sent unasked, held up the orphans in every meeting | fixed |
 | [178](bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
-| [179](bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | partly fixed |
+| [179](bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | fixed |
 | [180](bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
-| [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | **open**: not tried |
-| [182](bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | **open**: not tried |
+| [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | partly fixed |
+| [182](bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | fixed |
 | [183](bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
 | [184](bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
 | [185](bug-185-a-radio-timer-stopped-for-good.md) | The radio never sent the revocation of a key that came back under another sponsor | fixed |
@@ -279,20 +279,96 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [189](bug-189-a-daemon-of-another-release.md) | A daemon of the earlier release was said not to have finished its answer | fixed |
 | [190](bug-190-a-search-that-never-lets-go.md) | After one short meeting, two devices fell behind for good | fixed |
 | [195](bug-195-a-thief-crowds-out-its-own-key.md) | A thief pushed its own key out of what a fresh key repeats | fixed |
-| [196](bug-196-a-wipe-forgets-whose-word-it-was.md) | A wipe forgets whose word a fresh key repeats | **open**: not tried |
+| [196](bug-196-a-wipe-forgets-whose-word-it-was.md) | A wipe forgets whose word a fresh key repeats | fixed |
 | [200](bug-200-one-unreadable-request.md) | One unreadable request kept other devices' earlier keys alive | fixed |
 | [201](bug-201-a-removed-working-directory.md) | A daemon lost its store when the folder that it was started in was removed | fixed |
 | [202](bug-202-a-flood-from-before-a-start.md) | After a start, a thief's flood goes on the radio before honest revocations | fixed |
-| [203](bug-203-a-handshake-over-quic.md) | A handshake over QUIC takes the place of another connection's question | **open**: not tried |
+| [203](bug-203-a-handshake-over-quic.md) | A handshake over QUIC takes the place of another connection's question | fixed |
 | [205](bug-205-a-failed-release-without-its-marker.md) | A release that failed without its marker held up no answer | fixed |
-| [206](bug-206-an-outdated-marker.md) | The marker of an earlier release leaves acknowledged facts pending | **open**: not tried |
-| [207](bug-207-a-thief-uses-up-the-search.md) | A thief can use up the search for remnants | **open**: not tried |
-| [208](bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | **open**: not tried |
-| [209](bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | **open**: not tried |
-| [210](bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | **open**: not tried |
+| [206](bug-206-an-outdated-marker.md) | The marker of an earlier release leaves acknowledged facts pending | fixed |
+| [207](bug-207-a-thief-uses-up-the-search.md) | A thief can use up the search for remnants | fixed |
+| [208](bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | fixed |
+| [209](bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | fixed |
+| [210](bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | fixed |
 | [211](bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | fixed |
-| [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed; the judge's excuse is a little too wide |
+| [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
 | [215](bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
-| [216](bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | **open**: not tried |
+| [216](bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | fixed |
 | [217](bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | fixed |
-| [220](bug-220-a-refusal-for-a-fact-that-was-not-declined.md) | A device refuses as `fact_awaited` where the simulator knows of no declined fact | **open**: not traced |
+| [220](bug-220-a-refusal-for-a-fact-that-was-not-declined.md) | A device refuses as `fact_awaited` where the simulator knows of no declined fact | fixed |
+| [221](bug-221-a-thief-drops-out-further-on.md) | A thief's key dropped out of what is repeated, some fresh keys further on | fixed |
+| [222](bug-222-a-meeting-that-could-not-be-recorded.md) | A meeting that could not be recorded gave no cause | fixed |
+| [223](bug-223-a-backup-from-just-after-join.md) | A backup from just after `join` passed for a new device | fixed |
+| [224](bug-224-a-snapshot-of-the-same-machine.md) | A snapshot of the same machine began no wait for a second word | fixed |
+| [240](bug-240-a-new-share-at-each-restart.md) | Each restart gave a thief a new share of the spare | fixed |
+| [250](bug-250-old-records-without-a-manifest.md) | Without a manifest, a flipped bit cost a record of an earlier format | fixed |
+| [260](bug-260-a-thief-evicts-the-cut-searches.md) | A thief with 64 keys pushed out every search that had been cut | fixed |
+| [261](bug-261-a-queue-beyond-the-budget.md) | One meeting's queue could exceed the memory of all meetings | fixed |
+| [270](bug-270-an-import-during-a-repair.md) | `import` during a repair dropped the revocation | fixed |
+| [271](bug-271-an-honest-bundle-is-called-junk.md) | `import` refused an honest bundle, with a false reason | fixed |
+| [272](bug-272-a-thief-fills-the-qr-code.md) | Seven revocations by a thief filled the QR code | fixed |
+| [273](bug-273-bundles-leave-out-orphans.md) | Bundles left out the revocation of a key that is cut off | fixed |
+| [274](bug-274-old-revocations-push-a-crate-off-the-radio.md) | After 256 old revocations, the radio never sent most of a crate's | fixed |
+| [275](bug-275-finish-drops-what-has-arrived.md) | The bindings' `finish` dropped revocations that had arrived | fixed |
+| [276](bug-276-a-refused-neighbour-is-not-dialed.md) | A neighbour that had been refused was not dialed once it was enrolled | fixed |
+| [277](bug-277-a-conflict-with-an-unread-roster.md) | The judge called a true conflict made up, since nobody had read one of its rosters | fixed |
+| [278](bug-278-damage-passes-for-a-wrong-cursor.md) | Damage in the record at a cursor passed for a wrong cursor | fixed |
+| [279](bug-279-one-bit-and-the-past-is-lost.md) | One flipped bit could still make a device catch up again | fixed |
+| [280](bug-280-an-old-key-outlives-a-fallen-new-one.md) | An old key was kept if the present one was not trusted | fixed |
+| [281](bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
+| [282](bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
+| [283](bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
+| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed |
+| [285](bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
+| [290](bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | partly fixed |
+| [291](bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
+| [292](bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
+| [293](bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
+| [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed |
+| [295](bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
+| [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
+| [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full (open) | **open**: not traced |
+| [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for (open) | **open**: not traced |
+| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed (open) | **open**: not tried |
+| [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
+| [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
+| [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
+| [303](bug-303-a-large-mark-ends-all-witnessing.md) | A mark over many enrollments ended all witnessing | fixed |
+| [304](bug-304-a-failing-file-kept-its-twin-empty.md) | A failing file of the spare kept its twin from being written | fixed |
+| [310](bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
+| [311](bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
+| [312](bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
+| [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | **open**: not tried |
+| [320](bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
+| [321](bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
+| [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |
+| [331](bug-331-a-wrong-clock-and-the-times-of-a-copy.md) | A wrong clock hid a copy, and made an original look like one | fixed |
+| [350](bug-350-some-of-the-sample-fitted.md) | One revoked key that fitted hid all that a peer held back | fixed |
+| [351](bug-351-the-roster-of-an-awaited-key.md) | The roster of an admin whose revocation had no place let keys in | fixed |
+| [352](bug-352-a-position-in-another-log.md) | A position in one log was taken for one in another | fixed |
+| [353](bug-353-a-wait-ended-with-an-earlier-one.md) | The wait below a tablet ended with an earlier one below its admin | fixed |
+| [354](bug-354-a-thief-repeats-honest-revocations.md) | A stolen tablet made the new keys of another team wait | fixed |
+| [355](bug-355-a-deputy-makes-its-admins-keys-wait.md) | A stolen deputy makes its admin's new keys wait | **open**: not tried |
+| [360](bug-360-the-voucher-of-a-request-is-erased.md) | A device erased the key that vouched for its open request | fixed |
+| [361](bug-361-a-revoked-request-ends-a-trusted-key.md) | The revocation of a key that was never enrolled ended the trusted one | fixed |
+| [362](bug-362-a-restored-key-ends-a-later-one.md) | A key from a backup ended a later one | fixed |
+| [363](bug-363-one-bundles-orphans-stop-the-next.md) | One bundle's orphans stopped the import of the next | fixed |
+| [364](bug-364-a-full-disk-is-blamed-on-the-paper.md) | A full disk was blamed on the paper | fixed |
+| [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
+| [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
+| [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
+| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed |
+| [372](bug-372-a-compaction-drops-remnants.md) | A compaction drops the records that wait for a declined enrollment | **open**: not tried |
+| [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
+| [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare is not written again for bare keys alone (open) | **open**: not tried |
+| [382](bug-382-held-enrollments-took-room-again.md) | Enrollments that were held took room to be barred again | fixed |
+| [390](bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
+| [391](bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |
+| [400](bug-400-a-backup-from-before-a-wipe.md) | The judge said that events were skipped, after a backup from before a wipe was put back | fixed |
+| [410](bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | **open**: not tried |
+| [411](bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | **open**: not tried |
+| [412](bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | **open**: not tried |
+| [420](bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | **open**: not tried |
+| [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | **open**: not tried |
+| [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
+| [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that cannot be read stops every answer, and `compact` too | **open**: not tried |
