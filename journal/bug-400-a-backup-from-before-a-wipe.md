@@ -1,4 +1,4 @@
-# Bug 400: the judge said that events were skipped, after a backup from before a wipe was put back
+# Bug 400: the judge said that events were skipped, after a backup from before a wipe was put back (fixed)
 
 **Found by:** the independent check of the frozen promises, at `ba525c28`.
 
@@ -17,12 +17,18 @@ The restored store lists the same 5,568 arrivals as it did before the backup. Gi
 
 ## Fix
 
-Not made by this check, which changed no judge. The judge should keep that set with each backup, and add it again when that backup is put back. A trial of that found no violation of the events' rules in the same record.
-Until then it can fail `plain`, `full` or `mixed` now and then.
+The judge keeps that set with each backup, and adds it again when that same backup is put back. A later wipe or a new disk clears it, as before.
 
 ## Test
 
-None yet.
+`test_a_backup_brings_back_the_notices_that_waited_in_it` in `checker/tests/test_events.py` fails without the fix.
+`test_but_no_other_does_and_nothing_else_may_be_skipped` shows that the judge still refuses the stream with no restore, with another backup, or with a roster left out.
+
+An independent check, which did not write the change, found it as strict as the rule, and did not narrow it:
+
+- The first test failed on the old judge. With the change, all 78 tests of the checker passed.
+- The judge refused eight more doctored stories: a wipe or a new disk after the restore, a backup from before the notice, a backup overwritten after the wipe, damage to the index instead of the log, and a stream without the revocation or without either roster. It accepted two honest ones.
+- The kept record of the run that showed the bug was judged again, with 0 violations. No new run was recorded.
 
 ## What it cost
 

@@ -33,7 +33,7 @@ def notices_that_may_have_waited(history):
     waited, revoking = {}, history.numbering.mask(history.catalog.revoked_by)
     for timeline in history.timelines.values():
         pending_in, in_log = {run: pending for run, _, pending, *_ in runs_with_own_facts(history, timeline)}, 0
-        last_listed, log_was_damaged = None, False
+        last_listed, log_was_damaged, copies = None, False, {}
         for item in timeline:
             if isinstance(item, Run):
                 in_log |= pending_in[item] & revoking
@@ -44,6 +44,10 @@ def notices_that_may_have_waited(history):
                 waited[item] = set() if item.is_old else set(history.numbering.members(in_log))
             elif item["event"] == "emptied" or item.get("kind") == "new disk":
                 in_log, last_listed = 0, None
+            elif item.get("kind") == "backup":
+                copies[item.get("copy")] = in_log
+            elif item.get("kind") == "restore":  # the backup may be from before a wipe
+                in_log |= copies.get(item.get("copy"), 0)
             elif item.get("kind") in DAMAGE:
                 log_was_damaged |= item.get("file", "").startswith("facts-")
     return waited

@@ -73,6 +73,23 @@ class ViaThatCameBack(Limits):
         self.ask("a", "events", {"events": [C_REVOKED, R1, R2], "next": order[-1]}, "all at once", after=0)
 
 
+class BackupThatOutlivedAWipe(ViaThatCameBack):
+    def chapters(self):
+        return self.repair, self.come_back
+
+    def come_back(self):
+        self.note("fault", device="a", kind="backup", copy="taken")
+        self.note("fault", device="a", kind="wipe")
+        self.note("emptied", device="a")
+        self.note("fault", device="a", kind="backup", copy="empty")
+        if copy := self.said("the copy that is put back", "taken"):
+            self.note("fault", device="a", kind="restore", copy=copy, store_only=False)
+        self.runs["a"] = len(self.events)
+        self.note("start", run=self.runs["a"], device="a")
+        self.follow("a", *FIRST, "r1", "r2", "en", "nc")
+        self.ask("a", "events", {"events": [C_REVOKED, R1]}, "the page after that", after=0)
+
+
 class Events(unittest.TestCase):
     def test_a_notice_that_waited_in_an_earlier_run_is_told_of_before_it_arrives(self):
         self.assertEqual(violations({}, NoticeThatWaited), {})
@@ -106,3 +123,15 @@ class Events(unittest.TestCase):
         ):
             with self.subTest(lies=lies):
                 self.assertIn(EVENTS, violations(lies, ViaThatCameBack))
+
+    def test_a_backup_brings_back_the_notices_that_waited_in_it(self):
+        self.assertNotIn(EVENTS, violations({}, BackupThatOutlivedAWipe))
+
+    def test_but_no_other_does_and_nothing_else_may_be_skipped(self):
+        for lies in (
+            {"the copy that is put back": None},
+            {"the copy that is put back": "empty"},
+            {"the page after that": {"events": [C_REVOKED, R2]}},
+        ):
+            with self.subTest(lies=lies):
+                self.assertIn(EVENTS, violations(lies, BackupThatOutlivedAWipe))
