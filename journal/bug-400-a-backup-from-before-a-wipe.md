@@ -28,7 +28,7 @@ An independent check, which did not write the change, found it as strict as the 
 
 - The first test failed on the old judge. With the change, all 78 tests of the checker passed.
 - The judge refused eight more doctored stories: a wipe or a new disk after the restore, a backup from before the notice, a backup overwritten after the wipe, damage to the index instead of the log, and a stream without the revocation or without either roster. It accepted two honest ones.
-- The kept record of the run that showed the bug was judged again, with 0 violations. No new run was recorded.
+- The kept record of the run that showed the bug was judged again with the same `--skew 0.01`: 0 violations. Only one count changed, the events judged, from 37,561 to 37,524. No new run was recorded.
 
 ## What it cost
 

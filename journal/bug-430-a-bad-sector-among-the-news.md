@@ -13,8 +13,11 @@ Every further meeting was cut with an error that named the file. Answers went on
 
 ## Fix
 
-A failed read there now only means that the list is made anew. That costs one listing. The check proposed this line, but has not attacked it, and its case with daemons was not run again.
+A failed read there now only means that the list is made anew. That costs one listing. The check that found the bug proposed this line.
 
 ## Test
 
 `nor_does_keeping_the_list_of_dead_keys` in `thieves/carried/inquiries.rs` failed before, and has lost its mark. Its control restarts the device.
+
+An independent check read the change and found no fault: after an error the old list is never used, and an error in making the new one is still reported.
+It ran the case with two daemons once, on a debug build with the fix. All three meetings beside the bad sector were complete, and the late revocation crossed. It tried no new attack.
