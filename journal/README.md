@@ -221,7 +221,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [110](bug-110-one-fault-of-the-spare.md) | One fault of the spare brought revoked keys back | fixed |
 | [111](bug-111-one-word-for-two-things.md) | Declaring a moved folder current brought revoked keys back | fixed |
 | [112](bug-112-charged-to-the-thief.md) | A thief had a carrier's revocation charged to a share that it had used up | fixed |
-| [113](bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up (open) | fixed |
+| [113](bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up | fixed |
 | [114](bug-114-an-idle-daemon-scrubs-late.md) | An idle daemon read nothing in its first hour | fixed |
 | [115](bug-115-a-provision-loses-a-revocation.md) | `provision` lost the revocation of a device's old key | fixed |
 | [116](bug-116-the-wrong-earlier-keys.md) | `revoke` missed an earlier key, or ended an admin's | fixed |
@@ -327,9 +327,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed |
 | [295](bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
 | [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
-| [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full (open) | **open**: not traced |
-| [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for (open) | **open**: not traced |
-| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed (open) | **open**: not tried |
+| [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | **open**: not traced |
+| [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | **open**: not traced |
+| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | **open**: not tried |
 | [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
 | [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
 | [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
@@ -360,7 +360,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction drops the records that wait for a declined enrollment | **open**: not tried |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
-| [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare is not written again for bare keys alone (open) | **open**: not tried |
+| [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare is not written again for bare keys alone | **open**: not tried |
 | [382](bug-382-held-enrollments-took-room-again.md) | Enrollments that were held took room to be barred again | fixed |
 | [390](bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
 | [391](bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |

@@ -1,4 +1,4 @@
-# Bug 400: the judge said that events were skipped, after a backup from before a wipe was put back (fixed)
+# Bug 400: the judge said that events were skipped, after a backup from before a wipe was put back
 
 **Found by:** the independent check of the frozen promises, at `ba525c28`.
 
