@@ -360,7 +360,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction drops the records that wait for a declined enrollment | **open**: not tried |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
-| [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare is not written again for bare keys alone | **open**: not tried |
+| [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare is not written again for bare keys alone | fixed |
 | [382](bug-382-held-enrollments-took-room-again.md) | Enrollments that were held took room to be barred again | fixed |
 | [390](bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
 | [391](bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |

@@ -28,4 +28,4 @@ Two `stat` calls for each creation or sync there.
 ## The independent check
 
 A daemon declined 600 revocations in six calls, and was killed. Between the calls its folder was removed, moved away, or replaced by an empty or an older one, or the spare's files were cut short, zeroed or removed in turn. None of 24 keys that were asked got a yes.
-With nothing but bare keys in the spare, the removal goes unnoticed: [bug 381](bug-381-bare-keys-alone-are-not-written-again.md).
+With nothing but bare keys in the spare, the removal went unnoticed: [bug 381](bug-381-bare-keys-alone-are-not-written-again.md).

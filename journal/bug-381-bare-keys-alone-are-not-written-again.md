@@ -1,4 +1,4 @@
-# Bug 381: a removed spare is not written again for bare keys alone (open)
+# Bug 381: a removed spare was not written again for bare keys alone
 
 **Found by:** an independent check of the fixes of bugs 300 and 301.
 
@@ -8,13 +8,17 @@ A daemon declined 600 revocations, and later stored those that had slots. The ot
 
 ## Cause
 
-Bare keys and a mark that are durable give maintenance no work, so nothing looks at the files until the next commit or the hourly check. It was so before those fixes too.
+Bare keys and a mark that are durable gave maintenance no work, so nothing looked at the files until the next commit or the hourly check. It was so before those fixes too.
 
 ## Fix
 
-None was tried. The timer of ten seconds also tells an app that the device waits for its disk, and each turn looks up every bare key. A thief's bare key may stay for good, so this needs a timer of its own that only looks for the files.
-A restart before any such look is [bug 69](bug-69-what-was-ever-held.md).
+While the spare holds bare keys or a mark, maintenance is due every ten seconds, and `next_check_in` says so. That is a timer of its own, so the device does not claim to wait for its disk.
+A restart within those seconds is [bug 69](bug-69-what-was-ever-held.md).
 
 ## Test
 
-`removed_files_are_made_again_for_bare_keys_alone` in `thieves/spare_overflow.rs` is expected to fail, and has a control.
+`removed_files_are_made_again_for_bare_keys_alone` in `thieves/spare_overflow.rs` was an expected failure, and passes unchanged. `bare_keys_alone_wake_an_app_…` checks the timer, and that it ends.
+
+## What it cost
+
+Such a device wakes every ten seconds, and looks up each bare key, as it already does after each commit. A thief's bare key keeps that up until its revocation is stored.

@@ -356,7 +356,20 @@ fn control_bare_keys_outlast_a_quiet_minute_and_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 381.
 fn removed_files_are_made_again_for_bare_keys_alone() {
     assert_no_yes_after_a_restart(true);
+}
+
+/// An app sleeps for as long as it is told, and must not show that the disk is failing.
+#[test]
+fn bare_keys_alone_wake_an_app_but_do_not_wait_for_the_disk() {
+    let scene = Tablet::new();
+    let (_, enrollments, junk) = scene.junk();
+    let tablet = decline_and_restart(&scene, &enrollments[..10], &junk[..10]);
+    maintain(&tablet);
+    assert!(!tablet.is_waiting_for_disk() && !tablet.needs_maintenance());
+    assert_eq!(tablet.next_check_in(), Duration::from_secs(10));
+    give(&tablet, &junk[..10]);
+    maintain(&tablet);
+    assert!(tablet.next_check_in() > Duration::from_secs(60), "it goes on waking for nothing");
 }

@@ -51,6 +51,8 @@ pub(super) struct Spare {
     has_passed_over: AtomicBool,
     /// The uptime, in seconds, from which maintenance is due.
     due_at: AtomicU64,
+    /// The same while bare keys or a mark are all that it holds. Those wait for no disk, but their files can be removed.
+    look_at: AtomicU64,
     /// Where the log ended when the spare was last held against it. `NEVER` if nothing waits for facts.
     reviewed_up_to: AtomicU64,
     cap: usize,
@@ -68,6 +70,7 @@ impl Spare {
             has_failed: false.into(),
             has_passed_over: false.into(),
             due_at: 0.into(),
+            look_at: NEVER.into(),
             reviewed_up_to: NEVER.into(),
             cap,
         }
@@ -328,10 +331,17 @@ impl Ledger {
         self.spare.due_at.load(Ordering::Relaxed) != NEVER
     }
 
+    /// The uptime at which maintenance next looks whether the spare's files are still there.
+    pub(crate) fn spare_check_at(&self) -> Option<Duration> {
+        Some(self.spare.look_at.load(Ordering::Relaxed)).filter(|at| *at != NEVER).map(Duration::from_secs)
+    }
+
     pub fn spare_needs_maintenance(&self) -> bool {
         let reviewed_up_to = self.spare.reviewed_up_to.load(Ordering::Relaxed);
+        let now = self.options.clock.uptime();
         self.store().view().is_ok_and(|view| {
-            self.options.clock.uptime().as_secs() >= self.spare.due_at.load(Ordering::Relaxed)
+            now.as_secs() >= self.spare.due_at.load(Ordering::Relaxed)
+                || self.spare_check_at().is_some_and(|at| now >= at)
                 || (reviewed_up_to != NEVER && reviewed_up_to != view.end())
         })
     }
@@ -351,6 +361,7 @@ impl Ledger {
         let waits_for_facts = self.spare.entries.lock().waits_for_facts();
         let end = self.store().view().ok().filter(|_| waits_for_facts).map_or(NEVER, |view| view.end());
         self.spare.reviewed_up_to.store(end, Ordering::Relaxed);
+        self.spare.look_at.store(NEVER, Ordering::Relaxed);
         if !waits_for_facts && !self.spare.entries.lock().has_work() {
             return false;
         }
@@ -369,6 +380,9 @@ impl Ledger {
         self.make_room_to_bar(0);
         if self.spare.entries.lock().has_work() || stored.is_err() {
             self.spare.due_at.fetch_min(retry_at, Ordering::Relaxed);
+        }
+        if self.spare.entries.lock().waits_for_facts() {
+            self.spare.look_at.fetch_min(retry_at, Ordering::Relaxed);
         }
         if let Err(error) = &stored {
             tracing::debug!(%error, "could not yet store the revocations in the spare room");
