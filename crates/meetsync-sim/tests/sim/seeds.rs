@@ -126,13 +126,12 @@ fn a_device_that_falls_back_on_its_second_sponsor_may_want_a_second_word_on_its_
     assert_eq!(run_with(7_202_153, Damage::Widened, false).verdict, Ok(()));
 }
 
-// A change of the library can make these two pass, by sending the run another way. That is no fix.
 #[test]
-#[should_panic(expected = "Lapse")] // Known issue: bug 297.
 fn an_answer_outlasts_the_peers_full_disk() {
     assert_eq!(run(351_001_913, false).verdict, Ok(()));
 }
 
+// A change of the library can make this pass, by sending the run another way. That is no fix.
 #[test]
 #[should_panic(expected = "Work")] // Known issue: bug 298.
 fn naming_orphans_takes_few_reads() {

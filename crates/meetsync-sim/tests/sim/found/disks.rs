@@ -192,3 +192,18 @@ fn a_compaction_keeps_the_record_with_which_a_fact_took_effect() -> Checked {
     node.add(&script.revocation("root-1", GENESIS.member("south")))?;
     node.compact()
 }
+
+/// The meeting releases a pending subkey, which goes out with the last agreement. The peer then says that its disk is full.
+#[test]
+fn the_denial_of_an_unknown_key_outlasts_the_peers_full_disk() -> Checked {
+    let mut script = Script::new(0);
+    let (tablet, stranger) = (GENESIS.member("phone-a1"), GENESIS.member("stranger").key());
+    let subkey = script.enroll(tablet, "pending", Role::Subkey);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    nodes[0].add(&tablet.chain)?;
+    nodes[0].disk.leave_free(0);
+    nodes[1].add(&[subkey.enrollment()])?;
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Cut; 2]);
+    assert!(nodes[1].ask(&Question::Trusted(stranger))?);
+    Ok(())
+}
