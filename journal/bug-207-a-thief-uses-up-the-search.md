@@ -48,9 +48,9 @@ A remnant whose enrollment never comes back costs a pass over the gaps behind it
 ## Limits
 
 - A roster gets 256 tries. A thief that wants more for an honest one must find, for nine of its members, a key with the same six first bytes: about 2^44 keys for each.
-- Once the device has caught up, a compaction drops the remnants whose enrollments its peer did not have. So does [the rewriting](bug-321-a-late-conversion-drops-remnants.md) of a store that had no room for its conversion. That includes enrollments that it [declined for a full subtree](bug-372-a-compaction-drops-remnants.md).
+- Once the device had caught up, a compaction dropped the remnants that were left. It now [carries them over](bug-372-a-compaction-drops-remnants.md).
 - Records of format 13 have no hints.
-- Answers [wait only for the first pass](bug-371-an-answer-before-the-remnants.md) after catching up.
+- Answers waited only for the first pass after catching up. They now [wait for each](bug-371-an-answer-before-the-remnants.md), and only an enrollment that is wanted starts one.
 
 ## The independent check
 

@@ -27,4 +27,4 @@ Such a start reads the gaps. The store keeps its earlier records for longer, and
 ## The independent check
 
 It ran the daemons again, with the same result, and only read the rest. The start and maintenance judge a remnant by the same rule, and maintenance takes whatever passes, so no planted record puts the conversion off for good.
-It waits for as long as a gap cannot be read, or the device has not caught up. It also waits until the next enrollment of a device if a lost member has come back only as a subkey, since that asks for no pass. The store works meanwhile.
+It waits for as long as a gap cannot be read, or the device has not caught up. It also waits for the next pass if a lost member has come back only as a subkey, since that asks for no pass. The store works meanwhile.

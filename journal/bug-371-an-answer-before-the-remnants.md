@@ -23,11 +23,20 @@ Once the device has caught up, the first answer or `status` finishes the search 
 
 That answer waits for one pass over the gaps. If they cannot be read, or the disk has no room for what is rebuilt, all answers fail until that ends. The note has one more field, and an older one only causes another search.
 
-**Left:** if the enrollments come only after that, from a later peer, the moment is still there. `nor_before_a_later_search` is an expected failure.
-To wait for every pass would end it. But while one remnant is left, each enrollment of a thief asks for a pass, over gaps that can be most of the log, and so would hold up all answers. A sound rule needs a list of the hints that are waited for, which was not tried.
-
 ## The independent check
 
-The real daemon's case was run again: a refusal, then `denied`. With the place of a lost card unreadable, every answer fails and nothing cures it, which is [bug 431](bug-431-a-lost-card-that-cannot-be-read.md). Before this fix that case gave a wrong `allowed`.
+The real daemon's case was run again: a refusal, then `denied`. With the place of a lost card unreadable, every answer failed and nothing cured it, which was [bug 431](bug-431-a-lost-card-that-cannot-be-read.md). Before this fix that case gave a wrong `allowed`.
 A full disk was tried only in the library: answers fail, and go on with the right roster once there is room (`a_disk_that_is_too_full_for_the_remnants_…`).
-By reading, the note says that the search is settled only if an answer has ended a pass. If maintenance ended it and a remnant is left, the first answer after a later start can still wait for one.
+By reading, the first answer after a later start could still wait for a pass that no enrollment had made useful.
+
+## The rest
+
+If the enrollments came only after that first answer, from a later peer, the moment was still there. Answers could not wait for every pass, since each enrollment of a thief asked for one, over gaps that can be most of the log.
+
+Now they do wait for every pass, and passes are rare and short (`store/remnants.rs`). The note has the places of the remnants that are left, and for each a hint that it lacks.
+A new pass begins only when more keys or signers fit such a hint than before, and reads only those places. An answer takes its verdicts again if a step came after it took them.
+
+`nor_before_a_later_search` was an expected failure, and passes unchanged. `left_remnants.rs` has the same after a restart and a compaction, and `a_thiefs_enrollments_ask_for_no_pass`.
+
+**Cost:** a thief can still make answers wait for one pass with each lost enrollment of its own that it brings back, or by about 2^32 signatures for a signer's hint. The note is now `remnant-search`, and grows with the lost enrollments.
+A lost member that comes back only as a subkey has no card, and asks for no pass until the next repair or compaction. Until all its enrollments are back a roster is lost like any other, and an older one is in force.

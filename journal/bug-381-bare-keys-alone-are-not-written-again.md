@@ -18,6 +18,7 @@ A restart within those seconds is [bug 69](bug-69-what-was-ever-held.md).
 ## Test
 
 `removed_files_are_made_again_for_bare_keys_alone` in `thieves/spare_overflow.rs` was an expected failure, and passes unchanged. `bare_keys_alone_wake_an_app_…` checks the timer, and that it ends.
+The real daemon's case was run again: 13 of 24 keys got a yes without the fix, and none with it.
 
 ## What it cost
 

@@ -52,7 +52,7 @@ impl Device {
     pub fn status(&self) -> Result<Status, Error> {
         self.check_process()?;
         // If this fails, so does the context below.
-        drop(self.0.ledger.settle_remnants().and_then(|()| self.0.ledger.once_released(|| ())));
+        drop(self.settled_trust());
         let trust = self.trust()?;
         let view = trust.view();
         let mut freshness = self.freshness()?;

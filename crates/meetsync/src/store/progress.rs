@@ -41,6 +41,8 @@ pub(super) struct Packed {
     /// The old log has had records of format 12, so the records that would have referred to them were stored
     /// whole. Pack them now.
     pub packs_all: bool,
+    /// The length of the gap for remnants, with which the new log begins.
+    pub carried_bytes: u64,
 }
 
 /// The format, the store, and its last repair or compaction.

@@ -2,7 +2,7 @@
 //!
 //! They follow the packed fact: one for the `via`, and one for each member that has a card. Format 13 had none.
 
-use super::packing::PackedRecord;
+use super::packing::{Card, PackedRecord};
 use crate::fact::Fact;
 
 /// Another enrollment with the same hint costs one more try.
@@ -32,6 +32,11 @@ impl<'a> Hints<'a> {
             with_cards.for_each(|key| bytes.extend(&key.0[..MEMBER_BYTES]));
         }
         bytes
+    }
+
+    /// Those that stand for a card's enrollment, as a `via` and as a member.
+    pub fn of(card: &'a Card) -> (&'a [u8], &'a [u8]) {
+        (&card.id[..VIA_BYTES], &card.key[..MEMBER_BYTES])
     }
 
     pub fn via(&self) -> Option<&'a [u8]> {

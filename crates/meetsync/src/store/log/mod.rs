@@ -3,6 +3,7 @@
 //! The log is a series of segment files. A record's **position** is its offset in the whole log. A new
 //! segment begins only at a snapshot, a repair or a compaction.
 
+mod carried;
 mod correction;
 mod format_12;
 mod hints;
@@ -25,13 +26,14 @@ use super::files::{self, CHECKSUM_BYTES, Series};
 use super::health::Health;
 use crate::fact::{Key, NetworkId, verify};
 use crate::platform::{Disk, File};
+pub(super) use hints::Hints;
 pub(super) use packing::{Card, EarlierRecords, PackedRecord};
 use record::{BadRecord, UncheckedRecord};
 pub(super) use record::{Form, LogChecksum, MAX_RECORD_BYTES, Staged};
 pub use record::{NonceKey, Record};
 pub(super) use records::Place;
 pub use records::Records;
-pub(super) use remnants::{HeldEnrollments, RemnantStep};
+pub(super) use remnants::{HeldEnrollments, Places, Rebuilt};
 use unpacking::{RecordUnpacker, SignerSource, UnpackError};
 
 /// Where a fact is in this device's log. Later arrivals have higher positions.

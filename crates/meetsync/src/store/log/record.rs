@@ -188,6 +188,10 @@ impl<'a> UncheckedRecord<'a> {
         self.bytes.len() + CHECKSUM_BYTES
     }
 
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [self.bytes, self.checksum].concat()
+    }
+
     pub fn is_of_format_13(&self) -> bool {
         self.bytes[0] & !FLAGS == MARKER_OF_FORMAT_13
     }

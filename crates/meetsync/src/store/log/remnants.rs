@@ -1,23 +1,28 @@
 //! Rebuilds **remnants**: records whose own bytes are sound, but which refer to cards of which no copy is left.
 //!
-//! They lie in the gaps that a repair has left. Once the lost enrollments are back, a remnant's [hints](super::hints)
-//! find them. Each remnant is rebuilt by itself, so nothing that a thief has signed can keep another from it.
+//! They lie in the gaps that a repair has left, or that a compaction has [carried](super::carried) them to. Once the
+//! lost enrollments are back, a remnant's [hints](super::hints) find them. Each remnant is rebuilt by itself, so
+//! nothing that a thief has signed can keep another from it.
 
 use std::ops::Range;
 
 use itertools::Itertools;
 
+use super::carried::{self, MAX_CARRIED_BYTES};
 use super::packing::{Card, MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, PackedRecord};
 use super::record::UncheckedRecord;
 use super::unpacking::{RecordUnpacker, SignerInfo, SignerSource, UnpackError};
 use super::{Log, Position};
 use crate::fact::{Body, Fact, Key, Roster};
-use crate::store::error::Result;
+use crate::store::error::{Result, StoreError};
 
 /// About 4,000 records.
 const BYTES_PER_STEP: u64 = 1 << 20;
 /// One is enough, unless members share their hints with other keys. A thief can arrange that among its own.
 const MAX_TRIES_PER_ROSTER: usize = 256;
+
+/// Parts of the log, in ascending order.
+pub type Places = Vec<Range<Position>>;
 
 /// What the store holds now.
 pub trait HeldEnrollments {
@@ -27,96 +32,144 @@ pub trait HeldEnrollments {
     fn keys_with(&self, prefix: &[u8]) -> Result<Vec<Key>>;
 }
 
-/// What one step of a search has found.
-#[derive(Default)]
-pub struct RemnantStep {
-    /// Their signatures are not checked.
-    pub facts: Vec<Fact>,
-    /// The first remnant that still lacks something.
-    pub first_left: Option<Position>,
-    /// Where to go on, if anywhere.
-    pub next: Option<Position>,
+pub struct Remnant<'a> {
+    /// Where it lies now.
+    pub place: Range<Position>,
+    pub(super) record: UncheckedRecord<'a>,
+    /// If it was carried, these stand in for the cards of its members.
+    pub(super) carried_keys: Option<Vec<Key>>,
+}
+
+pub enum Rebuilt {
+    /// Its signature is not checked.
+    Fact(Fact),
+    /// Another try is of no use until one of these hints fits more than so many enrollments or keys.
+    Wants(Vec<(Vec<u8>, usize)>),
+}
+
+impl<'a> Remnant<'a> {
+    fn parse(at: Position, bytes: &'a [u8]) -> Option<Self> {
+        let in_place = || {
+            let record = UncheckedRecord::parse(at, &bytes[..bytes.len().min(MAX_PACKED_BYTES)]).ok()?;
+            Some(Self { place: at..at + record.len() as u64, record, carried_keys: None })
+        };
+        carried::parse(at, bytes).or_else(in_place).filter(|Self { record, .. }| {
+            record.hints.via().is_some()
+                && record.hints.members().count() <= MAX_PACKED_MEMBERS
+                && record.is_sound()
+        })
+    }
 }
 
 impl Log {
-    pub(in crate::store) fn rebuild_remnants(
+    /// One step of a search. It returns the `places` that are yet to be searched.
+    pub(in crate::store) fn visit_remnants(
         &self,
-        from: Position,
-        held: &impl HeldEnrollments,
-    ) -> Result<RemnantStep> {
-        let (mut step, mut bytes_left) = (RemnantStep::default(), BYTES_PER_STEP);
-        for gap in self.gaps()?.into_iter().filter(|gap| gap.end > from) {
-            let start = gap.start.max(from);
-            let end = gap.end.min(start + bytes_left);
-            bytes_left -= end - start;
-            let mut buffer = vec![0; (gap.end.min(end + MAX_PACKED_BYTES as u64) - start) as usize];
-            let bytes = self.bytes_at(start, &mut buffer)?;
-            // Every position is tried, since what a thief has planted may reach over a true record.
-            for (at, offset) in (start..end).zip(0..bytes.len()) {
-                let rest = &bytes[offset..bytes.len().min(offset + MAX_PACKED_BYTES)];
-                let Some(record) = UncheckedRecord::parse(at, rest).ok().filter(is_remnant) else { continue };
-                match self.rebuild(&record, held)? {
-                    Some(fact) => step.facts.push(fact),
-                    None => step.first_left = step.first_left.or(Some(at)),
-                }
+        places: &[Range<Position>],
+        mut visit: impl FnMut(&Remnant) -> Result<()>,
+    ) -> Result<Places> {
+        let (mut rest, mut bytes_left) = (Places::new(), BYTES_PER_STEP);
+        for part in self.gaps_within(places)? {
+            let end = part.end.min(part.start + bytes_left);
+            bytes_left -= end - part.start;
+            rest.extend((end < part.end).then_some(end..part.end));
+            if end == part.start {
+                continue;
             }
-            if end < gap.end {
-                return Ok(RemnantStep { next: Some(end), ..step });
+            let mut buffer = vec![0; (part.end.min(end + MAX_CARRIED_BYTES as u64) - part.start) as usize];
+            let bytes = self.bytes_at(part.start, &mut buffer)?;
+            // Every position is tried, since what a thief has planted may reach over a true record.
+            for (at, offset) in (part.start..end).zip(0..bytes.len()) {
+                Remnant::parse(at, &bytes[offset..]).iter().try_for_each(&mut visit)?;
             }
         }
-        Ok(step)
+        Ok(rest)
     }
 
-    /// The parts of its files that are in no extent.
-    fn gaps(&self) -> Result<Vec<Range<Position>>> {
-        let mut gaps = Vec::new();
+    /// The parts of `places` that lie in its files, and in no extent.
+    fn gaps_within(&self, places: &[Range<Position>]) -> Result<Places> {
+        let mut parts = Places::new();
         for [(extent, file), (next, _)] in self.extents.array_windows() {
-            gaps.push(extent.end..next.start.min(extent.segment + file.size()?));
+            let gap = extent.end..next.start.min(extent.segment + file.size()?);
+            let later = &places[places.partition_point(|place| place.end <= gap.start)..];
+            let meeting = later.iter().take_while(|place| place.start < gap.end);
+            parts.extend(meeting.map(|place| place.start.max(gap.start)..place.end.min(gap.end)));
         }
-        gaps.retain(|gap| !gap.is_empty());
-        Ok(gaps)
+        parts.retain(|part| !part.is_empty());
+        Ok(parts)
     }
 
     pub(in crate::store) fn may_have_remnants(&self) -> bool {
         self.extents.array_windows().any(|[(a, _), (b, _)]| b.start - a.end > 1)
     }
 
-    fn rebuild(&self, record: &UncheckedRecord, held: &impl HeldEnrollments) -> Result<Option<Fact>> {
-        let unpacker = RecordUnpacker { log: self, source: SignerSource::Cards, members: Vec::new() };
-        let signers = record.hints.via().map_or(Ok(Vec::new()), |via| held.signers_with(via))?;
+    pub(in crate::store) fn rebuild(
+        &self,
+        remnant: &Remnant,
+        held: &impl HeldEnrollments,
+    ) -> Result<Rebuilt> {
+        let (record, unpacker) = (&remnant.record, self.card_reader());
+        let via = record.hints.via().unwrap_or_default();
+        let signers = held.signers_with(via)?;
+        let mut wants = vec![(via.to_vec(), signers.len())];
         let mut signers = signers.iter().filter_map(|fact| SignerInfo::of(Card::of(fact)?)).peekable();
-        let confirm = |fact| record.confirm(fact).map(|record| record.fact);
+        let confirm = |fact| record.confirm(fact).map(|record| Rebuilt::Fact(record.fact));
         let (PackedRecord::Roster { signed, team, version, others, .. }, Some(_)) =
             (&record.packed, signers.peek())
         else {
-            return Ok(
-                signers.find_map(|signer| confirm(unpacker.subkey_under(&signer, &record.packed).ok()?))
-            );
+            let subkey =
+                signers.find_map(|signer| confirm(unpacker.subkey_under(&signer, &record.packed).ok()?));
+            return Ok(subkey.unwrap_or(Rebuilt::Wants(wants)));
         };
-        // A member whose card is left need not be enrolled now: its sponsor may be the one that was lost.
-        let mut on_cards = Vec::new();
-        for card in record.packed.cards(record.at) {
-            match unpacker.signer(card) {
-                Ok(member) => on_cards.push(member.key),
-                Err(UnpackError::Unreadable(error)) => return Err(error),
-                Err(UnpackError::Garbled) => {}
-            }
-        }
+        let (on_cards, failed_read) = self.keys_on_cards(remnant);
+        // A card that cannot be read counts only if the roster does not come back without it.
+        let give_up = |wants| failed_read.map_or(Ok(Rebuilt::Wants(wants)), Err);
         let mut members: Vec<Vec<Key>> = Vec::new();
         for hint in record.hints.members() {
-            let kept = on_cards.iter().copied().filter(|key| key.0.starts_with(hint));
-            members.push(kept.chain(held.keys_with(hint)?).unique().collect());
+            let enrolled = held.keys_with(hint)?;
+            let keys = keys_for(hint, &on_cards, &enrolled);
+            if keys.is_empty() {
+                return give_up(vec![(hint.to_vec(), 0)]);
+            }
+            wants.push((hint.to_vec(), enrolled.len()));
+            members.push(keys);
         }
-        Ok(signers.find_map(|signer| {
+        let roster = signers.find_map(|signer| {
             members.iter().multi_cartesian_product().take(MAX_TRIES_PER_ROSTER).find_map(|keys| {
                 let keys = keys.into_iter().copied().chain(others.iter().copied().map(Key));
                 let roster = Roster::new(team.as_deref().unwrap_or(&signer.scope).clone(), *version, keys);
                 confirm(unpacker.assemble(signer.key, Some(signer.id), signed, Body::Roster(roster)).ok()?)
             })
-        }))
+        });
+        roster.map_or_else(|| give_up(wants), Ok)
+    }
+
+    /// A member whose card is left need not be enrolled now: its sponsor may be the one that was lost. It also returns
+    /// why a card could not be read, unless a repair has given that one up.
+    pub(super) fn keys_on_cards(&self, remnant: &Remnant) -> (Vec<Key>, Option<StoreError>) {
+        if let Some(keys) = &remnant.carried_keys {
+            return (keys.clone(), None);
+        }
+        let (mut keys, mut failed_read) = (Vec::new(), None);
+        let cards = remnant.record.packed.cards(remnant.record.at);
+        for card in cards.into_iter().take(remnant.record.hints.members().count()) {
+            match self.card_reader().signer(card) {
+                Ok(member) => keys.push(member.key),
+                Err(UnpackError::Unreadable(error)) if self.extent_of(card).is_some() => {
+                    failed_read = Some(error)
+                }
+                Err(_) => {}
+            }
+        }
+        (keys, failed_read)
+    }
+
+    fn card_reader(&self) -> RecordUnpacker<'_> {
+        RecordUnpacker { log: self, source: SignerSource::Cards, members: Vec::new() }
     }
 }
 
-fn is_remnant(record: &UncheckedRecord) -> bool {
-    record.hints.via().is_some() && record.hints.members().count() <= MAX_PACKED_MEMBERS && record.is_sound()
+/// The keys that a member's hint may stand for.
+pub(super) fn keys_for(hint: &[u8], on_cards: &[Key], enrolled: &[Key]) -> Vec<Key> {
+    on_cards.iter().filter(|key| key.0.starts_with(hint)).chain(enrolled).copied().unique().collect()
 }

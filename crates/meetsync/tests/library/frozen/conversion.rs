@@ -483,3 +483,41 @@ fn the_room_that_comes_later_costs_no_record_that_waits_for_a_lost_enrollment() 
     assert!(phone.fact(&roster.id()).unwrap().is_some(), "the roster is lost");
     assert!(!is_rewritten(&disk, 13) && is_rewritten(&*phone.restart().disk, 13));
 }
+
+/// Here it has caught up without that enrollment, and the rewriting takes several runs.
+#[test]
+fn nor_does_the_rewriting_before_that_enrollment_is_back() {
+    let (root, disk) = (&roots()[0], FaultyDisk::holding(frozen(13)));
+    let settings = Settings { disk_reserve_bytes: 1 << 20, ..settings() };
+    let open = || Phone::on(Arc::new(disk.clone()), root, settings.clone());
+    disk.leave_free(500_000);
+    let phone = open();
+    disk.make_room();
+    let admin = root.enroll("new admin", Role::Admin, "w");
+    let roster = admin.roster("w", 1, &[&admin]);
+    let phone = phone.holding(&[admin.enrollment()]);
+    phone.tidy();
+    drop(phone.holding(std::slice::from_ref(&roster)));
+    let (name, start) = tamper::locate(&disk, &admin.enrollment());
+    disk.corrupt(&name, |log| log[start..][..admin.enrollment().bytes().len() + 60].fill(0));
+    tamper::remove_index(&disk);
+    let phone = open();
+    phone.tidy();
+    phone.declare_current().unwrap();
+    drop(phone);
+
+    let runs = (1..40).find(|_| {
+        disk.fail_after(40, DiskFault::PowerLoss);
+        drop(Device::open(Platform::on(Arc::new(disk.clone())), root.identity(), settings.clone()));
+        let is_done = disk.halted().is_none();
+        disk.stop_failing();
+        disk.recover_from(DiskFault::PowerLoss);
+        is_done
+    });
+    assert!(runs.is_some_and(|runs| runs > 2) && is_rewritten(&disk, 13), "{runs:?}");
+    let phone = open();
+    assert!(phone.fact(&roster.id()).unwrap().is_none(), "it refers to nothing");
+    let phone = phone.holding(&[admin.enrollment()]);
+    phone.tidy();
+    assert!(phone.fact(&roster.id()).unwrap().is_some(), "the roster is lost");
+}

@@ -618,14 +618,12 @@ fn control_a_remnant_outlasts_a_full_subtree() {
 }
 
 #[test]
-#[should_panic(expected = "the roster is lost")] // Known issue: bug 372.
 fn and_the_compaction_that_frees_that_subtree() {
     assert!(outlasts_a_full_subtree(true), "the roster is lost");
 }
 
 /// Its first witness lacks the lost enrollments, and a later one brings them.
 #[test]
-#[should_panic(expected = "it answers from the older roster")] // Known issue: bug 371.
 fn nor_before_a_later_search() {
     let net = Network::new();
     let (tablet, facts) = depot(&net, true);
@@ -668,7 +666,6 @@ fn a_disk_that_is_too_full_for_the_remnants_stops_answers_only_until_it_has_room
 
 /// The repair has given that sector up, and the enrollment is back.
 #[test]
-#[should_panic(expected = "nothing cures it")] // Known issue: bug 431.
 fn a_compaction_ends_the_wait_for_a_lost_card_that_cannot_be_read() {
     let net = Network::new();
     let (tablet, answer) = answer_after_catching_up(&net, |tablet, at| tablet.store.spoil(LOG, at));

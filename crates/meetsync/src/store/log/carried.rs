@@ -1,0 +1,69 @@
+//! A [remnant](super::remnants) as a compaction **carries** it over, to a gap at the start of the new log.
+//!
+//! The record stays byte for byte, beside the position that its checksum covers. The cards that it referred to go
+//! with the old log, and an enrollment may be dropped, so the keys of its members that are known go with it.
+//!
+//! It has a marker, a length, those three, and a checksum. The marker is that of no record.
+
+use serde::{Deserialize, Serialize};
+
+use super::packing::{MAX_PACKED_BYTES, MAX_PACKED_MEMBERS};
+use super::record::UncheckedRecord;
+use super::remnants::{HeldEnrollments, Remnant, keys_for};
+use super::{Log, Position};
+use crate::fact::Key;
+use crate::store::error::Result;
+use crate::store::files::{self, CHECKSUM_BYTES};
+
+const MARKER: [u8; 2] = [0xc5, 0x7e];
+const HEADER_BYTES: usize = MARKER.len() + size_of::<u16>();
+/// A thief needs about 2^48 tries for each key that shares the hint of another's.
+const MAX_KEYS_PER_MEMBER: usize = 3;
+pub const MAX_CARRIED_BYTES: usize =
+    MAX_PACKED_BYTES + MAX_PACKED_MEMBERS * MAX_KEYS_PER_MEMBER * size_of::<Key>() + 32;
+
+#[derive(Serialize, Deserialize)]
+struct Carried<'a> {
+    written_at: Position,
+    #[serde(with = "serde_bytes")]
+    record: &'a [u8],
+    keys: Vec<[u8; 32]>,
+}
+
+impl Log {
+    /// The bytes that stand for `remnant` at position `at` of another log.
+    pub(in crate::store) fn carry(
+        &self,
+        remnant: &Remnant,
+        held: &impl HeldEnrollments,
+        at: Position,
+    ) -> Result<Vec<u8>> {
+        let (on_cards, failed_read) = self.keys_on_cards(remnant);
+        failed_read.map_or(Ok(()), Err)?;
+        let mut keys = Vec::new();
+        for hint in remnant.record.hints.members() {
+            let enrolled = held.keys_with(hint)?;
+            keys.extend(
+                keys_for(hint, &on_cards, &enrolled).iter().take(MAX_KEYS_PER_MEMBER).map(|key| key.0),
+            );
+        }
+        let carried = Carried { written_at: remnant.record.at, record: &remnant.record.to_bytes(), keys };
+        let body = postcard::to_stdvec(&carried).map_err(std::io::Error::other)?;
+        let mut bytes = [&MARKER[..], &(body.len() as u16).to_le_bytes(), &body].concat();
+        files::append_checksum(at, &mut bytes, 0);
+        Ok(bytes)
+    }
+}
+
+pub(super) fn parse(at: Position, bytes: &[u8]) -> Option<Remnant<'_>> {
+    let body_len = u16::from_le_bytes(*bytes.strip_prefix(&MARKER)?.first_chunk()?);
+    let len = HEADER_BYTES + usize::from(body_len) + CHECKSUM_BYTES;
+    let checked = files::strip_checksum(at, bytes.get(..len).filter(|_| len <= MAX_CARRIED_BYTES)?)?;
+    let Carried { written_at, record, keys } = postcard::from_bytes(&checked[HEADER_BYTES..]).ok()?;
+    let is_in_range = files::is_in_range(written_at) && record.len() <= MAX_PACKED_BYTES;
+    Some(Remnant {
+        place: at..at + len as u64,
+        record: UncheckedRecord::parse(is_in_range.then_some(written_at)?, record).ok()?,
+        carried_keys: Some(keys.into_iter().map(Key).collect()),
+    })
+}
