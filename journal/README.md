@@ -338,7 +338,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [310](bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
 | [311](bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
 | [312](bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
-| [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | **open**: not tried |
+| [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | partly fixed: not for a key that its peer does not know |
 | [320](bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
 | [321](bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
 | [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |

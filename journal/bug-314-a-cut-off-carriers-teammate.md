@@ -1,6 +1,8 @@
 # Bug 314: a cut-off carrier does not hand over the revocation of a teammate
 
-**Found by:** an independent check of the fix of bug 20. It is older than that fix, and **open**.
+**Found by:** an independent check of the fix of bug 20. It is older than that fix.
+
+**Partly fixed.** It is open for a key of which the peer holds no enrollment.
 
 ## How it showed
 
@@ -8,13 +10,33 @@ On real daemons, an admin revoked a lost tablet, told one other tablet, and was 
 
 ## Cause
 
-From a refused peer a device takes only the revocations of keys that it trusts, as promise 3 says. The lost key was cut off there. So this is [bug 13](bug-13-revocations-left-behind.md), with a carrier that gets no meeting. It ends when the carrier is rescued, or its facts are exported.
+From a refused peer a device took only the revocations of keys that it trusted. The lost key was cut off there. So this is [bug 13](bug-13-revocations-left-behind.md), with a carrier that gets no meeting.
 
-## Why it is open
+## Fix
 
-No fix was built, and it is not shown that none is possible. The refuser could also ask for the named keys of which it holds a dead enrollment.
-But it cannot tell the honest tablet from a key that the stolen admin has made. A thief could then put orphans on every device after its own revocation, with no accomplice, and those hold up complete meetings ([bug 145](bug-145-a-flood-of-names.md), [bug 146](bug-146-a-large-dead-subtree.md#what-it-cost)). That wants a bound of its own, and a change of promise 3.
+The refuser also asks for the named keys that are cut off (`meeting/last_words.rs`), and stores their revocations (`ingest/cut_off.rs`). No message has changed.
+It cannot tell the honest tablet from the thief, so the bound is the one that orphans have already: the enrollment that it holds has paid for one revocation, and a thief can add no enrollment after its fall.
+
+- Trusted keys are asked for first, and only 16 others in a turn while more may be named. So junk does not delay those.
+- Only what was asked for is verified, and a forged one ends the hearing.
+- If the disk declines them, one message's worth waits in the spare, unless orphans wait there already, and the carrier's report says to call again. Keeping all would let a revoked thief overflow the spare, whose mark stands for the whole network after a compaction.
 
 ## Test
 
-`a_cut_off_carrier_hands_over_the_revocation_of_a_teammate` in `thieves/wrong_yes/cut_off_behind.rs` is expected to fail. Its control passes.
+`a_cut_off_carrier_hands_over_the_revocation_of_a_teammate` in `thieves/wrong_yes/cut_off_behind.rs` was expected to fail, and is unchanged. `cut_off_keys.rs` beside it has a flood, a restart, a full disk and a lying peer.
+The case was staged again on real daemons, under the strict check. It gave a wrong yes before the fix, and none after.
+
+Three judges allowed no such revocation outside a full meeting. Each now allows one from a refused peer, if the taker holds an enrollment of its key: the simulator's `CutOffTaken` (if it was named and asked for on that link), the lab's `count_needless_revocations`, and `checker/judge/travel.py`. The last two have a test of both sides of that rule.
+
+## What it cost
+
+A revoked thief can now revoke the keys that it had enrolled, 8,192 in a call, on a device that holds their enrollments. Those then cross as orphans, after all else: once to each device that holds the enrollments, and within the rooms to others. Until they have, a short meeting is not complete ([bug 145](bug-145-a-flood-of-names.md), [bug 146](bug-146-a-large-dead-subtree.md#what-it-cost)).
+If it revokes its honest team, their rescue needs `--even-if-revoked`.
+No bound on a disk or a link has grown. The thief could do the same before its fall, and after it through any device that has not heard.
+A cap for each fallen key was not built: a thief's keys, or a region's honest ones, would push the teammate out again.
+
+## What is left
+
+The revocation of a key of which the peer holds no enrollment stays behind: one that it has not heard of yet, or has dropped in a compaction. That ends when the carrier is rescued, or its facts are exported. `…_a_key_that_its_peer_does_not_know` is expected to fail.
+Such a revocation is the same bytes as one of a key that the thief has just made up, and the thief can fill any room for those first. So some case is forced.
+But while the thief keeps still, the rooms for orphans could take it. That was not built: any revoked key could then fill those rooms on every device, with no stock and no accomplice, and another way on each. That is bug 145, which revoking the thief would no longer stop from spreading.

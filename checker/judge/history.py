@@ -103,6 +103,7 @@ class Run:
         self.on_damage = False
         self.is_sealed = False  # at its start, the store's seal named a mount in which it had had its second word
         self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
+        self.hearings = []  # from when until when a peer that it refused may have named revoked keys to it
         self.readiness = None
         self.may_wait = frozenset()  # the notices that may be pending at some time in it
 

@@ -153,7 +153,9 @@ def check_taken(history, findings, run, earlier, later, from_peers):
 
 def check_orphans(history, findings, run, earlier, later, orphans):
     """The revocation of a key with no live enrollment comes only in a full meeting, which the old release has no words for.
-    If no enrollment of its key is held, it needs room."""
+    If no enrollment of its key is held, it needs room. If one is, a refused peer may hand it over too."""
+    if any(start <= later.time and earlier.time <= end for start, end in run.hearings):
+        orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask]
     peers = (visit.peer for visit in run.contacts if visit.start <= later.time and earlier.time <= visit.end)
     may_swap = not run.is_old and any(not peer.is_old for peer in peers)
     # One that waited in the spare came in such a meeting too.

@@ -27,14 +27,17 @@ def work_out(history):
     for run in history.runs:
         for meeting in (call for call in run.all_calls if call.op == "meetings" and call.error != "unreachable"):
             for peer in history.far_ends(meeting):
-                if is_shut_out(history, run, peer, meeting) or is_shut_out(history, peer, run, meeting):
+                # The called side's outcome is not on record, and it may end later than the caller's, the more so if paused.
+                awake = awake_by(peer, peer.listed_after(meeting.end + history.skew))
+                end = max(meeting.end + history.skew + history.boots[0]["patience"], awake)
+                refuses, is_refused = is_shut_out(history, run, peer, meeting), is_shut_out(history, peer, run, meeting)
+                if refuses != is_refused and not (run.is_old or peer.is_old):
+                    (run if refuses else peer).hearings.append((meeting.start - history.skew, meeting.end if refuses else end))
+                if refuses or is_refused:
                     continue
                 # A report can only count against the device that gives it.
                 outcome = meeting.body and not was_refused_midway(history, run, peer, meeting) and meeting.body["outcome"]
                 add(history, run, meeting, peer, meeting.start, meeting.end, outcome or None)
-                # The called side's outcome is not on record, and it may end later than the caller's, the more so if paused.
-                awake = awake_by(peer, peer.listed_after(meeting.end + history.skew))
-                end = max(meeting.end + history.skew + history.boots[0]["patience"], awake)
                 add(history, peer, meeting, run, max(meeting.start - history.skew, peer.linked_at), end, None)
 
 

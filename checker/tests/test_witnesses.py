@@ -82,6 +82,10 @@ class Doctored(unittest.TestCase):
             self.assertIn(STALE, violations({**meeting, **claim, "after meeting no witness": TRUSTED}))
             self.assertIn(CATCH_UP, violations({**meeting, **claim, "status after meeting no witness": status(confirmed=False)}))
 
+    def test_a_refused_peer_may_bring_the_revocation_of_a_cut_off_key_but_not_of_an_unknown_one(self):
+        self.assertNotIn(TAKEN, violations({"a cut-off peer brings": page("ru")}))
+        self.assertIn(TAKEN, violations({"a cut-off peer brings": page("rv")}))
+
     def test_a_repair_explains_only_facts_that_were_held_and_lost_what_they_name(self):
         self.assertEqual(violations({}, Repair), {})
         self.assertIn(TAKEN, violations({"the enrollment is kept": ["et"]}, Repair))

@@ -27,6 +27,7 @@ class Witnesses(Script):
         roster("r1", "A", "t", 1, "D"), roster("r2", "A", "t", 2), roster("junk", "T", "j", 1), roster("more junk", "T", "j", 2),
         revocation("rc", "A", "C"), revocation("rt", "T", "T"), revocation("rt3", "T", "T"),
         revocation("ru", "T", "U"), notice("nu", "T", "ru"), revocation("rs", "T", "S"),
+        enrollment("ev", "T", "et", "V", "device"), revocation("rv", "T", "V"),
     ]
 
     def chapters(self):
@@ -93,9 +94,12 @@ class Witnesses(Script):
         self.follow("d")
 
     def cut_off_peers(self):
-        self.time += 20
+        for _ in range(3):  # so that no full meeting of a's can still be open
+            self.time += 20
+            self.follow("a")
         self.call("u", "meetings", REFUSED, "a cut-off peer calls", address="a")
         self.follow("u", "rt", label="a cut-off peer gets")
+        self.follow("a", label="a cut-off peer brings")
         self.runs["s"] = len(self.events)
         self.note("start", run=self.runs["s"], device=None)
         self.status("s", 3)

@@ -140,7 +140,7 @@ impl Observation<'_> {
 
     /// A device takes one revocation of a key that it trusted at some time in the meeting. In a full meeting it also
     /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree unless it held an
-    /// enrollment of that key. It takes no other.
+    /// enrollment of that key. From a peer that it refuses it takes one only if it held that. It takes no other.
     fn count_needless_revocations(&self, crossed: &FactSet, giver: &Side, taker: &Side) -> usize {
         let catalog = &self.script.catalog;
         let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
@@ -150,14 +150,20 @@ impl Observation<'_> {
         let (trusted, others): (Vec<_>, Vec<_>) =
             new.partition(|&key| self.roles_at_some_time(taker, key).next().is_some());
         let is_full_meeting = self.may_admit(giver, taker) && self.may_admit(taker, giver);
+        let knows = self.script.verdicts(&taker.after);
+        let is_member =
+            !knows.is_revoked(giver.key) && knows.roles(giver.key).any(|(fact, _)| knows.is_live(fact));
+        let may_refuse = !is_member && self.may_admit(giver, taker);
         let is_orphan =
             |&key: &_| is_full_meeting && !givers.roles(key).any(|(fact, _)| givers.is_live(fact));
         let dead_subtree = |key| {
             let above = catalog.enrollments(key).take(1).flat_map(|fact| catalog.chain(fact));
             above.filter(|&key| givers.is_revoked(key)).collect::<BTreeSet<_>>().pop_first()
         };
+        let is_paid = |&key: &_| knew.roles(key).next().is_some();
+        let is_handed_over = |key: &_| may_refuse && is_paid(key);
         let (paid, unpaid): (Vec<_>, Vec<_>) =
-            others.into_iter().filter(is_orphan).partition(|&key| knew.roles(key).next().is_some());
+            others.into_iter().filter(|key| is_orphan(key) || is_handed_over(key)).partition(is_paid);
         let orphans = unpaid.into_iter().counts_by(dead_subtree);
         keys.len()
             - trusted.len()

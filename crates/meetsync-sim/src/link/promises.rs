@@ -95,8 +95,16 @@ impl Link {
             let asked = &self.ends[1 - index].traffic.orphans_wanted;
             let tags = &self.ends[index].traffic.pages_offered;
             let paged = node.observer.orphans_paged.offered(self.liar.salt(), tags).copied().collect();
-            let is_offered =
-                |key: &Key| (is_among(key, named) || is_among(key, &paged)) && is_among(key, asked);
+            // A refused peer's needs an enrollment of its key.
+            let is_handed_over = |key: &Key| {
+                is_among(key, &self.ends[index].traffic.last_named)
+                    && is_among(key, &self.ends[1 - index].traffic.last_wanted)
+                    && node.observer.before.grants_of(*key).next().is_some()
+            };
+            let is_offered = |key: &Key| {
+                ((is_among(key, named) || is_among(key, &paged)) && is_among(key, asked))
+                    || is_handed_over(key)
+            };
             node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered))?;
         }
         self.interrogate(nodes, index)?;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Hearsay;
-use meetsync::meeting::wire::{GroupError, Message, Omission, OrphanMessage};
+use meetsync::meeting::wire::{GroupError, LastWords, Message, Omission, OrphanMessage};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
@@ -33,6 +33,9 @@ pub struct Traffic {
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
     pub orphans_named: BTreeSet<[u8; 8]>,
     pub orphans_wanted: BTreeSet<[u8; 8]>,
+    /// The same, of a refused peer's last words.
+    pub last_named: BTreeSet<[u8; 8]>,
+    pub last_wanted: BTreeSet<[u8; 8]>,
     /// The tags of the pages of orphans that it has been offered.
     pub pages_offered: Vec<[u8; 8]>,
     /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
@@ -99,6 +102,8 @@ impl Link {
             }
             Message::Orphans(OrphanMessage::Found { keys, .. }) => traffic.orphans_named.extend(&keys.0),
             Message::Orphans(OrphanMessage::Want(keys)) => traffic.orphans_wanted.extend(&keys.0),
+            Message::LastWords(LastWords::Names(keys)) => traffic.last_named.extend(&keys.0),
+            Message::LastWords(LastWords::Want(keys)) => traffic.last_wanted.extend(&keys.0),
             _ => {}
         }
         let model = &nodes[end.node].observer.model;

@@ -2,6 +2,7 @@
 //!
 //! Those are sent blindly, so they must be few. After them the two take turns. The carrier ends each of its turns by
 //! naming further revoked keys, or none. The refuser stores all that came before, and asks for those that it trusts.
+//! Last it asks for those that are cut off, such as the carrier's teammates.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -15,6 +16,7 @@ use super::{Host, Result, admission, eager};
 use crate::fact::{Fact, file};
 use crate::store::address::{self, Tier};
 use crate::store::{Position, Subtree, in_fair_order};
+use crate::trust::{Standing, Trust};
 
 /// The carrier's part.
 pub struct Handing {
@@ -106,16 +108,20 @@ fn marks_in_fair_order(host: &Host, salt: &[u8; 32]) -> Result<Vec<Position>> {
     Ok(fair.into_iter().map(|(_, at, _)| at).collect())
 }
 
-/// The refuser's part. Only what the peer sends in vain is bounded: a trusted key can be revoked just once.
+/// The refuser's part. Only what the peer sends in vain is bounded: an enrolled key can be revoked just once.
 pub struct Hearing {
     names_left: usize,
-    /// The trusted keys that were named and have not come, and how many more revocations this turn may bring.
-    wanted: VecDeque<ShortId>,
+    /// The trusted and the cut-off keys that were named and have not come.
+    trusted: VecDeque<ShortId>,
+    cut_off: VecDeque<ShortId>,
+    /// How many more revocations this turn may bring.
     left: usize,
     /// The peer has been asked for some, and none of them has come since.
     is_unanswered: bool,
     /// After that nothing more is asked for, so a thief can have only one message verified in vain.
     has_failed: bool,
+    /// The disk has declined the revocation of a cut-off key. That may not even be in the spare.
+    has_declined: bool,
 }
 
 #[derive(Default)]
@@ -128,8 +134,15 @@ pub struct Heard {
 
 impl Hearing {
     pub fn new() -> Self {
-        let wanted = VecDeque::new();
-        Self { names_left: FURTHER_IN_ALL, wanted, left: 0, is_unanswered: false, has_failed: false }
+        Self {
+            names_left: FURTHER_IN_ALL,
+            trusted: VecDeque::new(),
+            cut_off: VecDeque::new(),
+            left: 0,
+            is_unanswered: false,
+            has_failed: false,
+            has_declined: false,
+        }
     }
 
     pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
@@ -143,7 +156,7 @@ impl Hearing {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<ShortId>() * self.wanted.capacity()
+        size_of::<ShortId>() * (self.trusted.capacity() + self.cut_off.capacity())
     }
 
     fn ask(&mut self, host: &Host, named: &[ShortId]) -> Result<Message> {
@@ -151,11 +164,24 @@ impl Hearing {
         if self.has_failed {
             return Ok(Message::Bye);
         }
-        let named = &named[..named.len().min(self.names_left)];
+        let (trust, named) = (host.ledger.trust()?, &named[..named.len().min(self.names_left)]);
         self.names_left -= named.len();
-        self.wanted.extend(eager::still_trusted(host, named)?);
-        let keys = self.wanted.iter().take(FURTHER_WANTED).copied().collect_vec();
+        for short in named {
+            match standing(&trust, short)? {
+                Standing::Trusted => self.trusted.push_back(*short),
+                Standing::CutOff => self.cut_off.push_back(*short),
+                Standing::Revoked | Standing::Unknown => {}
+            }
+        }
+        // A thief's dead keys must not delay trusted ones that are yet to be named. A few keep the turns going.
+        let cut_off =
+            self.cut_off.iter().take(if named.is_empty() { FURTHER_WANTED } else { FURTHER_AT_ONCE });
+        let keys = self.trusted.iter().chain(cut_off).take(FURTHER_WANTED).copied().collect_vec();
         (self.left, self.is_unanswered) = (keys.len(), !keys.is_empty());
+        if self.has_declined && keys.is_empty() && named.is_empty() {
+            // A last request would say that all is stored.
+            return Ok(Message::Bye);
+        }
         Ok(Message::LastWords(LastWords::Want(List(keys))))
     }
 
@@ -166,21 +192,51 @@ impl Hearing {
         // Another meeting may have brought some meanwhile, so each that comes is struck off.
         let mut sent: BTreeMap<ShortId, &Fact> =
             facts.iter().filter_map(|fact| Some((prefix(&fact.revoked_key()?.0), fact))).collect();
-        sent.retain(|short, _| self.wanted.contains(short));
-        self.wanted.retain(|short| !sent.contains_key(short));
+        sent.retain(|short, _| self.trusted.contains(short) || self.cut_off.contains(short));
+        for wanted in [&mut self.trusted, &mut self.cut_off] {
+            wanted.retain(|short| !sent.contains_key(short));
+        }
         self.is_unanswered &= sent.is_empty();
-        let mut heard = Heard::default();
+        let (mut heard, mut passed_over) = (Heard::default(), sent.clone());
         for (key, delivery) in eager::take_revocations(host, facts.iter().cloned())? {
             self.has_failed |= admission::is_forged(&delivery) && !host.view()?.is_revoked(&key)?;
             heard.new += delivery.new as u64;
+            passed_over.remove(&prefix(&key.0));
         }
-        // One that was asked for was not sent in vain, even if an earlier one has cut its key off meanwhile.
-        for short in eager::still_trusted(host, &sent.keys().copied().collect_vec())? {
-            sent.remove(&short);
+        heard.new += self.take_cut_off(host, passed_over.into_values())?;
+        let trust = host.ledger.trust()?;
+        for (short, fact) in sent {
+            if standing(&trust, &short)? == Standing::Revoked {
+                // The size of its name pays for the framing.
+                heard.useful_bytes += file::entry_bytes(fact) + size_of::<ShortId>();
+            }
         }
-        // The size of its name pays for the framing.
-        heard.useful_bytes =
-            sent.into_values().map(|fact| file::entry_bytes(fact) + size_of::<ShortId>()).sum();
         Ok(heard)
     }
+
+    /// Takes what was asked for although its key was not trusted on arrival, and returns how many were new.
+    fn take_cut_off<'f>(&mut self, host: &Host, facts: impl Iterator<Item = &'f Fact>) -> Result<u64> {
+        let (view, mut keys, mut needed) = (host.view()?, Vec::new(), Vec::new());
+        for fact in facts {
+            // A thief can make two keys that begin alike, and have an honest carrier send the unknown one's.
+            if let Some(key) = fact.as_revocation().map(|revocation| revocation.key)
+                && !view.is_revoked(&key)?
+                && view.first_subtree(&key)?.is_some()
+            {
+                keys.push(key);
+                needed.push(fact.clone());
+            }
+        }
+        let taken = host.ledger.take_revocations_of_cut_off(&needed)?;
+        self.has_declined |= taken.is_disk_full;
+        for key in keys {
+            self.has_failed |= !taken.is_disk_full && !host.view()?.is_revoked(&key)?;
+        }
+        Ok(taken.new)
+    }
+}
+
+/// The standing of the enrolled key that begins so. Unknown if there is none.
+fn standing(trust: &Trust, short: &ShortId) -> Result<Standing> {
+    Ok(trust.view().key_with_prefix(short)?.map_or(Ok(Standing::Unknown), |key| trust.standing(&key))?)
 }

@@ -163,6 +163,14 @@ fn a_device_takes_one_revocation_of_a_key_that_it_trusts_or_of_an_orphan_and_no_
 }
 
 #[test]
+fn from_a_refused_peer_it_takes_the_revocation_of_a_cut_off_key_and_none_of_an_unknown_one() {
+    let (judge, common) = (Judge::new(), ["flooder revoked", "listener revoked"]);
+    assert_eq!(judge.broken([&common, &["d5 revoked"]], &["d5 revoked"]), "");
+    let unknown = judge.broken([&common, &["shared revoked"]], &["shared revoked"]);
+    assert!(unknown.contains("d0 took 1 revocations"));
+}
+
+#[test]
 fn an_enrollment_may_not_cross_without_its_keys_revocation() {
     let (judge, both) = (Judge::new(), ["by the thief", "spare revoked from above"]);
     assert_eq!(judge.broken([&[], &both], &both), "");

@@ -151,6 +151,11 @@ impl Ledger {
         self.keep(orphans.iter().filter(|fact| self.is_proved(fact)).filter_map(entry).collect());
     }
 
+    /// Whether any revocation waits whose key is not trusted.
+    pub(super) fn has_passed_over(&self) -> bool {
+        self.spare.has_passed_over.load(Ordering::Relaxed)
+    }
+
     /// Keeps revocations that cannot be unpacked, since the store cannot be read.
     pub(crate) fn note_packed(&self, packing: Packing, bytes: &[u8]) {
         if (1..=crate::fact::limits::MAX_REVOCATION_BYTES).contains(&bytes.len()) {

@@ -116,7 +116,6 @@ fn control_an_admitted_carrier_passes_on_the_revocation_of_a_teammate() {
 }
 
 #[test]
-#[should_panic(expected = "a yes after a meeting with a carrier")] // Known issue: bug 314.
 fn a_cut_off_carrier_hands_over_the_revocation_of_a_teammate() {
     assert!(!is_lost_teammate_trusted(true), "a yes after a meeting with a carrier");
 }
