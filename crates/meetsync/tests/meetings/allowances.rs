@@ -145,6 +145,35 @@ fn a_tablet_that_was_known_before_its_admin_filled_the_subtree_goes_on_working()
     assert!(count_held(&victim, &news) == news.len(), "the honest subkey has not crossed");
 }
 
+/// Whether a tablet's new subkeys cross, once a thief beside it in the team has flooded.
+fn works_beside_a_stolen(role: Role) -> bool {
+    let net = Network::new();
+    let team = &net.teams[0];
+    let thief = net.enroll(&team[0], role);
+    let junk = [vec![thief.enrollment()], enrollments(&net, &thief, 2000)].concat();
+    let holder = net.device(&net.teams[20][4], &junk);
+    let victim = net.device_with(&net.teams[21][4], &[], small());
+    net.meet(&holder, &victim, 30.0).assert_both(Outcome::Partial);
+
+    let news = [(); 3].map(|()| net.enroll(&team[4], Role::Subkey).enrollment());
+    give(&holder, &news);
+    for [dialer, listener] in [[&holder, &victim], [&victim, &holder]] {
+        net.meet(dialer, listener, 30.0);
+    }
+    count_held(&victim, &news) == news.len()
+}
+
+#[test]
+fn control_a_stolen_tablet_leaves_room_for_the_rest_of_its_team() {
+    assert!(works_beside_a_stolen(Role::Device));
+}
+
+#[test]
+#[should_panic(expected = "the honest subkey has not crossed")] // Known issue: bug 54.
+fn a_stolen_deputy_leaves_room_for_the_rest_of_its_team() {
+    assert!(works_beside_a_stolen(Role::Admin), "the honest subkey has not crossed");
+}
+
 #[test]
 fn a_thief_cannot_keep_out_its_guardians_by_filling_the_subtree_first() {
     let net = Network::new();
