@@ -47,8 +47,21 @@ It was staged later, as [bug 261](bug-261-a-queue-beyond-the-budget.md).
 
 ## Why no room is kept for the keys that were known before
 
-This is an argument, and no code was tried.
+This is an argument. Only the smaller allowance for a deputy was tried, as below.
 
 - **Below a stolen admin, it would protect nothing.** That is the case of the test and of the strict check's `flood`. The admin enrolled those keys, so it can revoke each, for good, with 206 bytes that need no room. No rule of allowances keeps a tablet working against its own stolen sponsor. Only the thief's revocation and a new sponsor do.
 - **Beside a thief, it would.** A stolen deputy has as large an allowance as its team, and eight stolen tablets have between them. Either fills the team, whose honest work and answers then stop until they are revoked. No key can be promised its whole allowance, since a team may have any number of keys and a bounded size.
   But a smaller share for the keys that a device has known longest is possible, and so is a smaller allowance for a deputy. Both would make an honest team refuse sooner, also in stores that exist. This part is not forced, and is open.
+
+## A smaller allowance for a deputy
+
+**One deputy's filling of its team is not forced.** In a trial, an admin's floor and share were halved for each admin above it with the same kind of allowance, as what it is forgiven is already. A stated figure was left as it is.
+The deputy's test then passed, and so did that of bug 355. Of 111 other tests near allowances, two failed, both because they need one deputy to fill its team: `a_revocation_makes_room_for_the_rest_of_its_own_commit` and `revoking_the_deputy_that_filled_a_team_…`. No other suite was run.
+
+The trial was not kept, since there was no time to make it sound:
+
+- An admin's allowance must be at least 150 KB, or a roster can be declined before the device refuses. Halving takes small settings below that, so it needs a floor.
+- Those two tests need two deputies, and others that use a deputy may pass without reaching a full team any more.
+- The simulator's accounts, the history checker's `could_fill` and the forecast that `enroll` prints each have the old figure.
+
+It would also mend only a part. A full deputy with the team's scope still stops the answers about that team's roster, which it could change anyway. Two stolen deputies still fill the team, and an honest deputy with over 32 MB would need a raise.
