@@ -56,7 +56,7 @@ This is an argument. Only the smaller allowance for a deputy was tried, as below
 ## A smaller allowance for a deputy
 
 **One deputy's filling of its team is not forced.** In a trial, an admin's floor and share were halved for each admin above it with the same kind of allowance, as what it is forgiven is already. A stated figure was left as it is.
-The deputy's test then passed, and so did that of bug 355. Of 111 other tests near allowances, two failed, both because they need one deputy to fill its team: `a_revocation_makes_room_for_the_rest_of_its_own_commit` and `revoking_the_deputy_that_filled_a_team_…`. No other suite was run.
+The deputy's test then passed, and so did that of bug 355. Of about a hundred other tests of allowances, two failed, both because they need one deputy to fill its team: `a_revocation_makes_room_for_the_rest_of_its_own_commit` and `revoking_the_deputy_that_filled_a_team_…`. No other suite was run.
 
 The trial was not kept, since there was no time to make it sound:
 
