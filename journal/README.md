@@ -368,7 +368,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [410](bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | **open**: not tried |
 | [411](bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | **open**: not tried |
 | [412](bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | **open**: not tried |
-| [420](bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | **open**: not tried |
-| [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | **open**: not tried |
+| [420](bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | fixed |
+| [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
 | [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |

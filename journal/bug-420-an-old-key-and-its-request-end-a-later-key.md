@@ -12,8 +12,26 @@ Since its backup a depot had moved, and had asked to move again. It lost both `s
 
 ## Fix
 
-None has been tried. The credentials still name the second key, and could show that it is the later one. The guide's advice, to give the name `secret.key` to the key that was in use before restoring, should avoid it. Otherwise the device must join again.
+No file says which key is the latest, since any can come from a backup. But "this key followed that one" stays true in every copy. So each `retired-KEY.key` ends in a line that says whether the key was in use, and names the keys that were made while it was held (`folder/key_order.rs`). That line cannot be lost without the key.
+
+**A key that was in use is erased only if it is revoked, or on evidence that an enrolled key has followed it.** That is the present key, or the one that has vouched for the open request. A key that comes back from a backup is not the last on that line, and so ends nothing. `request` and `credentials` can only keep a key for longer.
+A key counts as in use if the store, the credentials or another file shows that when it is put aside, or if the store has not caught up and so cannot tell. The key of a void request ends as before.
+
+A file of an earlier release has no line. It is taken for older than the present key, and gets its line at the first start, unless the present key has itself been put aside, or this one has vouched for another key's request.
+
+Ordering the keys by the credentials was turned down, since they can come back with the other two files.
 
 ## Test
 
-`test_nor_does_an_old_secret_key_with_its_request` in `test_restoring.py` is marked as expected to fail. The tests beside it, which lose one file each, pass.
+`test_nor_does_an_old_secret_key_with_its_request` in `test_restoring.py` failed before, and is unchanged. `test_lost_key_files.py` loses every subset of `secret.key`, `request`, `credentials`, `ended-*` and `admin-*`, for a device and an admin, with and without an open request in the backup. After each restore it also makes a request with whatever key has come back.
+
+## What it cost
+
+- `d65c0dc` and `1673254b` do not read a key file with that line. After a downgrade, delete the line to make a further request with a key that is put aside, or to use it again. OpenSSH reads it as before.
+- A small file, `ended-KEY`, for each erased key.
+- The device still starts with the restored key. It holds the later secret until the operator renames that to `secret.key`, or a new request is granted.
+
+## What is left
+
+A folder from before this fix has no such evidence. If it loses `secret.key`, `request` and the old key's `retired-KEY.key` before its first start with this release, and an older key comes back, it looks like one that has moved to that key.
+Nor can a device tell that its key was in use if it has lost the store, the credentials and `ended-*`, catches up from a peer that has not heard of that key, and then makes a request. That looks like a void request, whose key ends once it is known.

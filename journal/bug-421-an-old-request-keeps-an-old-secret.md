@@ -13,8 +13,13 @@ If `request` is not the present key's, `end_retired_keys` takes the present key 
 
 ## Fix
 
-None has been tried. Undoing the fix of bug 362 would be worse, since that bug erased a device's only trusted key. Delete the `retired-KEY.key` by hand. By reading, the next request that is granted ends it too.
+The rule of [bug 420](bug-420-an-old-key-and-its-request-end-a-later-key.md), which does not ask `request` which key is the later one. The line in the restored file stops at the void request's key. But when the secret was first erased, its line was kept as `ended-KEY`, and that leads to the present key.
+If that file is lost too, the old key's own signature for the new one will do, which [the sponsor's fact](../docs/protocol.md#earlier-keys) carries.
 
 ## Test
 
-`test_an_old_request_keeps_no_old_secret` in `test_restoring.py` is marked as expected to fail. Its control, which keeps the latest request, passes.
+`test_an_old_request_keeps_no_old_secret` in `test_restoring.py` failed before, and is unchanged. `test_an_admins_old_secret_that_has_come_back_is_erased` in `test_lost_key_files.py` loses every subset of the other files.
+
+## What it cost
+
+If `ended-KEY` is lost as well, and the sponsor ran an earlier release, nothing shows the order. The secret is then kept until it is revoked or the next request is granted, since it could be the later one.

@@ -104,7 +104,7 @@ fn first_request(
         if last.is_some() && folder.is_fresh() && !is_root {
             made.entrust_others(&[&*current], SystemClock.date())?;
         }
-        folder.replace_secret(&new)?;
+        folder.replace_secret(&new, false)?;
         folder.mark_fresh()?;
         tell_of_new_key(context, current.key());
     }
@@ -157,7 +157,8 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         }
         let new = own_key::new_secret()?;
         made = request(&new)?;
-        context.folder.replace_secret(&new)?;
+        // A store that has not caught up may have forgotten the enrollment.
+        context.folder.replace_secret(&new, is_enrolled || !status.caught_up)?;
         // Or a new device that had first scanned the wrong invitation would count as wiped.
         if !status.caught_up {
             context.folder.mark_newer_than_store(&new.key())?;
