@@ -105,7 +105,7 @@ It costs a fact of about 270 bytes for each move or rescue, which every member c
 **What is left.** Each needs a device that is stolen before it has heard, and a sponsor who never hears of the theft.
 
 - A revoker who is not above the old key can only name it. That is forced by the rule of who may revoke, unless the old key's revocation were given to every member, and so to every thief.
-- The keys of the device's other requests have signed nothing about the new key, so only the sponsor knows them.
+- Of the keys of the device's other requests, [only the latest four](bug-290-a-revoked-sponsors-word-is-not-read.md#the-keys-of-void-requests) are named.
 - A sponsor of an earlier release says nothing, and nor does an app that calls `enroll`. The fact does not travel once its sponsor is cut off.
 - Revoking the old key does not end the new one: a thief of the old key could otherwise name anyone's key as its successor.
 

@@ -25,4 +25,12 @@ Nothing. A compaction still drops that fact, with the new key's enrollment, and 
 ## An independent check
 
 With the real programs, a tablet made three requests, and its last sponsor was revoked first. `revoke` ended both keys that the tablet had used. It did not name the key of the void request, which another admin had enrolled, and which stayed trusted: only the revoked sponsor had been told of that one.
-That is still open. `test_a_void_request_that_only_a_revoked_sponsor_was_told_of` shows it, and is marked as expected to fail. Its control, with that sponsor trusted, passes.
+
+## The keys of void requests
+
+Those keys had signed nothing about the new one, and their revocations were sealed to the sponsor. Now up to four sign for the new key in the request, as the old key does, and the sponsor's fact carries those signatures too. So whoever revokes the new key ends them or names them, and a stolen sponsor can still name no key that has not signed.
+They give the sponsor no right, so a request has them also if the device does not know its sponsor. `enroll-all` now signs that fact too.
+
+`test_a_void_request_that_only_a_revoked_sponsor_was_told_of` failed before, and is unchanged. Three tests beside it have four void requests, an unknown sponsor, and a newcomer in a batch. `nor_as_a_further_one_…` in `library/device/retiring.rs` has a forged signature and the bound.
+
+It costs 97 bytes in the request and in the fact for each such key. The longest request still fits a QR code. Keys beyond the latest four are not named, nor any if the device or the sponsor runs an earlier release, or the device is an app.

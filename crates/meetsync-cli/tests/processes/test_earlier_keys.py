@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -232,12 +231,39 @@ class EarlierKeys(ProcessTest):
         self.assertEqual(self.root.standing(self.old), "revoked")
         self.assertTrue(void in named or self.root.standing(void) != "trusted", "it is trusted and was not named")
 
-    @known_issue(290, "it is trusted and was not named")
     def test_a_void_request_that_only_a_revoked_sponsor_was_told_of(self):
         self.assert_a_void_requests_key_is_ended_or_named(sponsor_is_revoked=True)
 
     def test_control_with_that_sponsor_trusted(self):
         self.assert_a_void_requests_key_is_ended_or_named(sponsor_is_revoked=False)
+
+    def revoke_after_its_sponsor(self, key):
+        self.gather()
+        self.root.ok("revoke", "sol", "--yes")
+        self.root.ok("revoke", key, "--yes")
+
+    def test_as_many_void_requests_as_count_and_a_request_that_still_fits_a_qr_code(self):
+        self.gather(self.tablet)
+        void = [self.move_to(sponsor) for sponsor in (self.alma, self.root) * 2]
+        invitation = self.sol.ok("invite")["invitation"]
+        enroll(self.sol, self.tablet.ok("join", invitation, "--yes", "--qr-file", self.home / "code.png")["request"])
+        self.revoke_after_its_sponsor(self.tablet.key)
+        self.assert_revoked(self.old, *void)
+
+    def test_a_void_request_before_one_to_a_sponsor_whom_the_tablet_does_not_know(self):
+        void = self.move_to(self.alma)
+        self.revoke_after_its_sponsor(self.move_to(self.sol))
+        self.assert_revoked(self.old, void)
+
+    def test_a_newcomers_void_request_before_a_batch_of_a_revoked_sponsor(self):
+        self.tablet = self.device("newcomer")
+        void = self.move_to(self.alma)
+        (requests := self.home / "requests").mkdir()
+        (requests / "newcomer").write_text(ask(self.tablet, self.sol))
+        (sheet := self.home / "sheet.csv").write_text("request\nnewcomer\n")
+        self.sol.ok("enroll-all", requests, sheet, "--even-if-stale", "--yes")
+        self.revoke_after_its_sponsor(self.tablet.key)
+        self.assert_revoked(void)
 
     def test_one_that_only_the_sponsor_knows_as_an_admins_is_only_named(self):
         """The promotion is cut off before alma hears of it, and waits for a handover."""

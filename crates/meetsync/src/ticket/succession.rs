@@ -1,6 +1,6 @@
 //! What follows a [`Request`] in its ticket. An earlier release skips it, and makes none of it but the label.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Request, Ticket, TicketError};
 use crate::fact::seal::Recipient;
@@ -22,6 +22,14 @@ pub struct WholeRequest {
     succession: Option<Succession>,
     /// The revocations of [further keys](Self::entrust_others) of the device, sealed to the sponsor.
     pub sealed_others: Option<Vec<u8>>,
+    /// What [further keys](Self::name_other) have signed for the new one, and whether each was an admin's.
+    #[serde(deserialize_with = "none_if_missing")]
+    pub others: Vec<(RescueProof, bool)>,
+}
+
+/// The request of an earlier release ends before it.
+fn none_if_missing<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(RescueProof, bool)>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 /// The new key's word that its device had the old one. Without it, a thief can call any request its own rescue.
@@ -37,7 +45,7 @@ pub struct Succession {
 
 impl From<Request> for WholeRequest {
     fn from(request: Request) -> Self {
-        Self { request, label: None, succession: None, sealed_others: None }
+        Self { request, label: None, succession: None, sealed_others: None, others: Vec::new() }
     }
 }
 
@@ -68,6 +76,21 @@ impl WholeRequest {
     pub fn entrust_others(&mut self, others: &[&dyn Signer], date: Date) -> Result<(), SignError> {
         self.sealed_others = if others.is_empty() { None } else { self.seal(others, date)? };
         Ok(())
+    }
+
+    /// Has the key of an earlier request sign for the new one, so that whoever revokes that is told of it, even if the
+    /// sponsor is lost or revoked by then. It gives the sponsor no right over the key.
+    pub fn name_other(&mut self, other: &dyn Signer, was_admin: bool) -> Result<(), SignError> {
+        if self.others.len() < Self::MAX_OTHERS {
+            self.others
+                .push((RescueProof::sign(other, self.request.network, self.request.consent.key)?, was_admin));
+        }
+        Ok(())
+    }
+
+    /// Whether it says anything of keys that the device had beside that of a rescue.
+    pub fn has_others(&self) -> bool {
+        self.sealed_others.is_some() || !self.others.is_empty()
     }
 
     /// Says that a team may hang from the old key of a rescue.
@@ -136,6 +159,7 @@ impl WholeRequest {
         for sealed in of_old.into_iter().chain([&mut self.sealed_others]) {
             sealed.take_if(|bytes| bytes.len() > MAX_SEALED_BYTES);
         }
+        self.others.truncate(Self::MAX_OTHERS);
         self
     }
 }
@@ -155,6 +179,23 @@ impl Ticket for WholeRequest {
 mod tests {
     use super::*;
     use crate::fact::{Consent, FactId, Guardians, SecretKey};
+
+    #[test]
+    fn a_request_that_ends_before_the_other_keys_keeps_its_succession() {
+        #[derive(Serialize, Deserialize)]
+        struct Earlier(Request, Option<Label>, Option<Succession>, Option<Vec<u8>>);
+        impl Ticket for Earlier {
+            const KIND: &'static str = Request::KIND;
+        }
+        let [sponsor, new, old] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let (network, sponsor) = (FactId([4; 32]), sponsor.key());
+        let consent = Consent::sign(&new, network, sponsor, Guardians::default()).unwrap();
+        let mut whole = WholeRequest::from(Request { network, sponsor, consent, name: None, rescue: None });
+        whole.sign_rescue(&old, &new).unwrap();
+        whole.name_other(&old, false).unwrap();
+        let read = WholeRequest::read(&Earlier::parse(&whole.to_text()).unwrap().to_text()).unwrap();
+        assert!(read.succession().is_some() && read.others.is_empty());
+    }
 
     #[test]
     fn only_a_revocation_that_no_store_refuses_counts_as_entrusted() {

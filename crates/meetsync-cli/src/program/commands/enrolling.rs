@@ -105,7 +105,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         if !args.yes {
             confirm(&request)?;
         }
-        if is_new && (old.is_some() || whole.sealed_others.is_some()) {
+        if is_new && (old.is_some() || whole.has_others()) {
             context.folder.keep_request(&whole)?;
         }
         let enrolled =

@@ -96,6 +96,7 @@ fn first_request(
     if let Some(last) = last.as_ref().filter(|last| last.request.consent == made.request.consent) {
         // A request that was lost can be shown again.
         made.sealed_others = last.sealed_others.clone();
+        made.others = last.others.clone();
     } else if !is_unused {
         let new = own_key::new_secret()?;
         made = request(&new)?;
@@ -103,6 +104,7 @@ fn first_request(
         let is_root = charter.as_charter().is_some_and(|charter| charter.roots.contains(&current.key()));
         if last.is_some() && folder.is_fresh() && !is_root {
             made.entrust_others(&[&*current], SystemClock.date())?;
+            made.name_other(&*current, false)?;
         }
         folder.replace_secret(&new, false)?;
         folder.mark_fresh()?;
@@ -196,9 +198,13 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
 fn entrust_others(context: &Context, made: &mut WholeRequest, old: Key) -> Result<()> {
     let mut others = Vec::new();
     for key in context.folder.retired_keys()? {
-        if ![old, made.request.consent.key].contains(&key) && may_entrust(context, key, made.request.sponsor)?
+        if ![old, made.request.consent.key].contains(&key)
+            && let Some(signer) = context.folder.retired_signer_without_asking(&key)
         {
-            others.extend(context.folder.retired_signer_without_asking(&key));
+            made.name_other(&*signer, was_admin(context, key)?)?;
+            if may_entrust(context, key, made.request.sponsor)? {
+                others.push(signer);
+            }
         }
     }
     let others: Vec<_> = others.iter().take(WholeRequest::MAX_OTHERS).map(|signer| &**signer).collect();

@@ -167,6 +167,24 @@ fn a_sponsor_can_name_as_an_earlier_key_only_one_that_has_signed_for_the_new() {
 }
 
 #[test]
+fn nor_as_a_further_one_and_no_more_than_five() {
+    let [root, ..] = roots();
+    let sponsor = root.enroll("sponsor", Role::Admin, "n");
+    let (new, network) = (sponsor.enroll("new", Role::Device, "n"), Phone::caught_up(&root).network());
+    let earlier: Vec<_> = (0..7).map(|n| root.enroll(&format!("old {n}"), Role::Device, "n")).collect();
+    let mut bytes = new.key().0.to_vec();
+    for (n, old) in earlier.iter().enumerate() {
+        let proof =
+            RescueProof::sign(&old.secret, network, if n == 1 { root.key() } else { new.key() }).unwrap();
+        bytes.extend([&old.key().0[..], &proof.signature.0, &[0]].concat());
+    }
+    let said = sponsor.sign(Body::Unknown { kind: 8, bytes });
+    let phone = Phone::caught_up(&root).holding(&[sponsor.enrollment(), new.enrollment(), said]);
+    let found: Vec<_> = phone.earlier_keys(new.key()).unwrap().iter().map(|one| one.key).collect();
+    assert_eq!(found, [0, 2, 3, 4].map(|n| earlier[n].key()));
+}
+
+#[test]
 fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
     let [root, ..] = roots();
     let [sponsor, thief] = ["sponsor", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));

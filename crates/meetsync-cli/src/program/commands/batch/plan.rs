@@ -114,7 +114,7 @@ impl Plan {
                     entries.push(PlannedEnrollment {
                         consent: whole.request.consent.clone(),
                         label: row.label.clone().or(whole.label.clone()),
-                        to_keep: whole.sealed_others.is_some().then_some(whole),
+                        to_keep: whole.has_others().then_some(whole),
                         row,
                     });
                 }
