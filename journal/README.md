@@ -268,7 +268,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [178](bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
 | [179](bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | fixed |
 | [180](bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
-| [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | partly fixed |
+| [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | fixed if the files keep their times; a fix of the rest was tried and undone |
 | [182](bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | fixed |
 | [183](bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
 | [184](bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
@@ -318,7 +318,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [281](bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
 | [282](bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
 | [283](bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed |
+| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | fixed; for a snapshot a fix was tried and undone, since an honest fleet has the same folders |
 | [285](bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
 | [290](bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
 | [291](bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |

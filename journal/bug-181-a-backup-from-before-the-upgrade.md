@@ -22,6 +22,10 @@ A restore that sets new times, as `cp -r` does, one from hard links, and a file 
 A rule that ignores the times must treat both alike. Take a team that is alone with its admin, and upgrades. Its tablets read the same bytes as the restored one, and the admin sends what her thief would. To refuse there is to refuse about every upgraded device's own chain. In a network with one coordinator no witness lies outside that chain, so every device would refuse everything until it is declared current.
 That is the twin of [an image](bug-17-coming-back.md#what-is-left). A rule that weighs how close the times lie to each other is not ruled out. It was not built, since each false alarm takes a witness from a fleet that is upgrading.
 
+**The attempt.** Every store of an earlier release was made to wait for a second word on its own chain, whatever its times. In [bug 284's honest fleet](bug-284-confirmed-by-its-thief-before-the-upgrade.md#what-is-still-open), here with first stores of a real `d65c0dc`, four of five devices then refused every question after all had met. Only the coordinator answered, so it was undone.
+
+Nor can the times close it. A backup of hard links, or a file system with no times of birth, leaves none to weigh. And a disk image of the same folder has the original's times, so a finer rule would only move the line between the tools that are caught and those that are not.
+
 ## Test
 
 `OldBackup` in `processes/test_two_faults.py`: four ways to restore failed without the fix, and `test_without_seals_and_with_new_times` is expected to fail. It leaves the seals out of a backup, since the suite has no earlier release.

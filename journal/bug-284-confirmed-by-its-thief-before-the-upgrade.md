@@ -29,8 +29,21 @@ An independent check, with a real `d65c0dc`, got no yes after a wipe of the stor
 
 A device that was ever wiped or repaired under an earlier release needs one meeting outside its admin's branch after the upgrade, or `declare-current`, even if an honest witness had confirmed it. So does one whose snapshot was empty, or happened to begin with its own chain.
 
+## A second wipe, and a new key
+
+The third sign was missed in two cases, which a real `d65c0dc` showed. After a second wipe the log begins with the revocations of the second copy, so those are now passed over. After a change of key it begins with the earlier key's chain, so the program tells the library which keys it has put aside.
+Both tests of `WipedAndChangedUnderAnEarlierRelease` failed before, on folders that `d65c0dc` wrote. They cost the same meeting. An app keeps its earlier keys itself, so there the second case stays.
+
 ## What is still open
 
-**A wiped device that took its thief's snapshot under the earlier release.** `test_by_its_thiefs_snapshot` is expected to fail. Its folder has the bytes of a new tablet that its honest admin provisioned, since that release noted neither the signer nor that the key was fresh. A rule that refuses in one refuses in the other: on every provisioned device of a fleet that upgrades, and with one coordinator until each has met a root or is declared current. That is the trade of [bug 181](bug-181-a-backup-from-before-the-upgrade.md).
+**A wiped device that took its thief's snapshot under the earlier release.** `test_by_its_thiefs_snapshot` is expected to fail.
 
-The log begins otherwise, so that the signs are missed too, if the device has changed its key since the wipe, or was wiped again with a second copy that by then held other revocations. Neither has a test.
+**Its twin.** With a real `d65c0dc`, one new tablet's folder was copied. One copy took the root's snapshot. The other heard that its admin is revoked, lost both folders, and took a snapshot from that admin, whose own store was from the root's.
+The two folders then had the same files. The key, the credentials, the request and the log were equal byte for byte. The head, the manifest and the second copy, which hold the store's random id, differed in at most 24 bytes. That release noted neither the signer nor that the key was fresh.
+So the order of the log, which does differ in the test's folders, shows nothing: the thief chooses it. After the upgrade the thief sends what the honest admin would, and both tablets get the same answer.
+
+**The attempt.** Every provisioned store of an earlier release was made to wait for a second word on its own chain. An honest fleet was then upgraded from `d65c0dc`: a root that is put away, one coordinator, two admins and two tablets, of which the last four were provisioned. All five met each other four times, and each was asked about each.
+The four refused every question, and only the coordinator answered. No meeting among them can end that, since every witness lies below the coordinator. That breaks B12 and D23 of [the frozen promises](../docs/frozen-promises.md) on every provisioned device, so it was undone.
+`declare-current` on each device would end it, but an operator who has to give that word to a whole fleet gives it to the thief's victim too. The yes that is left was given before the upgrade as well, and ends at the first meeting with a carrier.
+
+Without the attempt one of the five refused, the first admin: the root's snapshot began with her chain. That is the cost named above, and in such a fleet she needs a root or `declare-current`.

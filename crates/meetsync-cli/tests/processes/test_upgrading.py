@@ -4,6 +4,10 @@ The root enrolled `other` and then `admin`, who enrolled the four tablets. `firs
 both folders: `wiped` then met the admin, `by-root` took the root's snapshot, and `by-admin` the admin's. A tablet that
 had heard of the admin's revocation before that loss has the same folder, so the tests can revoke the admin now.
 `earlier-snapshot.tar.gz` is a snapshot that the root took under that release.
+
+`earlier-wipes.tar.gz` has another network of that shape. Its tablets lost both folders and met the admin. Then `twice`
+lost its store again, beside a second copy that held a revocation by then, and `moved` got a new key from the same admin.
+`first-moved` got one too, and was never wiped.
 """
 
 import os
@@ -17,10 +21,12 @@ from known_issues import known_issue
 from support import YES, ProcessTest
 
 
-class ConfirmedUnderAnEarlierRelease(ProcessTest):
+class EarlierRelease(ProcessTest):
+    archive = "earlier-release.tar.gz"
+
     def setUp(self):
         super().setUp()
-        with tarfile.open(Path(__file__).with_name("earlier-release.tar.gz")) as folders:
+        with tarfile.open(Path(__file__).with_name(self.archive)) as folders:
             # With new times, or they would show as copies.
             for member in folders:
                 file = self.home / member.name
@@ -37,6 +43,25 @@ class ConfirmedUnderAnEarlierRelease(ProcessTest):
         tablet.stop()
         return answer == YES
 
+
+class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
+    archive = "earlier-wipes.tar.gz"
+
+    def assert_its_admin_needs_a_second_word(self, name):
+        self.assertFalse(self.trusts_its_admin(name), "a thief would be trusted")
+        self.assertTrue(self.trusts_its_admin(name, self.root))
+
+    def test_one_that_was_wiped_again(self):
+        self.assert_its_admin_needs_a_second_word("twice")
+
+    def test_one_that_has_changed_its_key_since(self):
+        self.assert_its_admin_needs_a_second_word("moved")
+
+    def test_control_one_that_has_only_changed_its_key(self):
+        self.assertTrue(self.trusts_its_admin("first-moved"))
+
+
+class ConfirmedUnderAnEarlierRelease(EarlierRelease):
     def test_by_its_thief(self):
         self.root.ok("revoke", self.admin.key, "--yes")
         for _ in range(2):
