@@ -348,7 +348,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [352](bug-352-a-position-in-another-log.md) | A position in one log was taken for one in another | fixed |
 | [353](bug-353-a-wait-ended-with-an-earlier-one.md) | The wait below a tablet ended with an earlier one below its admin | fixed |
 | [354](bug-354-a-thief-repeats-honest-revocations.md) | A stolen tablet made the new keys of another team wait | fixed |
-| [355](bug-355-a-deputy-makes-its-admins-keys-wait.md) | A stolen deputy makes its admin's new keys wait | **open**: not tried |
+| [355](bug-355-a-deputy-makes-its-admins-keys-wait.md) | A stolen deputy makes its admin's new keys wait | fixed |
 | [360](bug-360-the-voucher-of-a-request-is-erased.md) | A device erased the key that vouched for its open request | fixed |
 | [361](bug-361-a-revoked-request-ends-a-trusted-key.md) | The revocation of a key that was never enrolled ended the trusted one | fixed |
 | [362](bug-362-a-restored-key-ends-a-later-one.md) | A key from a backup ended a later one | fixed |
@@ -365,10 +365,12 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [390](bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
 | [391](bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |
 | [400](bug-400-a-backup-from-before-a-wipe.md) | The judge said that events were skipped, after a backup from before a wipe was put back | fixed |
-| [410](bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | **open**: not tried |
-| [411](bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | **open**: not tried |
-| [412](bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | **open**: not tried |
+| [410](bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | fixed |
+| [411](bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | fixed |
+| [412](bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | fixed |
 | [420](bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | fixed |
 | [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
 | [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
+| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: the fix that is known is worse |
+| [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | partly fixed |

@@ -68,11 +68,11 @@ After more than 256, or eight from a peer that is full too, an honest sponsor's 
 
 **Left, and forced.** A bounded device cannot name the keys of any number of revocations. So for a new key below that sponsor it must refuse for good, which would strand an honest one, or say yes in the end. It says yes after one period with room. Under another sponsor it says yes at once, or one thief could stop every new key in the network.
 
-**Left, and not forced.** If a carrier holds more revoked keys in the subtree than it sends, the device holds enough of those that are sent, and the search does not find the one that it lacks, nothing overflows (`so_is_one_behind_many_later_revocations_…` is expected to fail). Nor is anything awaited for a sponsor that gets no turn among those, or whose marks lie behind 4,096 others. To find those, the meeting would have to go on searching the marks of a subtree that it has left out. That was not tried.
+**Left at first.** If a carrier held more revoked keys in the subtree than it sent, and the device held those that were sent, nothing overflowed. Since [the account](bug-412-more-than-eight-sponsors.md#fix) the carrier says what it holds, and the guess of point 4 is gone. `so_is_one_behind_many_later_revocations_…` has lost its mark, and is otherwise unchanged.
 
 ### The independent check of these four points
 
-It broke them in six ways, three of them on real daemons: bugs [350](bug-350-some-of-the-sample-fitted.md), [351](bug-351-the-roster-of-an-awaited-key.md), [352](bug-352-a-position-in-another-log.md), [353](bug-353-a-wait-ended-with-an-earlier-one.md), [354](bug-354-a-thief-repeats-honest-revocations.md) and [355](bug-355-a-deputy-makes-its-admins-keys-wait.md), which is open. On real daemons the wait outlasted a compaction with a restart, and a provision.
+It broke them in six ways, three of them on real daemons: bugs [350](bug-350-some-of-the-sample-fitted.md), [351](bug-351-the-roster-of-an-awaited-key.md), [352](bug-352-a-position-in-another-log.md), [353](bug-353-a-wait-ended-with-an-earlier-one.md), [354](bug-354-a-thief-repeats-honest-revocations.md) and [355](bug-355-a-deputy-makes-its-admins-keys-wait.md). On real daemons the wait outlasted a compaction with a restart, and a provision.
 By reading, it found no honest set-up that refuses for good: the wait ends one period after a raise. The argument for the yes after that period holds for a device that learns nothing more. It does not force the length of the wait, nor that a complete meeting with the same carrier cannot end it.
 
 - The replaced test was wrong, and its successor is as strict as the rule.

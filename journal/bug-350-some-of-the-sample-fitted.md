@@ -14,6 +14,8 @@ The device noticed that revocations were missing only if its list of 256 overflo
 
 It counts every revoked key that is new to it in a full subtree, as the sender does (`meeting/full.rs`). At eight from a peer that is full too it awaits the rest below their sponsors. At 257 it does so in the busiest subtree among them, as the list would have, so that a deputy's flood makes no key of its admin wait.
 
+This count has since been replaced by [the account](bug-412-more-than-eight-sponsors.md#fix).
+
 ## Test
 
 `the_rest_are_awaited_although_…` in `meetings/no_room/unnamed.rs`, both of which failed before. On real daemons the 443 are now refused. `a_deputys_flood_from_a_carrier_with_room_…` guards the admin's keys.

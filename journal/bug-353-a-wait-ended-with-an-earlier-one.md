@@ -24,4 +24,4 @@ A flood by many sponsors has the list written up to 64 times more. A merged note
 
 ## An independent check
 
-It ran this test, and showed in the library that a merged note does end early: bug 411.
+It ran this test, and showed in the library that a merged note does end early: [bug 411](bug-411-a-merged-wait-ends-early.md), which is fixed.

@@ -2,8 +2,6 @@
 
 **Found by:** an independent check of the fix of [bug 3](bug-03-tight-disks-and-crowds.md#beyond-a-full-subtrees-list).
 
-**Open.**
-
 ## How it showed
 
 Only in the library. A deputy filled its team on two devices. One of them held seven of its revoked puppets, and one key that the admin had revoked. They met. After the deputy was revoked and they had met three more times, the other device still refused about the admin's next key, and would for one period.
@@ -12,11 +10,10 @@ Only in the library. A deputy filled its team on two devices. One of them held s
 
 Two full devices swap eight revoked keys. The receiver then awaits more below the sponsor of each, since it cannot tell the admin's only one from the first of fifty.
 
-## Why it is not fixed
+## Fix
 
-To await only below the busiest sponsor, as [for 257](bug-350-some-of-the-sample-fitted.md), would end this refusal. But among eight the admin need not have had its turns, so the thief could hide the admin's revocations behind its own, and get a yes. That is worse, and so is undoing the fix of bug 3.
-A sound fix would have the sender say below which sponsors it has held keys back, and let that only narrow the wait. That changes the wire, and was not tried.
+By [the account](bug-412-more-than-eight-sponsors.md#fix) the carrier names the admin's revoked keys, and only those can wait. A deputy that lies in a meeting of its own can still cause this refusal: [bug 440](bug-440-a-false-account.md).
 
 ## Test
 
-`a_revoked_deputy_leaves_no_wait_…` in `meetings/no_room/unnamed.rs` is expected to fail.
+`a_revoked_deputy_leaves_no_wait_…` in `meetings/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.

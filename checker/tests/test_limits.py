@@ -129,6 +129,10 @@ class Doctored(unittest.TestCase):
             with self.subTest(lies=lies):
                 self.assertIn(REASON, violations(lies, AwaitedRevocations))
 
+    def test_among_fewer_only_a_key_whose_own_revocation_was_signed_may_wait(self):
+        self.assertEqual(violations({"never signed": ["rp6"], "key": "P1", "held": ["ep1"]}, AwaitedRevocations), {})
+        self.assertIn(REASON, violations({"never signed": ["rp6"], "key": "P6", "held": ["ep6"]}, AwaitedRevocations))
+
     def test_a_complete_meeting_outside_a_subtree_that_can_be_full_ends_the_doubt_about_it(self):
         self.assertEqual(violations({}, WitnessInSmallTeam), {})
         self.assertIn(AVAILABLE, violations({"it meets another": True}, WitnessInSmallTeam))

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::Hearsay;
-use meetsync::meeting::wire::{GroupError, LastWords, Message, Omission, OrphanMessage};
+use meetsync::meeting::wire::{GroupError, LastWords, Message, Omission, OrphanMessage, RevokedIn};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 
@@ -81,6 +81,13 @@ impl Link {
             // Nobody catches up from a witness that leaves out a root's whole subtree.
             let is_narrow = subtrees.0.iter().all(|subtree| subtree.len() > 1);
             observer.may_doubt_hearsay |= is_narrow && observer.catch_up == CatchUp::Not;
+        }
+        if let Message::RevokedIn(RevokedIn { named, unnamed }) = message {
+            let told = &mut nodes[end.node].observer.told_revoked;
+            told.extend(unnamed.0.iter().map(|subtree| (subtree.to_vec(), None)));
+            for (subtree, keys) in &named.0 {
+                told.extend(keys.0.iter().map(|key| (subtree.to_vec(), Some(*key))));
+            }
         }
         if let Message::Hearsay(hearsay) = message {
             end.traffic.hearsay = Some(hearsay.clone());

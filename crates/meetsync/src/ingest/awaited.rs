@@ -7,7 +7,7 @@
 //!
 //! Of a flood it has only a part, and then awaits the rest unnamed. That stops answers only below the signer.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,8 +28,13 @@ const MAX_AWAITED: usize = 64;
 /// The most of one kind that a peer sends into a full subtree in one meeting.
 pub(crate) const SAMPLE_FACTS: usize = 8;
 pub(crate) const SAMPLE_BYTES: usize = 64 << 10;
+/// The most revoked keys that a peer names for one full subtree, and that are awaited by name below one sponsor.
+pub(crate) const MAX_NAMED_KEYS: usize = 256;
 /// The time that has been waited is saved about so often in a period.
 const SAVES_PER_PERIOD: u32 = 64;
+
+/// The first bytes of a key.
+type Name = [u8; 8];
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Awaited {
@@ -61,13 +66,13 @@ enum Kind {
     Member {
         key: Key,
     },
-    /// Revocations of keys below the signer that had no place among the `unpaid`, or were held back. Only a key that has
+    /// Revocations of keys below the signer that had no place among the `unpaid`, or stayed with a peer. Only a key that has
     /// been enrolled here `since` can be one of them.
     Revocations {
         /// A cursor, so that no other log's position is taken for it. Zero if that place is not known.
         since: u64,
-        /// It stands for the sponsors below the signer too.
-        is_merged: bool,
+        /// Those keys, if all of them are known.
+        names: Option<BTreeSet<Name>>,
     },
 }
 
@@ -143,11 +148,14 @@ impl Awaited {
 
     /// Whether it could be the revocation of a key on the chain of `grant`.
     pub fn may_revoke(&self, view: &View, grant: &Grant) -> Result<bool> {
-        let Kind::Revocations { since, .. } = self.kind else { return Ok(false) };
-        if !self.chain.holds(&grant.chain) {
+        let Kind::Revocations { since, names } = &self.kind else { return Ok(false) };
+        let is_named = |names: &BTreeSet<Name>| {
+            grant.subtree().iter().any(|key| key.0.first_chunk().is_some_and(|name| names.contains(name)))
+        };
+        if !self.chain.holds(&grant.chain) || !names.as_ref().is_none_or(is_named) {
             return Ok(false);
         }
-        let end = view.position_of(since)?.unwrap_or(0);
+        let end = view.position_of(*since)?.unwrap_or(0);
         Ok(view.get(&grant.id)?.is_none_or(|record| record.at >= end))
     }
 
@@ -157,6 +165,14 @@ impl Awaited {
             Kind::Roster { .. } | Kind::Revocations { .. } => None,
             Kind::Admin { key, .. } | Kind::Member { key } => Some(key),
         }
+    }
+
+    fn names_mut(&mut self) -> Option<&mut BTreeSet<Name>> {
+        if let Kind::Revocations { names, .. } = &mut self.kind { names.as_mut() } else { None }
+    }
+
+    fn since(&self) -> Option<u64> {
+        if let Kind::Revocations { since, .. } = self.kind { Some(since) } else { None }
     }
 
     fn version(&self) -> Option<u64> {
@@ -171,22 +187,18 @@ impl Awaited {
         }
     }
 
-    /// Its id is that of no fact, so it stays missing until its signer is cut off.
-    fn revocations(chain: Subtree, since: u64, is_merged: bool) -> Self {
-        let id = FactId::of(&chain.iter().flat_map(|key| key.0).collect_vec());
-        let (kind, declined_in) = (Kind::Revocations { since, is_merged }, Default::default());
+    /// Its id is that of no fact.
+    fn revocations(chain: Subtree, since: u64, names: Option<BTreeSet<Name>>) -> Self {
+        let id =
+            FactId::of(&chain.iter().flat_map(|key| key.0).chain([names.is_some().into()]).collect_vec());
+        let (kind, declined_in) = (Kind::Revocations { since, names }, Default::default());
         Self { id, chain, kind, waited: None, declined_in, is_sample: false }
     }
 
-    /// Whether `new` needs no place beside it. A sponsor below can lack room for longer, so it gets its own if it can.
+    /// Whether `new` needs no place beside it. A wait whose time runs takes no other in, or a thief below could prolong it.
     fn covers(&self, new: &Awaited) -> bool {
-        let is_merged = matches!(self.kind, Kind::Revocations { is_merged: true, .. });
-        self.id == new.id || (is_merged && new.class() == Class::Revocations && self.chain.holds(&new.chain))
-    }
-
-    fn is_missing(&self, view: &View) -> Result<bool> {
-        let keys = self.key().map_or_else(|| self.chain.clone(), |key| self.chain.child(key));
-        Ok(view.get(&self.id)?.is_none() && view.first_revoked(&keys)?.is_none())
+        let is_for_all = matches!(self.kind, Kind::Revocations { names: None, .. }) && self.waited.is_none();
+        self.id == new.id || (is_for_all && new.class() == Class::Revocations && self.chain.holds(&new.chain))
     }
 }
 
@@ -199,11 +211,33 @@ impl Ledger {
     ) -> Result<Option<Awaited>> {
         let list = self.awaited.list.lock().clone();
         for fact in &list.facts {
-            if test(fact)? && fact.is_missing(view)? {
+            if test(fact)? && self.is_missing(view, fact)? {
                 return Ok(Some(fact.clone()));
             }
         }
         Ok(None)
+    }
+
+    fn is_missing(&self, view: &View, fact: &Awaited) -> Result<bool> {
+        let keys = fact.key().map_or_else(|| fact.chain.clone(), |key| fact.chain.child(key));
+        if view.get(&fact.id)?.is_some() || view.first_revoked(&keys)?.is_some() {
+            return Ok(false);
+        }
+        let Kind::Revocations { names: Some(names), .. } = &fact.kind else { return Ok(true) };
+        names
+            .iter()
+            .map(|name| self.lacks_revocation(view, name))
+            .process_results(|mut all| all.contains(&true))
+    }
+
+    /// One of the `unpaid` is not lacked. If it loses its place, it is awaited anew.
+    fn lacks_revocation(&self, view: &View, name: &Name) -> Result<bool> {
+        Ok(!self.unpaid.has_key_with(name) && view.revoking_any(name)?.next().transpose()?.is_none())
+    }
+
+    /// A name stays if the store cannot be read.
+    fn drop_received(&self, view: &View, names: &mut BTreeSet<Name>) {
+        names.retain(|name| self.lacks_revocation(view, name).unwrap_or(true));
     }
 
     /// Notes those of the verified `facts` that are valid, live and not held. Each comes with the subtree that had no
@@ -225,7 +259,9 @@ impl Ledger {
                 let (chain, declined_in) = (view.chain_of(fact)?, (without_room.clone(), fact.bytes().len()));
                 let fact =
                     Awaited { id: fact.id(), chain, kind, waited: None, declined_in, is_sample: false };
-                new.extend((without_room.holds(&fact.chain) && fact.is_missing(&view)?).then_some(fact));
+                new.extend(
+                    (without_room.holds(&fact.chain) && self.is_missing(&view, &fact)?).then_some(fact),
+                );
             }
         }
         if !new.is_empty() {
@@ -234,12 +270,23 @@ impl Ledger {
         Ok(())
     }
 
-    /// Notes that the revocation of a key with this `sponsor` is not kept, or may have been held back.
-    pub(crate) fn await_revocations(&self, sponsor: Subtree) -> Result<()> {
-        let view = self.store().view()?;
-        // A read that fails must not lose the note.
-        let since = view.cursor_at(view.end()).unwrap_or(0);
-        self.add_awaited(vec![Awaited::revocations(sponsor, since, false)]);
+    /// Notes that keys whose sponsors lie in some subtrees are revoked: those that are named, or else any.
+    pub(crate) fn await_revocations(
+        &self,
+        all: impl IntoIterator<Item = (Subtree, Option<Vec<Name>>)>,
+    ) -> Result<()> {
+        let mut new = Vec::new();
+        for (subtree, names) in all {
+            let (view, mut names) = (self.store().view()?, names.map(BTreeSet::from_iter));
+            names.iter_mut().for_each(|names| self.drop_received(&view, names));
+            if names.as_ref().is_none_or(|names| !names.is_empty()) {
+                // A read that fails must not lose the note.
+                new.push(Awaited::revocations(subtree, view.cursor_at(view.end()).unwrap_or(0), names));
+            }
+        }
+        if !new.is_empty() {
+            self.add_awaited(new);
+        }
         Ok(())
     }
 
@@ -249,13 +296,26 @@ impl Ledger {
         for fact in new {
             if fact.class() == Class::Revocations {
                 // These may be others than those for which it has waited so far.
-                list.facts.iter_mut().filter(|old| old.covers(&fact)).for_each(|old| old.waited = None);
+                list.facts.iter_mut().filter(|old| old.id == fact.id).for_each(|old| old.waited = None);
             }
             list.add(fact);
         }
+        list.facts.iter_mut().for_each(|fact| self.cap_names(fact));
         list.note_samples();
         if list.facts != before.facts {
             self.save_awaited(list);
+        }
+    }
+
+    /// With too many names, it waits for every key below its signer instead.
+    fn cap_names(&self, fact: &mut Awaited) {
+        let since = fact.since().unwrap_or(0);
+        let Some(names) = fact.names_mut().filter(|names| names.len() > MAX_NAMED_KEYS) else { return };
+        if let Ok(view) = self.store().view() {
+            self.drop_received(&view, names);
+        }
+        if names.len() > MAX_NAMED_KEYS {
+            *fact = Awaited::revocations(fact.chain.clone(), since, None);
         }
     }
 
@@ -277,28 +337,38 @@ impl Ledger {
         for signer in of_keys.map(|fact| &fact.chain).unique() {
             is_signer_full.insert(signer, self.options.allowances.level(view, signer)?.lacks_room());
         }
+        let (is_due, mut below) = (started.is_some() || passed >= period / SAVES_PER_PERIOD, Vec::new());
         for fact in &before.facts {
             let has_room = !is_disk_full
                 && !full.iter().any(|subtree| subtree.holds(&fact.chain))
                 && is_signer_full.get(&fact.chain) != Some(&true);
             let waited =
                 has_room.then(|| fact.waited.map_or(Duration::ZERO, |so_far| so_far.saturating_add(passed)));
-            if waited.is_none_or(|waited| waited < period) && fact.is_missing(view)? {
-                let mut fact = Awaited { waited, ..fact.clone() };
+            if !self.is_missing(view, fact)? {
+                continue;
+            }
+            let mut fact = Awaited { waited, ..fact.clone() };
+            if let Kind::Revocations { since, names } = &mut fact.kind {
                 // Merging takes the lowest cursor, which is the earliest only within one log.
-                if let Kind::Revocations { since, .. } = &mut fact.kind
-                    && view.position_of(*since)?.is_none()
-                {
+                if view.position_of(*since)?.is_none() {
                     *since = 0;
                 }
-                list.facts.push(fact);
+                names.iter_mut().filter(|_| is_due).for_each(|names| self.drop_received(view, names));
+                // Its time is not that of a subtree below it that has no room yet, so that gets a wait of its own.
+                if has_room {
+                    let full = self.without_room_below(view, &fact.chain)?.into_iter();
+                    below.extend(full.map(|full| Awaited::revocations(full, *since, names.clone())));
+                }
             }
+            list.facts.extend(waited.is_none_or(|waited| waited < period).then_some(fact));
         }
+        let reviewed = list.facts.clone();
+        below.into_iter().for_each(|fact| list.add_earlier(fact));
         let with_room = |list: &List| list.facts.iter().map(|fact| fact.waited.is_some()).collect_vec();
-        let is_due = started.take().is_some() || passed >= period / SAVES_PER_PERIOD;
+        *started = None;
         // An uptime of an earlier boot would be taken off the time that is waited in this one.
         let has_changed = list.facts != before.facts || now < before.as_of;
-        if with_room(&list) != with_room(&before) || (is_due && has_changed) {
+        if with_room(&list) != with_room(&before) || list.facts != reviewed || (is_due && has_changed) {
             self.save_awaited(list);
         }
         Ok(())
@@ -323,6 +393,11 @@ impl List {
         match all.iter().position(|old| old.covers(&fact)) {
             None => all.push(fact),
             Some(at) => {
+                if let (Some(names), Kind::Revocations { names: Some(more), .. }) =
+                    (all[at].names_mut(), fact.kind)
+                {
+                    names.extend(more);
+                }
                 all[at].is_sample |= fact.is_sample;
                 if all[at].declined_in.0.is_empty() {
                     all[at].declined_in = fact.declined_in;
@@ -342,6 +417,16 @@ impl List {
         }
     }
 
+    /// For revocations that may have been awaited for longer than those that cover them. All cursors must be of one log.
+    fn add_earlier(&mut self, fact: Awaited) {
+        if let Some(old) = self.facts.iter_mut().find(|old| old.covers(&fact))
+            && let (Kind::Revocations { since, .. }, Some(earlier)) = (&mut old.kind, fact.since())
+        {
+            *since = earlier.min(*since);
+        }
+        self.add(fact);
+    }
+
     /// Replaces those in `subtree` by one, since dropping one would bring back a yes.
     fn widen_revocations(&mut self, subtree: Subtree) {
         let mut places = Vec::new();
@@ -352,7 +437,7 @@ impl List {
             }
             _ => true,
         });
-        self.facts.push(Awaited::revocations(subtree, places.into_iter().min().unwrap_or(0), true));
+        self.facts.push(Awaited::revocations(subtree, places.into_iter().min().unwrap_or(0), None));
     }
 
     /// Marks the rosters and admins of each subtree in which they are as many as a peer sends.

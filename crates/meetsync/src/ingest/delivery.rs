@@ -25,8 +25,6 @@ pub struct Delivery {
     pub released: Vec<Fact>,
     /// Why some of the group was not stored. Facts that are cut off are dropped without one.
     pub obstacle: Option<Obstacle>,
-    /// The subtree of a revoked key whose enrollment was new here, or was declined by a full subtree.
-    pub revoked_key: Option<Subtree>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -188,12 +186,7 @@ impl CommitBuilder<'_> {
             }
         }
         if let Some(Obstacle::OverAllowance(full)) = &delivery.obstacle {
-            delivery.revoked_key = self.ledger.keep_unpaid(&self.transaction, group, full)?;
-        } else if let Some(revocation) = group.revocations.last()
-            && let Some(key) = revocation.revoked_key()
-            && let Some(enrollment) = enrollment_of(revocation, new.iter().map(|fact| &***fact))
-        {
-            delivery.revoked_key = Some(self.transaction.chain_of(enrollment)?.child(key));
+            self.ledger.keep_unpaid(&self.transaction, group, full)?;
         }
         for fact in new {
             (delivery.new, delivery.new_bytes) = (delivery.new + 1, delivery.new_bytes + fact.bytes().len());

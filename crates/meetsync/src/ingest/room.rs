@@ -41,6 +41,23 @@ impl Ledger {
         Ok(subtrees)
     }
 
+    /// The widest live subtrees below `top` that have no room, those of devices too.
+    pub(super) fn without_room_below(&self, view: &View, top: &Subtree) -> Result<Vec<Subtree>> {
+        let allowances = &self.options.allowances;
+        let least =
+            (allowances.device_bytes.min(allowances.team_bytes).min(allowances.region_bytes) / 4 * 3).max(1);
+        let (mut open, mut full) = (vec![top.clone()], Vec::new());
+        while let Some(parent) = open.pop() {
+            for subtree in view.large_children(&parent, least)? {
+                if view.first_revoked(&subtree)?.is_none() {
+                    let lacks_room = !parent.is_empty() && allowances.level(view, &subtree)?.lacks_room();
+                    if lacks_room { full.push(subtree) } else { open.push(subtree) }
+                }
+            }
+        }
+        Ok(full)
+    }
+
     fn search_for_room(&self, view: &View) -> Result<Vec<Subtree>> {
         let allowances = &self.options.allowances;
         let least = (allowances.team_bytes.min(allowances.region_bytes) / 4 * 3).max(1);

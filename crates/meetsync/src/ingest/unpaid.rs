@@ -43,6 +43,14 @@ impl Unpaid {
         Self { saved: saved.into(), list: list.into() }
     }
 
+    pub fn has_key_with(&self, prefix: &[u8]) -> bool {
+        let lowest = Key(std::array::from_fn(|at| prefix.get(at).copied().unwrap_or(0)));
+        let list = self.list.lock();
+        list.range((lowest, Subtree::default())..)
+            .next()
+            .is_some_and(|((key, _), _)| key.0.starts_with(prefix))
+    }
+
     pub fn revocation_of(&self, key: &Key) -> Option<Verified> {
         let list = self.list.lock();
         let (_, bytes) =
@@ -53,27 +61,20 @@ impl Unpaid {
 
 impl Ledger {
     /// Keeps the revocations of a declined group, if it gives their keys valid live chains. The caller holds the commit
-    /// lock, so no other commit can enroll such a key meanwhile. Returns the subtree of the last such key.
+    /// lock, so no other commit can enroll such a key meanwhile.
     /// Those keys must lie in the subtree that is `full`: a peer can put any fact into a group.
-    pub(super) fn keep_unpaid(
-        &self,
-        view: &View,
-        group: &Checked,
-        full: &Subtree,
-    ) -> Result<Option<Subtree>> {
-        let mut last = None;
+    pub(super) fn keep_unpaid(&self, view: &View, group: &Checked, full: &Subtree) -> Result<()> {
         for revocation in &group.revocations {
             if let Some(key) = revocation.revoked_key()
                 && !view.is_revoked(&key)?
                 && let Some(subtree) = group.shown_subtree_of(&self.trust_at(view.clone()), revocation)?
                 && full.holds(&subtree)
             {
-                last = Some(subtree.clone());
                 let dropped = add(&mut self.unpaid.list.lock(), (key, subtree), revocation.bytes());
-                dropped.map_or(Ok(()), |sponsor| self.await_revocations(sponsor))?;
+                self.await_revocations(dropped.map(|sponsor| (sponsor, None)))?;
             }
         }
-        Ok(last)
+        Ok(())
     }
 
     /// Stores those whose keys were enrolled out of the list's sight, as by a snapshot. What the store does not take

@@ -3,14 +3,10 @@
 //! Each side tells the other, so that facts which were declined once are not sent again. Being full does not
 //! itself exclude a subtree: two devices that hold the same facts in it still agree on it.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use itertools::Itertools;
-
 use super::limits::MAX_NAMED_SUBTREES;
 use super::{Host, Result};
 use crate::ingest::{MAX_UNPAID, Overflow, SAMPLE_FACTS};
-use crate::store::{Subtree, SubtreeSet, busiest_subtree};
+use crate::store::{Subtree, SubtreeSet};
 
 #[derive(Default)]
 pub struct FullSubtrees {
@@ -19,8 +15,6 @@ pub struct FullSubtrees {
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
     declined: SubtreeSet,
-    /// For each subtree that is full here, the revoked keys that were new to it. One can come twice.
-    revoked: BTreeMap<Subtree, BTreeSet<Subtree>>,
 }
 
 /// A change to this side's list, which the peer must be told.
@@ -50,6 +44,10 @@ impl FullSubtrees {
         self.declined.iter().find(|declined| declined.holds(chain))
     }
 
+    pub fn all_at_peer(&self) -> impl Iterator<Item = &Subtree> {
+        self.at_peer.iter().chain(self.declined.iter())
+    }
+
     pub fn forget_declined(&mut self) {
         self.declined = SubtreeSet::default();
     }
@@ -60,23 +58,6 @@ impl FullSubtrees {
 
     pub fn on_both_sides(&self, chain: &Subtree) -> Option<Subtree> {
         self.here().find(|full| full.holds(chain) && self.at_peer.contains(full)).cloned()
-    }
-
-    /// Notes that the revoked key at the top of `subtree` has come, whether or not it fitted. Once those are as many as a
-    /// peer sends into a full subtree, it returns the sponsors of whose keys the peer may have held back more.
-    pub fn note_revoked(&mut self, subtree: Subtree) -> Vec<Subtree> {
-        let sponsor = |key: &Subtree| key.up_to(key.len().saturating_sub(1));
-        let (chain, most) = (sponsor(&subtree), most_revoked(self, &sponsor(&subtree)));
-        let only_here = || self.here().find(|full| full.holds(&chain)).cloned();
-        let Some(full) = self.on_both_sides(&chain).or_else(only_here) else { return Vec::new() };
-        let keys = self.revoked.entry(full).or_default();
-        keys.insert(subtree);
-        if keys.len() < most {
-            return Vec::new();
-        }
-        // Sponsors take turns, and among so many each has had its own. So a thief's keys make no other sponsor's wait.
-        let crowd = if most > SAMPLE_FACTS { busiest_subtree(&*keys) } else { Subtree::default() };
-        std::mem::take(keys).iter().filter(|key| crowd.holds(key)).map(sponsor).dedup().collect()
     }
 
     /// Takes the peer's list, and says whether a subtree has room again.
@@ -104,8 +85,8 @@ impl FullSubtrees {
     }
 }
 
-/// How many revoked keys are sent into the subtree around `chain`. That is one more than the peer can keep, so that it sees
-/// for itself if some are missing. But two devices that are both full would swap a thief's junk in every meeting.
+/// How many revoked keys are sent into the subtree around `chain`: enough to fill the peer's list of those. But two devices
+/// that are both full would swap a thief's junk in every meeting. The peer awaits the rest (`left_behind`).
 pub fn most_revoked(full: &FullSubtrees, chain: &Subtree) -> usize {
     if full.on_both_sides(chain).is_some() { SAMPLE_FACTS } else { MAX_UNPAID + 1 }
 }

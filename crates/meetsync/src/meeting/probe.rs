@@ -19,6 +19,8 @@ pub struct Probes {
     started: Vec<Subtree>,
     /// The walks take turns.
     walks: VecDeque<Walk>,
+    /// Keys that the peer has named as revoked.
+    wanted: Vec<ShortId>,
     keys_seen: usize,
     /// Whether a cap may have made the walks pass over a key.
     pub has_skipped: bool,
@@ -34,7 +36,14 @@ struct Walk {
 impl Probes {
     pub fn new(salt: &[u8; 32]) -> Self {
         let seed = u64::from_le_bytes(std::array::from_fn(|i| salt[i]));
-        Self { seed, started: Vec::new(), walks: VecDeque::new(), keys_seen: 0, has_skipped: false }
+        Self {
+            seed,
+            started: Vec::new(),
+            walks: VecDeque::new(),
+            wanted: Vec::new(),
+            keys_seen: 0,
+            has_skipped: false,
+        }
     }
 
     /// Starts to probe `subtree`, and returns whether it is new.
@@ -64,13 +73,19 @@ impl Probes {
         self.started.contains(subtree)
     }
 
+    /// Asks for these too, once the trusted keys are through.
+    pub fn want(&mut self, keys: Vec<ShortId>) {
+        self.wanted.extend(keys);
+    }
+
     pub fn memory_bytes(&self) -> usize {
         let subtrees = self.walks.iter().flat_map(|walk| &walk.sponsors).chain(&self.started);
-        subtrees.map(|subtree| 2 * size_of::<Subtree>() + size_of_val(&subtree[..])).sum()
+        subtrees.map(|subtree| 2 * size_of::<Subtree>() + size_of_val(&subtree[..])).sum::<usize>()
+            + size_of_val(&self.wanted[..])
     }
 
     pub fn is_done(&self) -> bool {
-        self.walks.is_empty()
+        self.walks.is_empty() && self.wanted.is_empty()
     }
 
     /// The next few trusted keys. Every walk gets its first step, however many keys the others have taken.
@@ -92,6 +107,9 @@ impl Probes {
             if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
                 self.walks.push_back(walk);
             }
+        }
+        if self.walks.is_empty() {
+            keys.extend(self.wanted.drain(..self.wanted.len().min(PROBES_PER_SPONSOR)));
         }
         Ok(keys)
     }

@@ -90,7 +90,7 @@ fn a_packed_revocation_is_taken_at_once_and_not_sent_back() {
     let mut call = leading(&net, &enrollments);
     call.say(carrier.heard).listen();
     assert!(
-        matches!(&call.heard[1..], [Message::Ack { failed, .. }] if failed.0.is_empty()),
+        matches!(&call.heard[1..], [Message::RevokedIn(account), Message::Ack { failed, .. }] if account.is_empty() && failed.0.is_empty()),
         "{:?}",
         call.heard
     );

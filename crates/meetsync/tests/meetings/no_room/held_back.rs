@@ -190,7 +190,6 @@ fn a_peer_that_is_full_too_sends_only_eight_and_the_others_are_awaited() {
 
 /// The carrier cannot tell which of its revoked keys the device lacks, and sends the latest.
 #[test]
-#[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 3.
 fn so_is_one_behind_many_later_revocations_that_both_hold() {
     assert!(!trusts_after_unsearched_junk(1, 8), "it trusts a key whose revocation its peer held");
 }

@@ -12,23 +12,23 @@ use super::stage::{DEVICE_BYTES, Node, TEAM_BYTES, junk, raise, roster};
 const HOUR: Duration = Duration::from_secs(3600);
 
 /// Leaves no room below `by` for an enrollment.
-fn fill(net: &Network, node: &Node, by: &Member, allowance: usize) {
+pub fn fill(net: &Network, node: &Node, by: &Member, allowance: usize) {
     let small = (0..60).flat_map(|_| junk(net, by, 200));
     give(node, &junk(net, by, allowance - 8000).into_iter().chain(small).collect::<Vec<_>>());
 }
 
 /// New keys, and for each its enrollment with its revocation.
-fn revoked(net: &Network, sponsor: &Member, role: Role, count: usize) -> (Vec<Member>, Vec<Vec<Fact>>) {
+pub fn revoked(net: &Network, sponsor: &Member, role: Role, count: usize) -> (Vec<Member>, Vec<Vec<Fact>>) {
     let keys: Vec<Member> = (0..count).map(|_| net.enroll(sponsor, role)).collect();
     let groups = keys.iter().map(|key| vec![key.enrollment(), net.revoke(sponsor, key)]).collect();
     (keys, groups)
 }
 
-fn enrollments(keys: &[Member]) -> Vec<Fact> {
+pub fn enrollments(keys: &[Member]) -> Vec<Fact> {
     keys.iter().map(Member::enrollment).collect()
 }
 
-fn trusted(node: &Node, keys: &[Member]) -> usize {
+pub fn trusted(node: &Node, keys: &[Member]) -> usize {
     keys.iter().filter(|key| node.trusts(&key.key()) == Some(true)).count()
 }
 
@@ -156,7 +156,6 @@ fn a_deputys_flood_from_a_carrier_with_room_makes_no_key_of_its_admin_wait() {
 
 /// The deputy fills the team on both devices, and its revoked puppets make up the eight.
 #[test]
-#[should_panic(expected = "an honest key waits")] // Known issue: bug 355.
 fn a_revoked_deputy_leaves_no_wait_for_the_new_keys_of_its_admin() {
     let net = Network::new();
     let admin = &net.teams[0][0];
@@ -191,7 +190,6 @@ fn trusted_beside_revoked_subkeys(count: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the wait is below the tablet alone")] // Known issue: bug 410.
 fn two_revoked_subkeys_do_not_draw_the_wait_away_from_their_admin() {
     assert_eq!(trusted_beside_revoked_subkeys(0), 0);
     assert_eq!(trusted_beside_revoked_subkeys(2), 0, "the wait is below the tablet alone");
@@ -222,7 +220,6 @@ fn trusted_after_earlier_waits(count: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the wait ended while the tablet was full")] // Known issue: bug 411.
 fn a_merged_wait_lasts_while_a_tablet_below_it_is_full() {
     assert_eq!(trusted_after_earlier_waits(10), 0);
     assert_eq!(trusted_after_earlier_waits(70), 0, "the wait ended while the tablet was full");
@@ -251,7 +248,6 @@ fn trusted_below_tablets(count: usize) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "nothing is awaited below the other tablets")] // Known issue: bug 412.
 fn the_rest_are_awaited_below_more_than_eight_sponsors() {
     assert_eq!(trusted_below_tablets(8), 0);
     assert_eq!(trusted_below_tablets(12), 0, "nothing is awaited below the other tablets");

@@ -10,6 +10,7 @@ mod old_peer;
 mod opening;
 mod orphans;
 mod packed;
+mod revoked_in;
 mod sums;
 
 use std::collections::BTreeMap;

@@ -64,7 +64,8 @@ impl Link {
         while let Some(bytes) = self.session.transmit() {
             self.channel.read(&bytes, &mut heard).unwrap();
         }
-        self.heard.extend(heard);
+        // The library's channel knows optional messages, which the first release skips.
+        self.heard.extend(heard.into_iter().filter(|message| message.to_bytes().unwrap()[0] < 64));
     }
 }
 

@@ -1,0 +1,153 @@
+//! A peer accounts for its revoked keys in a full subtree, and the device awaits those that it lacks.
+
+use std::time::Duration;
+
+use meetsync::Outcome;
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network};
+
+use super::stage::{Node, TEAM_BYTES, junk, raise};
+use super::unnamed::{enrollments, fill, revoked, trusted};
+
+/// Two devices that know the first team to be full. The second also holds `more`.
+fn both_full<'a>(net: &'a Network, history: &[Fact], more: &[Fact]) -> [Node<'a>; 2] {
+    let (admin, nodes) = (&net.teams[0][0], [16, 19].map(|team| Node::new(net, team, history)));
+    give(&nodes[1], more);
+    for node in &nodes {
+        fill(net, node, admin, TEAM_BYTES);
+        node.hear(&junk(net, admin, 20_000));
+    }
+    nodes
+}
+
+/// Gives that team room, and has a device that has not heard bring `facts`.
+fn raise_and_hear(net: &Network, node: &Node, facts: &[Fact]) {
+    give(node, &[raise(&net.coordinators[0], &net.teams[0][0])]);
+    node.hear(facts);
+}
+
+#[test]
+fn only_the_named_keys_wait_in_either_role_and_across_a_restart_until_their_revocations_come() {
+    for is_dialer in [true, false] {
+        let net = Network::new();
+        let admin = &net.teams[0][0];
+        let tablets: Vec<Member> = (0..40).map(|_| net.enroll(admin, Role::Device)).collect();
+        let (keys, groups): (Vec<_>, Vec<_>) =
+            tablets.iter().map(|tablet| revoked(&net, tablet, Role::Subkey, 3)).unzip();
+        let [mut west, carrier] = both_full(&net, &enrollments(&tablets), &groups.concat().concat());
+        _ = if is_dialer { west.meet(&carrier) } else { carrier.meet(&west) };
+        west.restart();
+        let (keys, new) =
+            (keys.concat(), [net.enroll(admin, Role::Device), net.enroll(&tablets[0], Role::Subkey)]);
+        raise_and_hear(&net, &west, &[&tablets[..], &keys, &new].map(enrollments).concat());
+        assert_eq!((trusted(&west, &keys), trusted(&west, &new)), (0, 2));
+
+        west.hear(&[enrollments(&tablets), groups.concat().concat()].concat());
+        assert!(keys.iter().all(|key| west.trusts(&key.key()) == Some(false)));
+        west.restart();
+        west.hear(&[]);
+        assert!(!matches!(
+            west.status().unwrap().partly_stale,
+            Some(meetsync::Staleness::FactAwaited { .. })
+        ));
+    }
+}
+
+#[test]
+fn a_deputys_crowd_of_any_size_hides_no_revocation_of_its_admin_and_makes_no_other_key_wait() {
+    for crowd in [100, 700, 2500] {
+        let net = Network::new();
+        let admin = &net.teams[0][0];
+        let thief = net.enroll(admin, Role::Admin);
+        let (keys, groups) = revoked(&net, admin, Role::Device, 40);
+        let all = [groups, revoked(&net, &thief, Role::Device, crowd).1].concat().concat();
+        let [west, carrier] = both_full(&net, &[thief.enrollment()], &all);
+        west.meet(&carrier);
+        let new = net.enroll(admin, Role::Device);
+        raise_and_hear(
+            &net,
+            &west,
+            &[enrollments(&keys), vec![thief.enrollment(), new.enrollment()]].concat(),
+        );
+        assert_eq!((trusted(&west, &keys), west.trusts(&new.key())), (0, Some(true)), "beside {crowd}");
+    }
+}
+
+#[test]
+fn the_names_of_several_carriers_are_all_awaited_although_they_are_too_many_to_keep() {
+    let net = Network::new();
+    let admin = &net.teams[0][0];
+    let [(first, its_groups), (second, groups)] = [(); 2].map(|()| revoked(&net, admin, Role::Device, 200));
+    let ([west, carrier], [_, other]) =
+        (both_full(&net, &[], &its_groups.concat()), both_full(&net, &[], &groups.concat()));
+    let keys = [first, second].concat();
+    [carrier, other].iter().for_each(|carrier| _ = west.meet(carrier));
+    raise_and_hear(&net, &west, &enrollments(&keys));
+    assert_eq!(trusted(&west, &keys), 0);
+}
+
+/// The wait for the whole team ends, so that a full tablet cannot keep it up.
+#[test]
+fn a_tablet_that_stays_full_keeps_only_its_own_keys_waiting() {
+    let net = Network::new();
+    let [admin, thief, ..] = &net.teams[0][..] else { unreachable!() };
+    let west = Node::new(&net, 16, &[]);
+    fill(&net, &west, thief, super::stage::DEVICE_BYTES);
+    fill(&net, &west, admin, TEAM_BYTES - super::stage::DEVICE_BYTES);
+    west.hear(&revoked(&net, admin, Role::Device, 300).1.concat());
+    let new = net.enroll(admin, Role::Device);
+    raise_and_hear(&net, &west, &[new.enrollment()]);
+    assert_eq!(west.trusts(&new.key()), None);
+    for _ in 0..2 {
+        net.clock.advance(Duration::from_secs(13 * 3600));
+        west.hear(&revoked(&net, thief, Role::Subkey, 300).1.concat());
+    }
+    west.hear(&[new.enrollment()]);
+    assert_eq!(west.trusts(&new.key()), Some(true));
+}
+
+/// How many of a carrier's revoked keys get a yes later, in each role, if their team is full only on the carrier.
+fn trusted_after_a_full_carrier_of(count: usize) -> [usize; 2] {
+    [true, false].map(|is_dialer| {
+        let net = Network::new();
+        let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+        let (keys, groups) = revoked(&net, tablet, Role::Subkey, count);
+        let (west, carrier) = (Node::new(&net, 16, &[]), Node::new(&net, 19, &groups.concat()));
+        give(&carrier, &(0..3100).flat_map(|_| junk(&net, admin, 1)).collect::<Vec<_>>());
+        carrier.hear(&junk(&net, admin, 20_000));
+        give(&west, &[net.enroll(admin, Role::Device).enrollment()]);
+        let outcome = if is_dialer { west.meet(&carrier) } else { carrier.meet(&west) };
+        assert_eq!(outcome, Outcome::Partial);
+        raise_and_hear(&net, &west, &enrollments(&keys));
+        trusted(&west, &keys)
+    })
+}
+
+#[test]
+fn a_revocation_crosses_from_a_carrier_that_is_full_to_a_device_that_lacks_its_key() {
+    assert_eq!([1, 20, 256].map(trusted_after_a_full_carrier_of), [[0; 2]; 3]);
+}
+
+#[test]
+#[should_panic(expected = "it trusts keys whose revocations its peer held")] // Known issue: bug 441.
+fn so_do_more_than_that_carrier_can_name() {
+    assert_eq!(
+        trusted_after_a_full_carrier_of(300),
+        [0; 2],
+        "it trusts keys whose revocations its peer held"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the wait has ended")] // Known issue: bug 3.
+fn no_key_that_was_left_behind_gets_a_yes_a_period_after_the_raise_either() {
+    let net = Network::new();
+    let (keys, groups) = revoked(&net, &net.teams[0][0], Role::Device, 40);
+    let [west, carrier] = both_full(&net, &[], &groups.concat());
+    west.meet(&carrier);
+    raise_and_hear(&net, &west, &enrollments(&keys));
+    net.clock.advance(Duration::from_secs(25 * 3600));
+    west.hear(&enrollments(&keys));
+    assert_eq!(trusted(&west, &keys), 0, "the wait has ended");
+}

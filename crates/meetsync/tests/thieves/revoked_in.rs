@@ -1,0 +1,97 @@
+//! What a peer's account of its revoked keys in a full subtree can do, and its silence.
+
+use meetsync::fact::{Body, Role};
+use meetsync::meeting::wire::{List, Message, RevokedIn};
+use meetsync::{Allowances, Device, Error, Settings, Side, Staleness};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{Member, Network};
+
+use crate::by_hand::{Call, assert_ended_because, raw, subtree_of};
+
+fn tight_device(net: &Network) -> Device {
+    let allowances = Allowances { device_bytes: 1000, team_bytes: 200_000, ..Default::default() };
+    net.device_with(&net.teams[20][4], &[], Settings { allowances, ..settings() })
+}
+
+fn call(peer: &Member, device: &Device) -> Call {
+    let mut call = Call::new(peer, Side::Listener, device);
+    call.say([Message::RevokedIn(RevokedIn::default())]);
+    call
+}
+
+fn unnamed_below(sponsor: &Member) -> Message {
+    Message::RevokedIn(RevokedIn { unnamed: List(vec![subtree_of(sponsor)]), ..Default::default() })
+}
+
+/// Whether a new key of `sponsor` waits, after a meeting with an honest device.
+fn waits(net: &Network, device: &Device, sponsor: &Member, role: Role) -> bool {
+    let new = net.enroll(sponsor, role);
+    give(device, &[new.enrollment()]);
+    meet(device, &net.device(&net.teams[23][4], &[]));
+    match device.is_trusted(&new.key()) {
+        Err(Error::Stale(Staleness::FactAwaited { .. })) => true,
+        answer => !answer.unwrap(),
+    }
+}
+
+#[test]
+fn it_counts_only_where_the_device_has_no_room() {
+    let net = Network::new();
+    let ([admin, full, mate, ..], device) = (&net.teams[4][..], tight_device(&net)) else { unreachable!() };
+    call(&net.teams[3][3], &device)
+        .say([raw(&full.subkeys(4))])
+        .listen()
+        .say([admin, full, mate].map(unnamed_below));
+    give(&device, &[admin.amend_on(1 << 20, full, |terms| terms.allowance_mb = 1).enrollment()]);
+    assert_eq!([full, mate].map(|tablet| waits(&net, &device, tablet, Role::Subkey)), [true, false]);
+    assert!(!waits(&net, &device, admin, Role::Device));
+}
+
+#[test]
+fn a_peer_that_gives_none_may_have_held_back_any_in_that_subtree() {
+    for is_earlier_release in [true, false] {
+        let net = Network::new();
+        let ([admin, full, mate, ..], device) = (&net.teams[4][..], tight_device(&net)) else {
+            unreachable!()
+        };
+        let peer = &net.teams[3][3];
+        let mut call =
+            if is_earlier_release { Call::new(peer, Side::Listener, &device) } else { call(peer, &device) };
+        call.say([raw(&full.subkeys(4))]);
+        give(&device, &[admin.amend_on(1 << 20, full, |terms| terms.allowance_mb = 1).enrollment()]);
+        let waiting = [full, mate].map(|tablet| waits(&net, &device, tablet, Role::Subkey));
+        assert_eq!(waiting, [is_earlier_release, false]);
+    }
+}
+
+#[test]
+fn too_many_names_subtrees_or_accounts_end_the_meeting() {
+    let net = Network::new();
+    let (peer, device) = (&net.teams[3][3], tight_device(&net));
+    let named = |parts, names| {
+        let named = List(vec![(subtree_of(peer), List(vec![[0; 8]; names])); parts]);
+        vec![Message::RevokedIn(RevokedIn { named, ..Default::default() })]
+    };
+    for flight in [named(1, 257), named(17, 1), vec![unnamed_below(peer); 193]] {
+        let mut call = call(peer, &device);
+        call.say(flight);
+        assert_ended_because(call.session.finish(), "too many revoked keys");
+    }
+}
+
+#[test]
+#[should_panic(expected = "an honest key waits")] // Known issue: bug 440.
+fn a_deputys_own_false_account_leaves_no_wait_once_it_is_revoked() {
+    let net = Network::new();
+    let (admin, device) = (&net.teams[4][0], tight_device(&net));
+    let thief = net.enroll(admin, Role::Admin);
+    give(&device, &[thief.enrollment()]);
+    let mut call = call(&thief, &device);
+    for _ in 0..8 {
+        call.say([raw(&[net.sign(&thief, Body::Unknown { kind: 200, bytes: vec![0; 30_000] })])]).listen();
+    }
+    call.say([unnamed_below(admin)]);
+    give(&device, &[net.revoke(admin, &thief)]);
+    assert!(!waits(&net, &device, admin, Role::Device), "an honest key waits");
+}

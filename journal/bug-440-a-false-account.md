@@ -1,0 +1,21 @@
+# Bug 440: a thief's false account makes honest keys wait
+
+**Found by:** an attack on the fix of bug 412, by its author.
+
+**Open.**
+
+## How it showed
+
+Only in the library, with a peer that speaks the protocol by hand. A stolen deputy filled its team on a device, and said that it held unnamed revoked keys below its admin. It was then revoked, and the device still refused about the admin's next key. Any thief can do the same in a subtree that is full for another reason, also by passing for an earlier release.
+
+## Cause
+
+The device cannot check [the account](bug-412-more-than-eight-sponsors.md#fix). The harm is bounded: only in a subtree that has declined a verified fact, only for keys that are enrolled later, and until there has been room for one period.
+
+## Why it is not fixed
+
+The wait could end when the peer that caused it is revoked. But the device cannot tell that peer from an honest carrier that is stolen or retired afterwards, and would then say yes for the keys that this one held back. That is worse, and so is undoing the fix. To have the peer prove each sponsor by a revoked key of its own would narrow this, though not for a peer that passes for an earlier release. It was not tried.
+
+## Test
+
+`a_deputys_own_false_account_…` in `thieves/revoked_in.rs` is expected to fail. `it_counts_only_where_the_device_has_no_room` holds the bound.
