@@ -133,7 +133,6 @@ fn an_answer_outlasts_the_peers_full_disk() {
 
 // A change of the library can make this pass, by sending the run another way. That is no fix.
 #[test]
-#[should_panic(expected = "Work")] // Known issue: bug 298.
 fn naming_orphans_takes_few_reads() {
     assert_eq!(run(351_007_300, false).verdict, Ok(()));
 }

@@ -11,7 +11,8 @@ mod offer;
 mod pages;
 mod room;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -155,15 +156,26 @@ impl Ledger {
     pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<Vec<WantedOrphan>> {
         self.with_orphans(|view, orphans| {
             let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), Vec::new());
+            // Remembered pages cost a peer no bytes, so what they say of one signer is looked up only once.
+            let (mut signers, mut without_room) = (HashMap::new(), HashSet::new());
             for &Offered { key, signer } in offered {
                 if let Some(enrolled) = view.key_with_prefix(&key)? {
                     wanted.extend(
                         (!view.is_revoked(&enrolled)?).then_some(WantedOrphan { key, is_paid: true }),
                     );
-                } else if view.revoking_any(&key)?.next().transpose()?.is_none() {
+                } else if !without_room.contains(&signer)
+                    && view.revoking_any(&key)?.next().transpose()?.is_none()
+                {
                     let root = view.roots().iter().find(|root| root.0.starts_with(&signer)).copied();
-                    let has_room = room.take(root.or(view.key_with_prefix(&signer)?))?;
-                    wanted.extend(has_room.then_some(WantedOrphan { key, is_paid: false }));
+                    let known = match signers.entry(signer) {
+                        Entry::Occupied(known) => *known.get(),
+                        Entry::Vacant(new) => *new.insert(root.or(view.key_with_prefix(&signer)?)),
+                    };
+                    if room.take(known)? {
+                        wanted.push(WantedOrphan { key, is_paid: false });
+                    } else {
+                        without_room.insert(signer);
+                    }
                 }
             }
             Ok(wanted)

@@ -3,6 +3,7 @@
 //! A signature cannot be forged, so each counts against its signer and the keys above that. A subtree has half the
 //! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
@@ -20,6 +21,8 @@ pub(super) struct Room<'a> {
     view: &'a View,
     /// They are counted only once some room is needed.
     uncounted: Option<&'a BTreeMap<Key, Orphan>>,
+    /// The first subtree of each signer that has been looked up.
+    subtrees: HashMap<Key, Option<Subtree>>,
     by_signer: HashMap<Key, usize>,
     by_subtree: HashMap<Subtree, usize>,
     by_unknown: usize,
@@ -30,6 +33,7 @@ impl<'a> Room<'a> {
         Self {
             view,
             uncounted: Some(held),
+            subtrees: HashMap::new(),
             by_signer: HashMap::new(),
             by_subtree: HashMap::new(),
             by_unknown: 0,
@@ -40,7 +44,8 @@ impl<'a> Room<'a> {
         let unpaid = self.uncounted.take().into_iter().flat_map(BTreeMap::values);
         let signers = unpaid.filter(|orphan| orphan.enrolled.is_none()).map(|orphan| orphan.signer);
         for (count, signer) in signers.sorted().dedup_with_count() {
-            self.charge(self.view.first_subtree(&signer)?, count);
+            let subtree = self.subtree_of(signer)?;
+            self.charge(subtree, count);
         }
         Ok(())
     }
@@ -48,7 +53,7 @@ impl<'a> Room<'a> {
     /// Takes a place for an orphan by `signer`, and returns whether there was one.
     pub fn take(&mut self, signer: Option<Key>) -> Result<bool> {
         self.count()?;
-        let subtree = signer.map(|signer| self.view.first_subtree(&signer)).transpose()?.flatten();
+        let subtree = signer.map(|signer| self.subtree_of(signer)).transpose()?.flatten();
         let fits = match (signer, &subtree) {
             (Some(signer), Some(subtree)) => {
                 let has_room = |depth| {
@@ -63,6 +68,13 @@ impl<'a> Room<'a> {
             self.charge(subtree, 1);
         }
         Ok(fits)
+    }
+
+    fn subtree_of(&mut self, signer: Key) -> Result<Option<Subtree>> {
+        Ok(match self.subtrees.entry(signer) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(self.view.first_subtree(&signer)?).clone(),
+        })
     }
 
     /// An operator, or a compaction, can leave more than there is room for. Only what fits counts further up, or one
