@@ -329,7 +329,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
 | [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
 | [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | **open**: not tried |
+| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | fixed |
 | [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
 | [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
 | [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |

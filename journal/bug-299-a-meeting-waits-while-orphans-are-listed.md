@@ -1,4 +1,4 @@
-# Bug 299: after a flood, a short meeting waits while the orphans are listed (open)
+# Bug 299: after a flood, a short meeting waits while the orphans are listed
 
 **Found by:** playing the twelve scenarios, shortened, at `64cc276a`. They had last been played at `fe23e1f`, before the fix of bug 13, with no violation.
 
@@ -16,13 +16,34 @@ Four scenarios had six violations between them. Those that were printed are meet
 
 ## Cause
 
-Not profiled. The link is idle, and the list of orphans is brought up to date inside the first meeting that needs it, with a few reads for each. The test below shows that: 18,590 reads for 3,000 revoked keys, against 472 for ten.
-Since [bug 216](bug-216-partial-before-the-orphans.md) a meeting asks for the digest of that list before its facts have crossed. It was not checked whether the scenarios passed before that fix.
+The list of orphans was brought up to date in one go, inside the first meeting that needed it. Since [bug 216](bug-216-partial-before-the-orphans.md) that is before the facts have crossed.
+After a start or a large fall that goes through every revoked key and every mark, 300,000 of each in these worlds, and then reads each orphan. So a restart was enough, with no flood of revocations: `docked-device` failed so.
 
 ## Fix
 
-None was tried. Maintenance could keep the list up to date, and a meeting could move its other facts while that is under way.
+- The work is done in pieces, each in the latest view, and anyone goes on where the last one ended (`ingest/orphans/list.rs`). Maintenance does it, and makes a long offer ahead (`upkeep.rs`).
+- While a meeting has anything else to do, it spends 512 reads on that, and 16 for each new fact. If the list is then behind, it tells a `Held` that matches nothing, so the meeting is not partial.
+- The first round waits until the offer is ready, or nothing else is left to send. The meeting then does the rest itself, and lets others take turns. It is not complete before that round, as before.
+- The search for dead keys starts from the revoked roots, admins and devices, not from every revoked key, and lets others take turns too.
+
+Nobody is shown a list that is behind, so no outcome rests on one.
 
 ## Test
 
-`the_meeting_after_the_fall_takes_no_longer_…` in `thieves/carried/large_subtrees.rs` is expected to fail. At full size: `meetsync-lab run scenarios/buried.jsonl`, and `dead-floods.jsonl`.
+In `thieves/carried/listing.rs`, `honest_facts_are_agreed_on_…` took 48,955 reads without the fix, and `maintenance_lists_them_…` 95,970. The other two pass without it, and guard the pieces.
+
+**`the_meeting_after_the_fall_takes_no_longer_…` was wrong, and was replaced.** Its meeting listed no orphan, since no other fact differed. Of its 18,590 reads, about 15,000 were the maintenance after the meeting, and about 3,000 the announcement, which looks at the 256 latest revoked keys.
+It now counts the meeting alone, with the same margin, and also with five honest facts: 78,542 reads without the fix, and 3,679 with it. The small case has 300 revoked keys instead of ten, so **it is looser** by what the announcement takes.
+
+On one busy machine, `buried`, `dead-floods` and `docked-device` were played without their audits. They had 1, 2 and 3 violations before, and none with the first form of the fix. The 99 honest facts crossed in 270 ms.
+That form also began the list at every start, which `a_start_reads_none_of_them` forbids. With that mended, `buried` passed as written. `dead-floods`, and `floods` with 300,000 junk revocations, had no violation when this was written, but had not ended.
+
+## What it cost
+
+- The first new fact or meeting after a start has maintenance go through all revoked keys and marks, even if no meeting needs the list. The list is then in memory.
+- A meeting that ends early while a list is behind is `cut`, where it was `partial` or had stalled.
+
+## What is left
+
+A short meeting that itself brings a large fall, or follows a flood at once, moves the other facts and its agreements count. But if the revoked keys differ it can end before the orphans, and is then `cut`.
+A second round, a refused device's last words and the search for dead keys still wait for their lists inside the meeting. A long offer is made in one piece.

@@ -1,9 +1,10 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::channel::LinkKey;
 use super::{CutSearches, Failure, Result, SurveyPlaces};
 use crate::fact::Fact;
-use crate::ingest::{Delivery, Ledger};
+use crate::ingest::{DeadKeys, Delivery, Ledger, OrphanOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
 
 /// What the device provides to a meeting for the length of one call.
@@ -46,6 +47,20 @@ impl Host<'_> {
     pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
         // If the meeting has been cut meanwhile, its next step finds that out.
         self.ledger.deliver(groups, || _ = self.share.yield_turn())
+    }
+
+    /// Brings the list of orphans up to date, which can take seconds. Other meetings go on meanwhile.
+    pub(super) fn list_orphans(&self) -> store::Result<()> {
+        self.ledger.list_orphans(&|| _ = self.share.yield_turn())
+    }
+
+    pub(super) fn offered_orphans(&self) -> store::Result<Arc<OrphanOffer>> {
+        self.list_orphans()?;
+        self.ledger.offered_orphans()
+    }
+
+    pub(super) fn dead_keys(&self) -> store::Result<Arc<DeadKeys>> {
+        self.ledger.dead_keys(&|| _ = self.share.yield_turn())
     }
 
     pub(super) fn view(&self) -> store::Result<View> {

@@ -78,7 +78,7 @@ impl Handing {
 
     /// The latest can all be one thief's. So the others are shared down the tree, and take turns with the orphans.
     fn choose_earlier(&mut self, host: &Host) -> Result<VecDeque<ShortId>> {
-        let (view, offer) = (host.view()?, host.ledger.offered_orphans()?);
+        let (view, offer) = (host.view()?, host.offered_orphans()?);
         let orphans = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
         let marked = marks_in_fair_order(host, &self.salt)?.into_iter();
         let marked = marked.map(|at| Ok(view.read(at)?.fact.subject().map(|key| prefix(&key.0))));

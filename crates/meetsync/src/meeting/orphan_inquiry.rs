@@ -88,7 +88,7 @@ impl Inquiry {
         if skipped.is_empty() || host.ledger.has_room_for_strangers()? {
             return Ok(());
         }
-        let dead = host.ledger.dead_keys()?;
+        let dead = host.dead_keys()?;
         if dead.unrevoked.len() + dead.revoked.len()
             <= KEYS_IN_INQUIRY.min(skipped.len() * KEYS_FOR_SKIPPED_PAGE)
         {
@@ -101,7 +101,7 @@ impl Inquiry {
     /// The next question, once all names that are to be heard have been gone through.
     pub fn next(&mut self, host: &Host, has_unheard: bool) -> Result<Option<Vec<[u8; 3]>>> {
         if self.keys.is_none() && !self.has_the_rest && (has_unheard || !self.more.is_whole) {
-            let dead = host.ledger.dead_keys()?;
+            let dead = host.dead_keys()?;
             self.keys = Some(dead.unrevoked.iter().copied().take(MAX_INQUIRIES * KEYS_IN_INQUIRY).collect());
         }
         while let Some(left) = self.keys.as_mut().filter(|left| !left.is_empty())

@@ -4,6 +4,7 @@
 //! **round**: each side names its orphans, and asks for those that it lacks. No answer rests on an orphan until its key
 //! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
 //! One that ends before the round is partial only if the two have told each other that they hold the same orphans.
+//! Listing them can take seconds after a flood, so the first round waits until that is done or holds up nothing else.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,7 +12,10 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::codec::{List, ShortId};
-use super::limits::{KEYS_IN_INQUIRY, MAX_INQUIRIES, ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE};
+use super::limits::{
+    KEYS_IN_INQUIRY, LEAST_LISTING_READS, LISTING_READS, LISTING_READS_PER_FACT, MAX_INQUIRIES,
+    ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE,
+};
 use super::message::{Message, MoreOrphans, OrphanMessage};
 use super::orphan_inquiry::{self, Inquiry};
 use super::orphan_pages::{self, Lot, Reserve, pack, tag, unpack};
@@ -19,6 +23,7 @@ use super::parameters::Parameters;
 use super::{Failure, Host, Result, Side};
 use crate::fact::{Fact, Key, file};
 use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page};
+use crate::platform::work;
 
 /// One when the leader has stopped asking, and one for what has changed until all else was done.
 const MAX_ROUNDS: usize = 2;
@@ -42,6 +47,11 @@ pub struct OrphanSwap {
     held: Option<Fingerprint>,
     held_as_told: Option<Fingerprint>,
     held_by_peer: Option<Fingerprint>,
+    /// The reads that this meeting has spent on the list while it had other things to do, and the facts that pay for them.
+    listing_reads: u64,
+    new_facts: u64,
+    /// The leader's first `Names`, while the follower has no offer. All is as if they were still on their way.
+    put_off: Option<OrphanMessage>,
     /// The leader has heard something since it last considered a further round.
     has_news: bool,
     round: Option<Round>,
@@ -109,6 +119,9 @@ impl OrphanSwap {
             held: None,
             held_as_told: None,
             held_by_peer: None,
+            listing_reads: 0,
+            new_facts: 0,
+            put_off: None,
             has_news: false,
             round: None,
             offer: Arc::default(),
@@ -156,11 +169,32 @@ impl OrphanSwap {
     }
 
     /// Takes this side's orphans anew, from the first time that this `is_due`.
-    pub fn review(&mut self, host: &Host, is_due: bool) -> Result<()> {
+    pub fn review(&mut self, host: &Host, is_due: bool, new_facts: u64) -> Result<()> {
+        self.new_facts = new_facts;
         if !self.is_needless && self.rounds == 0 && (self.held.is_some() || is_due) {
-            self.held = Some(self.salted(&host.ledger.orphans_digest()?));
+            let digest = self.list_a_little(|reads| host.ledger.orphans_digest(reads))?;
+            self.held = Some(digest.map_or_else(|| self.unlisted(), |digest| self.salted(&digest)));
         }
         Ok(())
+    }
+
+    /// Stands for a list that is behind. It takes back what was told before, and matches nothing that the peer tells.
+    fn unlisted(&self) -> Fingerprint {
+        self.salted(&[u8::from(self.side == Side::Listener); 32])
+    }
+
+    fn list_a_little<T>(&mut self, list: impl FnOnce(u64) -> T) -> T {
+        let left =
+            (LISTING_READS + LISTING_READS_PER_FACT * self.new_facts).saturating_sub(self.listing_reads);
+        let before = work::so_far().reads;
+        let result = list(left.max(LEAST_LISTING_READS));
+        self.listing_reads += (work::so_far().reads - before).saturating_sub(LEAST_LISTING_READS);
+        result
+    }
+
+    /// Whether the first round can begin without holding up anything else.
+    fn may_begin(&mut self, host: &Host, is_quiet: bool) -> Result<bool> {
+        Ok(is_quiet || self.list_a_little(|reads| host.ledger.can_offer_orphans(reads))?)
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -172,14 +206,29 @@ impl OrphanSwap {
         let inquiry =
             self.round.as_ref().and_then(|round| round.inquiry.as_ref()).map_or(0, Inquiry::memory_bytes);
         let more = self.more.as_ref().map_or(0, |more| size_of_val(&more.strangers.0[..]));
-        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + inquiry + more
+        let put_off = self.put_off.clone().map_or(0, |names| Message::Orphans(names).memory_bytes());
+        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + inquiry + more + put_off
     }
 
-    /// Adds what is due to `outgoing`. Call it after the other messages have been made.
-    pub fn poll(&mut self, host: &Host, rest: Rest, outgoing: &mut Vec<Message>) -> Result<()> {
+    /// Adds what is due to `outgoing`. Call it after the other messages have been made. It `is_quiet` if no earlier ones
+    /// wait. If any do, another call follows once they have left.
+    pub fn poll(
+        &mut self,
+        host: &Host,
+        rest: Rest,
+        is_quiet: bool,
+        outgoing: &mut Vec<Message>,
+    ) -> Result<()> {
         self.has_news &= !matches!(rest, Rest::Complete);
         if std::mem::replace(&mut self.held_as_told, self.held) != self.held {
             outgoing.splice(..0, self.held.map(OrphanMessage::Held).map(Message::Orphans));
+        }
+        let is_quiet = is_quiet && outgoing.is_empty();
+        if self.put_off.is_some()
+            && self.may_begin(host, is_quiet)?
+            && let Some(names) = self.put_off.take()
+        {
+            outgoing.extend(self.reply(host, rest, names)?.into_iter().map(Message::Orphans));
         }
         let mut say = |message| outgoing.push(Message::Orphans(message));
         match (self.side, rest) {
@@ -191,6 +240,8 @@ impl OrphanSwap {
                 if self.rounds == 0 && Some(both.0) == both.1 {
                     self.is_needless = true;
                     say(OrphanMessage::Same);
+                } else if self.rounds == 0 && !self.may_begin(host, is_quiet)? {
+                    // The last agreements and acknowledgements leave first.
                 } else if self.rounds == 0 || (matches!(rest, Rest::Partial) && has_changed) {
                     (self.at_last_round, self.expected) = (Some(both), Some(both.0));
                     self.begin_round(host, rest)?.into_iter().for_each(say);
@@ -224,6 +275,20 @@ impl OrphanSwap {
 
     /// Returns the messages to send in reply.
     pub fn handle(&mut self, host: &Host, rest: Rest, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
+        if self.put_off.is_some() {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        let is_first =
+            self.side == Side::Dialer && self.rounds == 0 && matches!(message, OrphanMessage::Names { .. });
+        if is_first && !self.may_begin(host, false)? {
+            // Saying so ends this call before the long work, so that what was agreed in it counts at once.
+            (self.put_off, self.held, self.held_as_told) = (Some(message), Some(self.unlisted()), None);
+            return Ok(Vec::new());
+        }
+        self.reply(host, rest, message)
+    }
+
+    fn reply(&mut self, host: &Host, rest: Rest, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
         self.has_news = self.side == Side::Listener;
         let replies = match (message, self.side) {
             (OrphanMessage::Fingerprint(theirs), Side::Listener) => {
@@ -275,7 +340,7 @@ impl OrphanSwap {
     /// Makes this side's offer, without the first names that either side has given already.
     fn begin_round(&mut self, host: &Host, rest: Rest) -> Result<Vec<OrphanMessage>> {
         (self.rounds, self.round) = (self.rounds + 1, Some(Round::default()));
-        self.offer = host.ledger.offered_orphans()?;
+        self.offer = host.offered_orphans()?;
         let tag = |page| tag(&self.salt, page);
         self.unserved = self.offer.pages().map(|page| (tag(page), page.clone())).collect();
         let new = self.offer.first.iter().filter(|name| self.named.insert(name.key)).copied().collect_vec();
@@ -411,6 +476,7 @@ impl OrphanSwap {
 
     fn store(&mut self, host: &Host, facts: &[Fact]) -> Result<OrphansTaken> {
         let is_as_expected = self.expected.is_some() && self.expected == Some(self.fingerprint(host)?);
+        host.list_orphans()?;
         let taken = host.ledger.take_orphans(facts)?;
         self.expected = is_as_expected.then(|| self.fingerprint(host)).transpose()?;
         Ok(taken)
@@ -441,6 +507,7 @@ impl OrphanSwap {
             let new = new.unique_by(|name| name.key).copied().collect_vec();
             if !new.is_empty() {
                 let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid);
+                host.list_orphans()?;
                 // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
                 for orphan in host.ledger.wanted_orphans(&new)? {
                     if orphan.is_paid || self.unpaid < most {

@@ -1,5 +1,5 @@
 //! Counts the work that this thread has asked for, so that tests can check it against the bytes that a peer
-//! sent.
+//! sent, and so that long work can be cut into pieces without a clock.
 
 use std::cell::Cell;
 

@@ -38,30 +38,76 @@ impl View {
         }
         Ok(marks)
     }
+}
 
-    /// The revoked keys that have no live mark: those with no live enrollment, and any that the backlog has yet to mark.
-    pub fn revoked_without_marks(&self) -> Result<Vec<Key>> {
-        let mut keys = Vec::new();
-        self.visit_revoked(0..=u8::MAX, |key| keys.push(key))?;
-        let mut is_marked = vec![false; keys.len()];
-        for mut span in [Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()] {
-            while let marks @ [_, ..] = &self.next_marks(&mut span)?[..] {
-                for mark in marks {
-                    let sponsor = address::chain_at(&mark.address);
-                    if !self.has_exact_sums() && self.first_revoked(&sponsor)?.is_some() {
-                        continue;
-                    }
-                    // An address has only the first bytes of the key, which a thief can match.
-                    let start = address::marked_at(&mark.address);
-                    let first = keys.partition_point(|key| key.0[..] < *start);
-                    for place in (first..keys.len()).take_while(|place| keys[*place].0.starts_with(start)) {
-                        let is_its_mark = |role| address::mark_id(&sponsor, role, &keys[place]) == mark.id;
-                        is_marked[place] |=
-                            [Role::Subkey, Role::Device, Role::Admin].into_iter().any(is_its_mark);
-                    }
-                }
-            }
+/// Finds the revoked keys that have no live mark: those with no live enrollment, and any that the backlog has yet to mark.
+///
+/// It goes on in any later view of the same generation. It then finds at least the keys that were revoked when it
+/// began, and had no live mark in any of those views.
+pub struct UnmarkedSearch {
+    /// In ascending order, each with whether its mark has been seen.
+    keys: Vec<(Key, bool)>,
+    /// The keys are gathered first, from here on.
+    next_key: Option<Key>,
+    marks: Vec<Span>,
+}
+
+impl Default for UnmarkedSearch {
+    fn default() -> Self {
+        let marks = vec![Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()];
+        Self { keys: Vec::new(), next_key: Some(Key([0; 32])), marks }
+    }
+}
+
+impl UnmarkedSearch {
+    /// Goes through up to `most` entries, and returns the keys once it has seen all. A failure loses nothing.
+    pub fn go_on(&mut self, view: &View, most: usize) -> Result<Option<Vec<Key>>> {
+        if let Some(from) = self.next_key {
+            return self.gather(view, from, most).map(|()| None);
         }
-        Ok(keys.into_iter().zip(is_marked).filter(|(_, is_marked)| !is_marked).map(|(key, _)| key).collect())
+        let Some(mut span) = self.marks.last().cloned().filter(|_| !self.keys.is_empty()) else {
+            return Ok(Some(
+                self.keys.iter().filter(|(_, is_marked)| !is_marked).map(|(key, _)| *key).collect(),
+            ));
+        };
+        let marks = view.items(&span, most)?;
+        marks.iter().try_for_each(|mark| self.note_mark(view, mark))?;
+        self.marks.pop();
+        if let Some(last) = marks.last() {
+            span.start = successor(&last.address);
+            self.marks.push(span);
+        }
+        Ok(None)
+    }
+
+    fn gather(&mut self, view: &View, from: Key, most: usize) -> Result<()> {
+        let mut scan = view.index.scan(&schema::revocations())?;
+        scan.skip_to(&schema::revocations().with(&from))?;
+        let mut keys = Vec::new();
+        self.next_key = loop {
+            match scan.rest().and_then(|(key, _)| key.first_chunk().copied()).map(Key) {
+                Some(key) if keys.len() < most => keys.push((key, false)),
+                next => break next,
+            }
+            scan.advance()?;
+        };
+        self.keys.extend(keys);
+        Ok(())
+    }
+
+    fn note_mark(&mut self, view: &View, mark: &Item) -> Result<()> {
+        let sponsor = address::chain_at(&mark.address);
+        if !view.has_exact_sums() && view.first_revoked(&sponsor)?.is_some() {
+            return Ok(());
+        }
+        // An address has only the first bytes of the key, which a thief can match.
+        let start = address::marked_at(&mark.address);
+        let first = self.keys.partition_point(|(key, _)| key.0[..] < *start);
+        for (key, is_marked) in self.keys[first..].iter_mut().take_while(|(key, _)| key.0.starts_with(start))
+        {
+            let is_its_mark = |role| address::mark_id(&sponsor, role, key) == mark.id;
+            *is_marked |= [Role::Subkey, Role::Device, Role::Admin].into_iter().any(is_its_mark);
+        }
+        Ok(())
     }
 }

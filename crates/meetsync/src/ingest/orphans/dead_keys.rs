@@ -71,9 +71,20 @@ impl VainInquiries {
     }
 }
 
-pub(super) fn list(view: &View) -> Result<DeadKeys> {
-    let mut sponsors =
-        view.revoked_keys(0..view.end(), usize::MAX)?.into_iter().map(|(_, key)| key).collect_vec();
+pub(super) fn list(view: &View, pause: &dyn Fn()) -> Result<DeadKeys> {
+    let mut read = 0;
+    let mut note_read = || {
+        read += 1;
+        if read % MOST_READ == 0 {
+            pause();
+        }
+    };
+    // Most revoked keys are subkeys, which sponsor none.
+    let mut sponsors = Vec::new();
+    for record in view.latest_member_revocations()? {
+        sponsors.extend(record?.fact.revoked_key());
+        note_read();
+    }
     let (mut visited, mut seen) = (BTreeSet::new(), BTreeSet::new());
     let (mut unrevoked, mut revoked) = (Vec::new(), Vec::new());
     let start = |key: &Key| -> [u8; 8] { std::array::from_fn(|index| key.0[index]) };
@@ -83,6 +94,7 @@ pub(super) fn list(view: &View) -> Result<DeadKeys> {
         }
         for record in view.enrollments_by(&sponsor)? {
             let record = record?;
+            note_read();
             let Some(enrollment) = record.fact.as_enrollment() else { continue };
             let key = enrollment.key;
             sponsors.extend((enrollment.role != Role::Subkey).then_some(key));

@@ -7,27 +7,32 @@
 
 mod dead_keys;
 mod digest;
+mod list;
 mod offer;
 mod pages;
 mod room;
+mod upkeep;
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+pub(crate) use dead_keys::DeadKeys;
 pub(crate) use offer::{IN_ALL as ORPHANS_IN_ALL, IN_GROUP as ORPHANS_IN_GROUP, Offered, OrphanOffer};
 pub(crate) use pages::{HeardPages, NAMES_IN_PAGE, Page};
 
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::{Ledger, Refusal};
-use crate::fact::{Fact, Key, Role};
-use crate::store::{Position, Result, StoreError, Subtree, View};
+use crate::fact::{Fact, Key};
+use crate::store::{Generation, Position, Result, Store, StoreError, View};
 use crate::trust::LogPoint;
-use dead_keys::{DeadKeys, VainInquiries};
+use dead_keys::VainInquiries;
 use digest::RevokedDigest;
+use list::{Orphan, Orphans};
 use room::Room;
 
 /// With more new revocations than this, going through the index is quicker than reading them.
@@ -38,30 +43,20 @@ const MOST_READ: usize = 1024;
 pub(super) struct OrphanCache {
     digest: Mutex<Option<RevokedDigest>>,
     orphans: Mutex<Option<Orphans>>,
+    /// A whole piece of work on that list has left more to do.
+    is_far_behind: AtomicBool,
+    /// Maintenance holds it while it works on the list. It has the store as it was when that last failed.
+    upkeep: Mutex<Option<(Generation, Position)>>,
+    at_start: Option<(Generation, Position)>,
     heard: HeardPages,
     in_vain: VainInquiries,
     dead: Mutex<Option<(LogPoint, Arc<DeadKeys>)>>,
 }
 
-struct Orphans {
-    as_of: LogPoint,
-    by_key: BTreeMap<Key, Orphan>,
-    /// Each is made when it is first needed.
-    offer: Option<Arc<OrphanOffer>>,
-    digest: Option<[u8; 32]>,
-}
-
-struct Orphan {
-    signer: Key,
-    revoked_at: Position,
-    /// The key's first enrollment, if any is held. That has paid for the revocation.
-    enrolled: Option<Enrolled>,
-}
-
-struct Enrolled {
-    sponsor: Subtree,
-    at: Position,
-    is_member: bool,
+impl OrphanCache {
+    pub fn new(store: &Store) -> Self {
+        Self { at_start: store.view().ok().map(|view| (view.generation(), view.end())), ..Self::default() }
+    }
 }
 
 /// The first bytes of a key to ask a peer for. It is paid for if an enrollment of it is held.
@@ -84,26 +79,21 @@ impl Ledger {
         RevokedDigest::update(&mut self.orphans.digest.lock(), view)
     }
 
-    /// A digest of those of them that are orphans.
-    pub(crate) fn orphans_digest(&self) -> Result<[u8; 32]> {
-        self.with_orphans(|_, orphans| {
-            Ok(*orphans.digest.get_or_insert_with(|| digest_of(orphans.by_key.keys())))
-        })
-    }
-
     pub(crate) fn vain_inquiries(&self) -> &VainInquiries {
         &self.orphans.in_vain
     }
 
-    pub(crate) fn dead_keys(&self) -> Result<Arc<DeadKeys>> {
-        let mut kept = self.orphans.dead.lock();
+    /// Calls `pause` between pieces of the work, with no lock held.
+    pub(crate) fn dead_keys(&self, pause: &dyn Fn()) -> Result<Arc<DeadKeys>> {
+        let kept = self.orphans.dead.lock().clone();
         let view = self.store().view()?;
-        let dead = match &*kept {
+        let dead = match kept {
             // A new list needs few of the records that this reads, so one that cannot be read must not stop it.
-            Some((as_of, dead)) if dead.still_hold(*as_of, &view).unwrap_or(false) => dead.clone(),
-            _ => dead_keys::list(&view)?.into(),
+            Some((as_of, dead)) if dead.still_hold(as_of, &view).unwrap_or(false) => dead,
+            _ => dead_keys::list(&view, pause)?.into(),
         };
-        Ok(kept.insert((LogPoint::of(&view), dead)).1.clone())
+        *self.orphans.dead.lock() = Some((LogPoint::of(&view), dead.clone()));
+        Ok(dead)
     }
 
     /// Whether an orphan would be taken of which neither the key nor the signer is known.
@@ -124,13 +114,6 @@ impl Ledger {
 
     pub(crate) fn heard_pages(&self) -> &HeardPages {
         &self.orphans.heard
-    }
-
-    pub(crate) fn offered_orphans(&self) -> Result<Arc<OrphanOffer>> {
-        self.with_orphans(|view, orphans| match &orphans.offer {
-            Some(offer) => Ok(offer.clone()),
-            None => Ok(orphans.offer.insert(offer::choose(view, &orphans.by_key)?.into()).clone()),
-        })
     }
 
     /// The revocations that a meeting offers, in that order, for a bundle. They end at about `max_bytes`.
@@ -217,100 +200,10 @@ impl Ledger {
             taken => taken,
         }
     }
-
-    fn with_orphans<T>(&self, work: impl FnOnce(&View, &mut Orphans) -> Result<T>) -> Result<T> {
-        let mut kept = self.orphans.orphans.lock();
-        let view = self.store().view()?;
-        let orphans = match kept.take().filter(|kept| kept.as_of.generation == view.generation()) {
-            Some(mut orphans) => orphans.update(&view).map(|()| orphans)?,
-            None => {
-                let mut orphans = Orphans {
-                    as_of: LogPoint::of(&view),
-                    by_key: BTreeMap::new(),
-                    offer: None,
-                    digest: None,
-                };
-                orphans.add(&view, view.revoked_without_marks()?).map(|()| orphans)?
-            }
-        };
-        work(&view, kept.insert(orphans))
-    }
-}
-
-impl Orphans {
-    fn update(&mut self, view: &View) -> Result<()> {
-        let since = std::mem::replace(&mut self.as_of, LogPoint::of(view)).end;
-        if since == view.end() {
-            return Ok(());
-        }
-        for enrollment in view.late_enrollments(since)? {
-            if let Some(key) = enrollment?.fact.subject()
-                && self.by_key.remove(&key).is_some()
-            {
-                (self.offer, self.digest) = (None, None);
-                // That enrollment may have been cut off since.
-                self.add(view, [key])?;
-            }
-        }
-        let new = view.revoked_keys(since..view.end(), MOST_READ)?;
-        let mut fallen = Vec::new();
-        for (_, key) in &new {
-            fallen.extend((may_sponsor(view, key)? && view.is_enrolled(key)?).then_some(*key));
-        }
-        if !fallen.is_empty() || new.len() == MOST_READ {
-            self.offer = None;
-        }
-        match revoked_below(view, fallen)?.filter(|_| new.len() < MOST_READ) {
-            Some(below) => self.add(view, new.into_iter().map(|(_, key)| key).chain(below)),
-            None => self.add(view, view.revoked_without_marks()?),
-        }
-    }
-
-    /// Adds those of some revoked keys that have no live enrollment.
-    fn add(&mut self, view: &View, keys: impl IntoIterator<Item = Key>) -> Result<()> {
-        for key in keys {
-            if self.by_key.contains_key(&key) || view.is_enrolled(&key)? {
-                continue;
-            }
-            let Some(record) = view.revoking(&key)? else { continue };
-            let Some(signer) = record.fact.revocation().map(Fact::author) else { continue };
-            let enrolled = view.first_enrollment(&key)?.map(|link| Enrolled {
-                sponsor: link.chain.clone(),
-                at: link.at,
-                is_member: link.enrollment().role != Role::Subkey,
-            });
-            self.by_key.insert(key, Orphan { signer, revoked_at: record.at, enrolled });
-            (self.offer, self.digest) = (None, None);
-        }
-        Ok(())
-    }
 }
 
 fn digest_of<'a>(in_order: impl Iterator<Item = &'a Key>) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new_derive_key("meetsync 3 orphans");
     in_order.for_each(|key| _ = hasher.update(&key.0));
     hasher.finalize().into()
-}
-
-/// The revoked keys below `sponsors`. `None` if going through the index is quicker.
-fn revoked_below(view: &View, mut sponsors: Vec<Key>) -> Result<Option<Vec<Key>>> {
-    let (mut seen, mut revoked, mut read) = (BTreeSet::new(), Vec::new(), 0);
-    while let Some(sponsor) = sponsors.pop() {
-        for record in view.enrollments_by(&sponsor)? {
-            read += 1;
-            if read > MOST_READ {
-                return Ok(None);
-            }
-            if let Some(key) = record?.fact.subject().filter(|key| seen.insert(*key)) {
-                revoked.extend(view.is_revoked(&key)?.then_some(key));
-                sponsors.push(key);
-            }
-        }
-    }
-    Ok(Some(revoked))
-}
-
-fn may_sponsor(view: &View, key: &Key) -> Result<bool> {
-    let highest = view.enrollments(key)?.next().transpose()?;
-    Ok(view.roots().contains(key) || highest.is_some_and(|link| link.enrollment().role != Role::Subkey))
 }

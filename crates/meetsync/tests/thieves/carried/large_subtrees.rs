@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Outcome};
-use meetsync_testkit::link::{both_ways, meet_through};
+use meetsync_testkit::link::{both_ways, meet, meet_through};
 use meetsync_testkit::network::{count_held, give};
 use meetsync_testkit::{Member, Network};
 
@@ -139,21 +139,28 @@ fn one_meeting_brings_more_than_an_offer_has_pages_for() {
 }
 
 /// The reads of the meeting that follows the coordinator's fall, if so many tablets below it were revoked before.
-fn reads_after_the_fall(tablets: usize) -> usize {
+/// Maintenance is not counted: it has to retire each of them.
+fn reads_after_the_fall(tablets: usize, honest_facts: usize) -> usize {
     let Region { net, mut common, revocations, .. } = Region::new(tablets);
     let fall = common.pop().unwrap();
     let [carrier, peer] =
         [20, 22].map(|team| device(&net, &net.teams[team][4], &[&common[..], &revocations].concat()));
     complete(&carrier, &peer);
     give(&carrier, &[fall]);
+    give(
+        &carrier,
+        &(0..honest_facts).map(|_| net.enroll(&net.teams[1][0], Role::Device).enrollment()).collect_vec(),
+    );
     crate::bulk::work_of(|| {
-        complete(&carrier, &peer);
+        assert!(meet(&carrier, &peer).iter().all(|report| report.outcome == Outcome::Complete));
     })
 }
 
 #[test]
-#[should_panic(expected = "it goes through them all")] // Known issue: bug 299.
 fn the_meeting_after_the_fall_takes_no_longer_for_many_revoked_keys() {
-    let [few, many] = [10, 3000].map(reads_after_the_fall);
-    assert!(many < few + 1000, "it goes through them all: {few} reads, and {many}");
+    for honest_facts in [0, 5] {
+        // An announcement looks at the 256 latest, so both have that many.
+        let [few, many] = [300, 3000].map(|tablets| reads_after_the_fall(tablets, honest_facts));
+        assert!(many < few + 1000, "it goes through them all: {few} reads, and {many}");
+    }
 }

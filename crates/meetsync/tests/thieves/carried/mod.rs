@@ -5,6 +5,7 @@ mod bounds;
 mod declined;
 mod inquiries;
 mod large_subtrees;
+mod listing;
 mod midway;
 mod search;
 
