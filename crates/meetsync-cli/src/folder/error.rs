@@ -8,8 +8,9 @@ pub enum FolderError {
     #[error("the device in {0} is in no network yet; use `meetsync join` or `meetsync found`")]
     NotJoined(PathBuf),
     #[error(
-        "the device in {0} has a store, but no `credentials`; put a copy back, or `meetsync accept` what `meetsync welcome KEY` \
-         gives on another device, with the key that `meetsync key` prints here. Only if `meetsync found` was cut short, run that again"
+        "the device in {0} has had a store, but has no `credentials`; put a copy back, or `meetsync accept` what `meetsync welcome KEY` \
+         gives on another device, with the key that `meetsync key` prints here. Only if `meetsync found` was cut short, run that again. \
+         If the key was never enrolled, give --dir a new folder"
     )]
     LostCredentials(PathBuf),
     #[error("{0} holds other files; give the device a new or empty folder")]

@@ -19,6 +19,14 @@ impl Device {
         Ok(self.0.ledger.carry_over_unpaid(&old.0.ledger)?)
     }
 
+    /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost
+    /// enrollments, and takes back those that it can.
+    #[doc(hidden)]
+    pub fn carry_over_remnants(&self, old: &Device) -> Result<(), Error> {
+        self.store().carry_over_remnants(old.store())?;
+        Ok(self.0.ledger.has_remnants_left().map(drop)?)
+    }
+
     /// Restores what a new or repaired store may lack: the revocations in the second copy and the spare, pending
     /// facts that are due, and this device's own chain.
     pub(super) fn restore_missing(&self) {

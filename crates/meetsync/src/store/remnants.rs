@@ -6,6 +6,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::compaction::Keep;
 use super::error::Result;
 use super::index::schema;
 use super::log::{Card, HeldEnrollments, Hints, Places, Position, Rebuilt};
@@ -129,11 +130,21 @@ impl Store {
         drop(self.write_note(NOTE, search));
     }
 
-    /// Gives `write` the remnants whose facts `old` lacks, in the form for a new log that begins at `start`, with their
-    /// offset in it. Returns how many bytes they take.
+    /// For a store that is to replace `old`, and has all its facts. If it lacks that of a remnant, its log is rewritten
+    /// to make a gap for those.
+    pub(crate) fn carry_over_remnants(&self, old: &Store) -> Result<()> {
+        if old.carry_remnants(&old.view()?, &self.view()?, 0, |_, _| Ok(()))? > 0 {
+            self.rewrite_log(Keep::AllAndRemnantsOf(old), None, &mut |_, _| ())?;
+        }
+        Ok(())
+    }
+
+    /// Gives `write` the remnants of `old` whose facts `held` lacks, in the form for a new log that begins at `start`,
+    /// with their offset in it. Returns how many bytes they take.
     pub(super) fn carry_remnants(
         &self,
         old: &View,
+        held: &View,
         start: Position,
         mut write: impl FnMut(&[u8], u64) -> Result<()>,
     ) -> Result<u64> {
@@ -149,9 +160,9 @@ impl Store {
         while !places.is_empty() {
             let mut bytes = Vec::new();
             places = old.log.visit_remnants(&places, |remnant| {
-                match old.log.rebuild(remnant, old)? {
-                    Rebuilt::Fact(fact) if old.get(&fact.id())?.is_some() => {}
-                    _ => bytes.extend(old.log.carry(remnant, old, start + len + bytes.len() as u64)?),
+                match old.log.rebuild(remnant, held)? {
+                    Rebuilt::Fact(fact) if held.get(&fact.id())?.is_some() => {}
+                    _ => bytes.extend(old.log.carry(remnant, held, start + len + bytes.len() as u64)?),
                 }
                 Ok(())
             })?;

@@ -12,7 +12,7 @@ use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, Role, Signer};
 use meetsync::platform::{Clock, SystemClock};
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 use meetsync_cli::api::{ConsentRequest, ErrorCode};
-use meetsync_cli::{Client, ClientError, Credentials};
+use meetsync_cli::{Client, ClientError, Credentials, FolderError};
 use serde_json::json;
 
 use super::{Context, FOLDER_WAIT, describe, joining, own_key};
@@ -34,6 +34,10 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
                 || is_root(&held, &folder.key()?) =>
         {
             change_key(context, args, &invitation)?
+        }
+        // Its key may be enrolled, or a root's, and only the credentials can show that.
+        None if folder.has_had_store() => {
+            return Err(FolderError::LostCredentials(folder.path().into()).into());
         }
         // Until a device has a store, a wrong invitation has done no harm.
         _ => first_request(context, args, &invitation, charter)?,

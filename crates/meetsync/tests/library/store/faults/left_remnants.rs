@@ -224,3 +224,29 @@ fn a_lost_card_that_cannot_be_read_stops_no_compaction_while_its_enrollment_stay
     assert!(compacted.is_ok(), "{compacted:?}");
     assert_eq!(scene.held_once_it_is_back(), 3);
 }
+
+/// The new store may have remnants of its own, from a snapshot whose files it shares.
+#[test]
+fn a_store_that_is_to_replace_theirs_gets_them() {
+    let net = Network::new();
+    for (has_own, has_enrollment) in itertools::iproduct!([false, true], [false, true]) {
+        let (old, mut new) = (scene(&net), scene(&net));
+        if !has_own {
+            new.tablet = Tablet::empty(&net, &net.teams[20][4], settings());
+        }
+        give(&new.tablet.device, &all_facts(&old));
+        if has_enrollment {
+            give(&new.tablet.device, &[old.absent.enrollment()]);
+        }
+        new.tablet.device.carry_over_remnants(&old.tablet.device).unwrap();
+        assert_eq!(count_held(&new.tablet.device, &old.waiting), if has_enrollment { 3 } else { 0 });
+        new.tablet = new.tablet.restart();
+        give(&new.tablet.device, &[old.absent.enrollment()]);
+        assert_eq!(new.held_once_it_is_back(), if has_own { 3 } else { 0 });
+        assert_eq!(count_held(&new.tablet.device, &old.waiting), 3);
+    }
+}
+
+fn all_facts(scene: &Scene) -> Vec<Fact> {
+    scene.tablet.device.arrivals(0, 65_536).unwrap().facts
+}

@@ -1,0 +1,44 @@
+"""`join` must not take a device that has lost `credentials` for one that was never enrolled."""
+
+import shutil
+import unittest
+
+from support import ERROR, ProcessTest
+
+
+class JoinWithoutCredentials(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder()
+        self.admin = self.root.sponsor("admin", "--role", "admin")
+        self.invitation = self.admin.ok("invite")["invitation"]
+
+    def assert_it_keeps_its_key(self, device):
+        key = device.key
+        (device.dir / "credentials").unlink()
+        for options in [], ["--yes"]:
+            done = device.run("join", self.invitation, *options)
+            self.assertEqual((done.returncode, device.key), (ERROR, key))
+            self.assertIn("meetsync welcome", done.stderr)
+
+    def test_a_root(self):
+        self.assert_it_keeps_its_key(self.root)
+
+    def test_a_device_that_was_wiped_too(self):
+        tablet = self.root.sponsor("tablet")
+        shutil.rmtree(tablet.dir / "store")
+        self.assert_it_keeps_its_key(tablet)
+
+    def test_after_the_cure_the_request_names_the_earlier_key(self):
+        tablet = self.root.sponsor("tablet")
+        old = tablet.key
+        self.assert_it_keeps_its_key(tablet)
+        tablet.ok("accept", self.root.ok("welcome", old)["welcome"])
+        request = tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")["request"]
+        self.root.ok("enroll", request, "--yes", "--even-if-stale")
+        self.root.ok("revoke", tablet.key, "--yes")
+        self.assertEqual(self.root.standing(old), "revoked")
+
+
+if __name__ == "__main__":
+    unittest.main()
