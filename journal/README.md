@@ -374,3 +374,12 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
 | [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: the fix that is known is worse |
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | partly fixed |
+| [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
+| [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
+| [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
+| [533](bug-533-a-batch-puts-back-a-dropped-key.md) | `enroll-all` put back a key that was dropped after a run that was cut short | fixed |
+| [534](bug-534-provision-fails-after-the-swap.md) | `provision` failed after it had changed the store | fixed |
+| [535](bug-535-signals-during-a-restart.md) | A restarting daemon lost SIGTERM, and died of SIGHUP | fixed |
+| [536](bug-536-serve-beside-a-command.md) | `serve` failed with `in_use` if a command had the folder | fixed |
+| [537](bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
+| [538](bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |

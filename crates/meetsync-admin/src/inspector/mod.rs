@@ -118,6 +118,11 @@ impl<'a> Inspector<'a> {
         Ok(self.trust.roster_to_edit(team)?)
     }
 
+    /// The keys that are not enrolled, and that `signer` has listed in any of its rosters of the team.
+    pub fn unenrolled_listed_by(&self, signer: &Key, team: &Scope) -> Result<Vec<Key>, Error> {
+        Ok(self.trust.unenrolled_listed_by(signer, team)?)
+    }
+
     /// A team's highest live version, in conflict or not.
     pub fn highest_version(&self, team: &Scope) -> Result<Option<u64>, Error> {
         Ok(self.trust.highest_version(team)?)

@@ -20,6 +20,8 @@ const EVENTS_PER_AUTHOR: usize = 16;
 /// Looking for a conflict costs a step for each admin who signs for the team, and a flood can make any number
 /// of those. With more than this, the watcher does not look.
 const MAX_SIGNERS: usize = 32;
+/// Nothing tells the device when another program frees space.
+const ROOM_POLL: Duration = Duration::from_secs(5);
 
 /// Something that a person may want to hear of.
 ///
@@ -102,7 +104,8 @@ pub struct Changes {
     /// In the order in which they happened.
     pub events: Vec<Event>,
     /// When to poll again if nothing else happens: zero while facts are left to read, else the moment at which
-    /// the device goes stale. It is measured on the platform's clock, which runs during sleep.
+    /// the device goes stale, and at most five seconds while the disk is full.
+    /// It is measured on the platform's clock, which runs during sleep.
     pub wake_in: Option<Duration>,
 }
 
@@ -203,7 +206,12 @@ impl Watcher {
         if !is_behind || freshness.is_err() {
             events.extend(self.reported.note_freshness(&freshness));
         }
-        Ok(Changes { events, wake_in: if is_behind { Some(Duration::ZERO) } else { freshness.ok() } })
+        let waits = [
+            is_behind.then_some(Duration::ZERO),
+            self.reported.disk_full.then_some(ROOM_POLL),
+            freshness.ok(),
+        ];
+        Ok(Changes { events, wake_in: waits.into_iter().flatten().min() })
     }
 }
 

@@ -51,6 +51,7 @@ pub struct GuardiansHash(#[serde(with = "hex")] pub [u8; 32]);
 /// A guardian's agreement to a revocation that someone else authors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
 pub struct Cosignature {
     /// The guardian.
     pub signer: Key,

@@ -75,6 +75,23 @@ impl Trust<'_> {
         Ok(false)
     }
 
+    /// The keys that are not enrolled, and that `signer` has listed in any of its rosters of the team.
+    pub fn unenrolled_listed_by(&self, signer: &Key, team: &Scope) -> Result<Vec<Key>> {
+        let mut listed = std::collections::BTreeSet::new();
+        for grant in self.all_grants(signer)?.take(MAX_GRANTS) {
+            let mut scan = self.view.rosters_by(team, &grant?.subtree())?;
+            while let Some(listing) = scan.next_listing()? {
+                let fact = self.view.read(listing.at)?.fact;
+                listed.extend(fact.as_roster().iter().flat_map(|roster| roster.members.iter().copied()));
+            }
+        }
+        let mut keys = Vec::new();
+        for key in listed {
+            keys.extend(self.all_grants(&key)?.next().transpose()?.is_none().then_some(key));
+        }
+        Ok(keys)
+    }
+
     /// Whether `key` has itself signed a live roster of that version, and none higher.
     pub(crate) fn has_signed_version(&self, key: &Key, team: &Scope, version: u64) -> Result<bool> {
         for grant in self.all_grants(key)?.take(MAX_GRANTS) {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{CallerError, Device, Error, Event, Platform, Settings, Staleness, Watcher};
-use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{FaultyDisk, Network};
 
 fn drain(watcher: &mut Watcher) -> Vec<Event> {
     let mut events = Vec::new();
@@ -133,4 +133,19 @@ fn damage_and_its_mending_are_events() {
     assert_eq!(drain(&mut watcher), []);
     while device.maintain().unwrap() {}
     assert_eq!(drain(&mut watcher), [Event::Mended, Event::Stale { why: Staleness::NotCaughtUp }]);
+}
+
+#[test]
+fn a_watcher_of_a_full_disk_looks_for_room_by_itself() {
+    let (net, disk) = (Network::new(), FaultyDisk::default());
+    let device =
+        Device::found(Platform::on(Arc::new(disk.clone())), net.root.identity(), settings()).unwrap();
+    let mut watcher = watch(&device);
+    disk.leave_free(0);
+    assert!(drain(&mut watcher).contains(&Event::DiskFull { full: true }));
+    assert_eq!(watcher.poll().unwrap().wake_in, Some(Duration::from_secs(5)));
+
+    disk.make_room();
+    assert!(drain(&mut watcher).contains(&Event::DiskFull { full: false }));
+    assert_eq!(watcher.poll().unwrap().wake_in, None);
 }

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::Path;
 use std::time::Duration;
 
-use meetsync::Device;
+use meetsync::{Denial, Device};
 use meetsync_cli::api::{AccessQuery, Decision, Hex, NewChallenge, ToSign, ToVerify};
 use meetsync_cli::folder::AtPath;
 use meetsync_cli::{Client, keys};
@@ -58,6 +58,9 @@ pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str
     // sshd gives the key alone. A person who asks why a login failed gives the line of `meetsync key --ssh`.
     let offered = offered.strip_prefix("ssh-ed25519 ").unwrap_or(offered);
     let Some(key) = keys::from_ssh_public(&format!("ssh-ed25519 {offered}")) else {
+        if context.output.json {
+            context.output.result(&Decision::Denied { why: Denial::Unknown }, "")?;
+        }
         context.output.advise("denied: that is not an Ed25519 key");
         return Ok(Exit::No);
     };

@@ -82,14 +82,19 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
         "It is in force here. Other devices learn of it as they meet: meet as many as you can.\n\
          For those out of range, `meetsync export --urgent` makes a text or a QR code.",
     );
-    if args.carry.is_qr() {
-        let facts = client
-            .export_urgent(&UrgentChoice { keys: [vec![key], ended].concat(), ..Default::default() })?
-            .facts;
-        let bytes = bundle::encode(&facts).map_err(Failure::System)?;
-        context.output.qr(&Bundle { bytes }.to_text(), &args.carry)?;
+    // The key is revoked, so this is not the command's failure.
+    if args.carry.is_qr()
+        && let Err(error) = draw(context, &mut client, [vec![key], ended].concat(), &args.carry)
+    {
+        tracing::warn!(%error, "the key is revoked, but there is no QR code; make one with `meetsync export --urgent`");
     }
     Ok(Exit::Yes)
+}
+
+fn draw(context: &Context, client: &mut Client, keys: Vec<Key>, carry: &Carry) -> Result<()> {
+    let facts = client.export_urgent(&UrgentChoice { keys, ..Default::default() })?.facts;
+    let bytes = bundle::encode(&facts).map_err(Failure::System)?;
+    context.output.qr(&Bundle { bytes }.to_text(), carry)
 }
 
 /// Nothing about them may hold up a revocation, or be reported as its failure.

@@ -19,6 +19,7 @@ mod metrics;
 mod node;
 mod peers;
 mod routes;
+mod signals;
 mod threads;
 
 use std::io;
@@ -27,16 +28,16 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meetsync_cli::api::Ready;
 use meetsync_cli::folder::AtPath;
 use meetsync_cli::{DeviceFolder, FolderError};
 use tokio::net::{TcpListener, UnixListener};
 use tokio::runtime::Runtime;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::{JoinError, JoinSet};
 
+use crate::commands::FOLDER_WAIT;
 use crate::failure::{Failure, Result};
 pub use console::local_addresses;
 pub use embedded::Embedded;
@@ -56,12 +57,13 @@ pub fn serve(
     bluetooth: bool,
     on_ready: impl FnOnce(Ready),
 ) -> Result<()> {
+    signals::install();
     memory::limit_retention();
     descriptors::raise_limit();
     let mut node = open_node(folder)?;
     let runtime = runtime()?;
     let result = runtime.block_on(async {
-        let stop = stop_signal().map_err(Failure::System)?;
+        let stop = signals::stop_signal().map_err(Failure::System)?;
         let wanted = listen.unwrap_or(node.config.listen);
         let peers = TcpListener::bind(wanted).await.map_err(|error| Failure::Listen(wanted, error))?;
         let listen = peers.local_addr().map_err(Failure::System)?;
@@ -80,7 +82,7 @@ pub fn serve(
         let ran = run(node.clone(), peers, bluetooth, clients, stop).await;
         std::fs::remove_file(&socket).at(&socket)?;
         ran.map_err(|panic| Failure::System(io::Error::other(panic)))?;
-        if node.restarts.load(Ordering::SeqCst) {
+        if node.restarts.load(Ordering::SeqCst) && signals::may_restart() {
             Err(Failure::System(start_again(&node, listen)))
         } else {
             Ok(())
@@ -90,12 +92,15 @@ pub fn serve(
     result
 }
 
-/// While a daemon restarts its folder is free, and a command may take it. That one is waited for, but no other daemon.
+/// It waits for a command that has the folder as long as other commands do, but for no other daemon. A restart waits
+/// for as long as it takes, since nobody is there to try again.
 fn open_node(folder: &DeviceFolder) -> Result<Node> {
     let is_restart = std::env::var_os(RESTARTED).is_some();
+    let deadline = Instant::now() + FOLDER_WAIT;
+    let may_wait = || is_restart || Instant::now() < deadline;
     loop {
         match Node::open(folder, folder.config()?) {
-            Err(FolderError::InUse(_)) if is_restart && folder.connect().is_err() => {
+            Err(FolderError::InUse(_)) if may_wait() && folder.connect().is_err() => {
                 std::thread::sleep(LOCK_POLL)
             }
             opened => return Ok(opened?),
@@ -160,17 +165,4 @@ fn start_again(node: &Node, listen: SocketAddr) -> io::Error {
 
 fn runtime() -> Result<Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(Failure::System)
-}
-
-/// The handlers are in place when this returns, so a signal sent right after the ready line is not missed.
-fn stop_signal() -> io::Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    // A terminal that closes must not end the device. The handler stays, with nobody listening to it.
-    drop(signal(SignalKind::hangup())?);
-    Ok(async move {
-        tokio::select! {
-            _ = terminate.recv() => {}
-            _ = interrupt.recv() => {}
-        }
-    })
 }

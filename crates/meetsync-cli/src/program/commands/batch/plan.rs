@@ -68,7 +68,14 @@ impl Plan {
                 known.standing = Standing::CutOff;
             }
             if known.standing == Standing::Unknown {
-                plan.new.push(entry);
+                // A run that was cut short has listed it, and had not enrolled it yet.
+                match entry.row.team.as_ref().filter(|team| teams[*team].dropped_unenrolled.contains(&known.key)) {
+                    Some(team) => plan.leave_out(
+                        &entry.row,
+                        format!("it was listed in {team}, and is no longer; if it should be, use `meetsync roster add`, and run this again"),
+                    ),
+                    None => plan.new.push(entry),
+                }
             } else if let Some(why) = differs(&entry, &known, status.key, &teams) {
                 plan.leave_out(&entry.row, why);
             } else {

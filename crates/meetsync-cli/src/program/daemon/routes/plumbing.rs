@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use meetsync_cli::api::{self, ApiError, ErrorBody, ErrorCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::Value;
 
 use crate::daemon::{Node, maintenance};
 
@@ -109,6 +110,29 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Rejection> {
         let LimitedBody(body) = LimitedBody::from_request(request, state).await?;
-        Ok(Self(serde_json::from_slice(&body).map_err(|error| bad_request("body", error))?))
+        let parsed = match serde_json::from_slice(&body) {
+            Err(error) if error.to_string().starts_with("unknown field `labels`") => without_labels(&body),
+            parsed => parsed,
+        };
+        Ok(Self(parsed.map_err(|error| bad_request("body", error))?))
+    }
+}
+
+/// Some arguments are whole responses that are handed back, and `Prefer: labels` has added a field to each.
+fn without_labels<T: DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
+    let mut body: Value = serde_json::from_slice(body)?;
+    remove_labels(&mut body, false);
+    serde_json::from_value(body)
+}
+
+fn remove_labels(value: &mut Value, is_response: bool) {
+    const HANDED_BACK: [&str; 4] = ["consent", "cosignatures", "plan", "start"];
+    match value {
+        Value::Array(values) => values.iter_mut().for_each(|value| remove_labels(value, is_response)),
+        Value::Object(fields) => {
+            fields.retain(|name, value| !(is_response && name == "labels" && value.is_object()));
+            fields.iter_mut().for_each(|(name, value)| remove_labels(value, HANDED_BACK.contains(&&**name)));
+        }
+        _ => {}
     }
 }

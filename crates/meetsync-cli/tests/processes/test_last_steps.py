@@ -1,0 +1,71 @@
+"""Commands that meet a fault after their first change. It needs strace."""
+
+import itertools
+import json
+import os
+import subprocess
+import unittest
+
+from support import ERROR, NO, YES, ProcessTest
+
+TEAM = "north/t"
+
+
+def with_fault(device, call, fault, *arguments):
+    """The exit code, and whether the command got as far as the fault."""
+    log = device.test.home / "trace"
+    trace = ["strace", "-f", "-o", log, "-e", f"trace={call}", "-e", f"inject={call}:{fault}"]
+    done = subprocess.run([*trace, *device.command(*arguments)], stdin=subprocess.DEVNULL, capture_output=True)
+    return done.returncode, "INJECTED" in log.read_text()
+
+
+class Batch(ProcessTest):
+    def test_a_key_that_was_dropped_after_a_run_that_was_cut_short_stays_out(self):
+        (sheet := self.home / "sheet.csv").write_text(f"request,team\none,{TEAM}\ntwo,{TEAM}\n")
+        for when in range(1, 40):
+            root = self.founder(f"root{when}")
+            (folder := self.home / f"requests{when}").mkdir()
+            keys = []
+            for name in "one", "two":
+                device, request = root.request(f"{name}-{when}")
+                (folder / name).write_text(request)
+                keys.append(device.key)
+            batch = "enroll-all", folder, sheet, "--new-teams", "--even-if-stale", "--yes"
+            with_fault(root, "pwrite64", f"signal=KILL:when={when}", *batch)
+            if root.ok("list", "teams")["teams"]:
+                break
+        kept, dropped = keys
+        self.assertEqual(root.standing(dropped), "unknown")
+        root.ok("roster", "remove", TEAM, dropped, "--even-if-stale")
+
+        again = root.run("--json", *batch)
+        self.assertEqual(root.ok("list", "teams")["teams"][0]["roster"]["members"], [kept])
+        self.assertEqual([row["request"] for row in json.loads(again.stdout)["left_out"]], ["two"])
+        self.assertEqual((again.returncode, root.standing(kept), root.standing(dropped)), (NO, "trusted", "unknown"))
+
+        root.ok("roster", "add", TEAM, dropped, "--even-if-stale", "--yes")
+        root.ok(*batch)
+        self.assertEqual(root.standing(dropped), "trusted")
+
+
+class Provision(ProcessTest):
+    def assert_it_changes_the_store_only_if_it_succeeds(self, call):
+        root = self.founder()
+        for when in itertools.count(1):
+            tablet, other = root.sponsor(f"tablet{when}"), root.sponsor(f"other{when}").key
+            root.ok("snapshot", stick := self.home / f"stick{when}")
+            code, was_hit = with_fault(tablet, call, f"error=ENOSPC:when={when}+", "provision", stick)
+            self.assertIn((code, tablet.standing(other)), [(YES, "trusted"), (ERROR, "unknown")], f"at call {when}")
+            self.assertFalse(os.path.exists(tablet.dir / "store.new"))
+            if not was_hit:
+                return self.assertEqual(code, YES)
+
+    def test_a_disk_that_stops_syncing_files(self):
+        self.assert_it_changes_the_store_only_if_it_succeeds("fdatasync")
+
+    def test_a_disk_that_stops_syncing_names(self):
+        self.assert_it_changes_the_store_only_if_it_succeeds("fsync")
+
+
+if __name__ == "__main__":
+    unittest.main()
