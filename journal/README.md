@@ -374,6 +374,14 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
 | [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: the fix that is known is worse |
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | partly fixed |
+| [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
+| [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
+| [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
+| [493](bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
+| [494](bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
+| [495](bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
+| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: no proof is left to send |
+| [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | **open**: not tried |
 | [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
 | [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
 | [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |

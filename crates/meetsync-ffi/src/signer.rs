@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::error::{AppError, MeetsyncError, Result};
 
-/// An Ed25519 key that the app holds. It signs once when a device opens and once for each thing that the
+/// An Ed25519 key that the app holds. It signs twice when a device opens and once for each thing that the
 /// app asks to have signed, on the calling thread, and never during a meeting.
 #[uniffi::export(with_foreign)]
 pub trait KeyStore: Send + Sync {

@@ -207,7 +207,7 @@ class Signing(NetworkTest):
         roster = admin.sign_roster("north/t1", [admin.key()])
         self.meet(self.root, admin)
         self.assertEqual(self.root.roster("north/t1").id, roster.id)
-        self.assertEqual(store.signatures, 3, "a consent, the opening, and a roster")
+        self.assertEqual(store.signatures, 4, "a consent, two at the opening, and a roster")
 
         for broken in (lambda message: bytes(64), lambda message: b"short", lambda message: 1 / 0):
             store.sign = broken

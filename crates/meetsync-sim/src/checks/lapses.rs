@@ -59,6 +59,18 @@ impl Observer {
             || self.may_withhold(question, given.calls)
     }
 
+    /// A refusal ends every agreement, if the device is shut out or has lost a chain that it had at `link_up`.
+    pub fn note_refusal(&mut self, link_up: &Model) {
+        let has_fallen = |own: &[Key]| {
+            !self.model.none_revoked(own) || own.iter().any(|key| self.maybe_declined.contains(key))
+        };
+        let has_lost_chain =
+            self.model.member_chains(self.key).any(|own| link_up.none_revoked(&own) && has_fallen(&own));
+        if has_lost_chain || self.may_be_excluded() {
+            self.given.clear();
+        }
+    }
+
     /// Whether it knows that its own key has ceased to be a trusted root, admin or device.
     pub fn is_excluded(&self) -> bool {
         self.is_excluded_by(&self.declined)

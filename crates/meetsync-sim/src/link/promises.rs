@@ -79,6 +79,9 @@ impl Link {
             node.observer.note_failed_write();
         }
         end.was_confirmed_here |= !was_confirmed && node.observer.is_confirmed();
+        if end.traffic.is_refused {
+            node.observer.note_refusal(&end.at_start.model);
+        }
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
         let full = node.observer.full_since(end.at_start.calls);
@@ -186,10 +189,16 @@ impl Link {
                 );
                 node.observer.check_sent(&facts, &known, &[], |_| false)
             }
+            Message::Refuse { .. } | Message::FurtherReasons(_) => {
+                let is_in_spare = |fact: &Fact| {
+                    fact.revoked_key().is_some_and(|key| node.observer.maybe_declined.contains(&key))
+                };
+                node.observer
+                    .check_shown(&facts.iter().filter(|fact| !is_in_spare(fact)).cloned().collect_vec())
+            }
             Message::Bye
             | Message::ShowChain
             | Message::Chain(_)
-            | Message::Refuse { .. }
             | Message::LastWords(_)
             | Message::Revocation(_) => node.observer.check_shown(&facts),
             Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {

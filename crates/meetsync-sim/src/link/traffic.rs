@@ -28,6 +28,7 @@ pub struct Traffic {
     pub unvouched: Vec<Vec<Key>>,
     /// What its peer has said that it only repeats.
     pub hearsay: Option<Hearsay>,
+    pub is_refused: bool,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
@@ -89,6 +90,7 @@ impl Link {
                 told.extend(keys.0.iter().map(|key| (subtree.to_vec(), Some(*key))));
             }
         }
+        end.traffic.is_refused |= matches!(message, Message::Refuse { .. });
         if let Message::Hearsay(hearsay) = message {
             end.traffic.hearsay = Some(hearsay.clone());
             let observer = &mut nodes[end.node].observer;

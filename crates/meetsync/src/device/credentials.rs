@@ -79,9 +79,10 @@ impl Device {
         self.add_facts(&credentials.chain)
     }
 
-    /// Whether `key` is trusted as a root, an admin or a device.
+    /// Whether `key` is trusted as a root, an admin or a device, by a chain with no declined revocation.
     pub(super) fn is_due_secret(&self, key: &Key) -> Result<bool, Error> {
-        Ok(self.trust()?.member_grant(key)?.is_some())
+        let grant = self.trust()?.member_grant(key)?;
+        Ok(grant.is_some_and(|grant| !self.0.ledger.declined().bars(&grant.subtree())))
     }
 }
 

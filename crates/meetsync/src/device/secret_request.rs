@@ -6,8 +6,12 @@
 //! encrypted to the reply key. The ordinary meeting follows on the same stream.
 //!
 //! If the peer has no secret either, as when a team was provisioned from a snapshot, it answers with a
-//! **stand-in** secret that its own key has signed. The two meet under that if each trusts the other, and
+//! **stand-in** secret that its own key has signed. The two meet under that if each knows the other as a member, and
 //! neither keeps it.
+//!
+//! A revoked or cut-off member never gets the secret, but must hear why, and may carry revocations. A holder of the
+//! secret answers it with a **parting** secret, which is a stand-in too. The holder has begun its meeting under the real
+//! one, so the two begin again, once the asker has sent a token that shows that it could open the answer.
 //!
 //! Any other request gets an answer of the same size that nobody can open, and no answer names its sender. So
 //! an outsider learns nothing by making or replaying a request.
@@ -17,7 +21,7 @@ use zeroize::Zeroizing;
 use super::Device;
 use crate::fact::seal::{OVERHEAD_BYTES, Opener, Recipient};
 use crate::fact::signature::Claim;
-use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
+use crate::fact::{Key, MembersSecret, NetworkId, Purpose, Role, SignError, Signature, Signer};
 use crate::meeting::Side;
 
 /// Comes before a request or an answer, in place of a frame's length, which is never zero.
@@ -41,22 +45,48 @@ const NOT_KNOWN: &str = "the peer does not have the members' secret yet, and thi
 pub(super) struct SecretRequester {
     reply_key: Opener,
     request: Vec<u8>,
-    stand_in: MembersSecret,
+    stand_in: StandIn,
+}
+
+/// A secret to meet under in place of the members', and the signed answer that gives it.
+pub(super) struct StandIn {
+    secret: MembersSecret,
     answer: Vec<u8>,
+}
+
+impl StandIn {
+    fn new(
+        signer: &dyn Signer,
+        network: NetworkId,
+        purpose: Purpose,
+        secret: [u8; 32],
+    ) -> Result<Self, SignError> {
+        let answer = signed(signer, network, purpose, &secret)?;
+        Ok(Self { secret: MembersSecret::from_bytes(secret), answer })
+    }
+
+    pub fn for_parting(signer: &dyn Signer, network: NetworkId, seed: &[u8; 32]) -> Result<Self, SignError> {
+        Self::new(signer, network, Purpose::Parting, blake3::derive_key("meetsync 3 parting", seed))
+    }
+}
+
+fn signed(
+    signer: &dyn Signer,
+    network: NetworkId,
+    purpose: Purpose,
+    payload: &[u8; 32],
+) -> Result<Vec<u8>, SignError> {
+    let signature = signer.sign(&purpose.message(network, payload))?;
+    Ok([&signer.key().0[..], payload, &signature.0].concat())
 }
 
 impl SecretRequester {
     pub fn new(signer: &dyn Signer, network: NetworkId, seed: [u8; 32]) -> Result<Self, SignError> {
         let reply_key = Opener::from_bytes(seed);
         let Recipient(reply_to) = reply_key.recipient();
-        let stand_in = MembersSecret::from_bytes(blake3::derive_key("meetsync 2 stand-in", &seed));
-        let sign = |purpose: Purpose, payload: &[u8; 32]| {
-            let signature = signer.sign(&purpose.message(network, payload))?;
-            Ok::<_, SignError>([&signer.key().0[..], payload, &signature.0].concat())
-        };
-        let (request, answer) =
-            (sign(Purpose::SecretRequest, &reply_to)?, sign(Purpose::StandIn, stand_in.expose())?);
-        Ok(Self { reply_key, request, stand_in, answer })
+        let request = signed(signer, network, Purpose::SecretRequest, &reply_to)?;
+        let secret = blake3::derive_key("meetsync 2 stand-in", &seed);
+        Ok(Self { reply_key, request, stand_in: StandIn::new(signer, network, Purpose::StandIn, secret)? })
     }
 }
 
@@ -69,6 +99,8 @@ pub(super) struct Prelude {
     pub bytes_sent: u64,
     /// The secret that either side gave in answer to the request. The meeting is keyed with it.
     pub secret: Option<MembersSecret>,
+    /// After an answer: the bytes that would begin the meeting again.
+    awaited_token: Option<blake3::Hash>,
     /// Why a request failed.
     pub refusal: Option<&'static str>,
 }
@@ -80,6 +112,8 @@ enum PreludeStage {
         lacks_secret: bool,
     },
     AwaitingAnswer,
+    /// It has sent its token, and skips the peer's frames up to a marker.
+    AwaitingRestart,
     TurnedAway,
     Over,
 }
@@ -88,8 +122,15 @@ impl Prelude {
     pub fn new(device: &Device, side: Side) -> Self {
         let lacks_secret = device.members_secret().is_none();
         let stage = PreludeStage::Listening { lacks_secret };
-        let mut prelude =
-            Self { stage, received: Vec::new(), unsent: None, bytes_sent: 0, secret: None, refusal: None };
+        let mut prelude = Self {
+            stage,
+            received: Vec::new(),
+            unsent: None,
+            bytes_sent: 0,
+            secret: None,
+            awaited_token: None,
+            refusal: None,
+        };
         if lacks_secret && side == Side::Dialer {
             prelude.ask_for_secret(device);
         }
@@ -114,7 +155,7 @@ impl Prelude {
     }
 
     pub fn transmit(&mut self) -> Option<Vec<u8>> {
-        let bytes = [&MARKER[..], &self.unsent.take()?].concat();
+        let bytes = self.unsent.take()?;
         self.bytes_sent += bytes.len() as u64;
         Some(bytes)
     }
@@ -141,17 +182,39 @@ impl Prelude {
                 return None;
             }
             PreludeStage::AwaitingAnswer => self.read_answer(device)?,
+            PreludeStage::AwaitingRestart => self.read_restart()?,
             _ => PreludeStage::Over,
         };
         let rest = std::mem::take(&mut self.received);
+        if self.stage == PreludeStage::AwaitingRestart {
+            self.received = rest;
+            return None;
+        }
         self.is_over().then_some(rest)
+    }
+
+    pub fn awaits_token(&self) -> bool {
+        self.awaited_token.is_some()
+    }
+
+    /// Once there are enough bytes to tell: whether they began with the token, and those that belong to the meeting.
+    pub fn take_token(&mut self, bytes: &[u8]) -> Option<(bool, Vec<u8>)> {
+        self.received.extend(bytes);
+        let is_token = self.received.first_chunk::<{ blake3::OUT_LEN }>().zip(self.awaited_token);
+        let is_token = is_token.map(|(start, token)| token == *start)?;
+        if is_token {
+            self.received.drain(..blake3::OUT_LEN);
+            self.unsent = Some(MARKER.to_vec());
+        }
+        self.awaited_token = None;
+        Some((is_token, std::mem::take(&mut self.received)))
     }
 
     fn ask_for_secret(&mut self, device: &Device) {
         let seal = |secret_requester: &SecretRequester| {
             network_key(device).recipient().seal(&secret_requester.request, device.seed().ok()?)
         };
-        self.unsent = device.0.secret_requester.as_ref().and_then(seal);
+        self.unsent = device.0.secret_requester.as_ref().and_then(seal).map(after_marker);
         self.stage = if self.has_unsent() { PreludeStage::AwaitingAnswer } else { self.turned_away() };
     }
 
@@ -162,32 +225,57 @@ impl Prelude {
 
     fn answer(&mut self, device: &Device, request: &[u8]) {
         let Ok(seed) = device.seed() else { return };
-        let reply_to = network_key(device)
+        // Nobody can guess this one. Waiting for it hides from an outsider which answer was given.
+        self.awaited_token = Some(blake3::derive_key("meetsync 3 no token", &seed).into());
+        let asker = network_key(device)
             .open(request)
             .and_then(|request| by_member(device, Purpose::SecretRequest, &request));
-        let given = reply_to.zip(secret_to_give(device)).and_then(|(reply_to, (secret, plaintext))| {
-            Some((secret, Recipient(reply_to).seal(&plaintext, seed)?))
+        let given = asker.and_then(|(key, reply_to)| {
+            let (gift, secret, plaintext) = secret_to_give(device, &key)?;
+            Some((gift, secret, Recipient(reply_to).seal(&plaintext, seed)?))
         });
-        (self.secret, self.unsent) = given.unzip();
-        if self.secret.is_none() {
+        let Some((gift, secret, answer)) = given else {
             let nobody = device.seed().ok().map(|seed| Opener::from_bytes(seed).recipient());
-            self.unsent = nobody.and_then(|nobody| nobody.seal(&[0; SIGNED_BYTES], seed));
+            self.unsent = nobody.and_then(|nobody| nobody.seal(&[0; SIGNED_BYTES], seed)).map(after_marker);
             self.refusal = Some(NOT_KNOWN);
+            return;
+        };
+        if gift == Gift::ToBeginAgain {
+            (self.awaited_token, self.refusal) = (Some(token(&secret, &answer)), Some(NOT_KNOWN));
         }
+        (self.secret, self.unsent) = (Some(secret), Some(after_marker(answer)));
     }
 
     /// The next stage, once that is known. A dialer's answer comes after the frames with which it began its
     /// meeting.
     fn read_answer(&mut self, device: &Device) -> Option<PreludeStage> {
+        let Some(start) = self.find_marker()? else { return Some(self.turned_away()) };
+        let answer = self.take_after_marker(start, ANSWER_BYTES)?;
+        let Some((gift, secret)) = take_answer(device, &answer) else { return Some(self.turned_away()) };
+        let is_parting = gift == Gift::ToBeginAgain;
+        if is_parting {
+            self.unsent = Some(token(&secret, &answer).as_bytes().to_vec());
+        }
+        self.secret = Some(secret);
+        Some(if is_parting { PreludeStage::AwaitingRestart } else { PreludeStage::Over })
+    }
+
+    fn read_restart(&mut self) -> Option<PreludeStage> {
+        let Some(start) = self.find_marker()? else { return Some(self.turned_away()) };
+        self.received.drain(..start + MARKER.len());
+        Some(PreludeStage::Over)
+    }
+
+    /// Once that is known: where the marker behind the peer's frames is, or `None` if those are too long.
+    fn find_marker(&self) -> Option<Option<usize>> {
         let mut start = 0;
         while let len @ 1.. = u16::from_be_bytes(*self.received.get(start..)?.first_chunk()?) {
             start += MARKER.len() + usize::from(len);
             if start > MAX_FIRST_FLIGHT_BYTES {
-                return Some(self.turned_away());
+                return Some(None);
             }
         }
-        self.secret = take_answer(device, &self.take_after_marker(start, ANSWER_BYTES)?);
-        Some(if self.secret.is_some() { PreludeStage::Over } else { self.turned_away() })
+        Some(Some(start))
     }
 
     /// Removes the marker at `start` and returns the `len` bytes after it, if they have all arrived.
@@ -202,28 +290,55 @@ fn network_key(device: &Device) -> Opener {
     Opener::from_bytes(blake3::derive_key("meetsync 2 knock", &device.network().0))
 }
 
-/// The members' secret or else the stand-in, and the answer that gives it. The real secret is checked against
+fn after_marker(bytes: Vec<u8>) -> Vec<u8> {
+    [&MARKER[..], &bytes].concat()
+}
+
+/// It depends on the sealed `answer`, so a recording of it is of no use.
+fn token(secret: &MembersSecret, answer: &[u8]) -> blake3::Hash {
+    blake3::keyed_hash(&secret.derive("meetsync 3 parting token"), answer)
+}
+
+/// What the secret in an answer is for.
+#[derive(PartialEq)]
+enum Gift {
+    ToGoOn,
+    ToBeginAgain,
+}
+
+/// The secret for the `asker`, and the answer that gives it. The real secret is checked against
 /// the charter, so its answer has zeros for the key and the signature.
-fn secret_to_give(device: &Device) -> Option<(MembersSecret, Zeroizing<Vec<u8>>)> {
-    match device.members_secret() {
-        Some(secret) => Some((secret.clone(), [&[0; 32][..], secret.expose(), &[0; 64]].concat().into())),
-        None => {
-            device.0.secret_requester.as_ref().map(|own| (own.stand_in.clone(), own.answer.clone().into()))
+fn secret_to_give(device: &Device, asker: &Key) -> Option<(Gift, MembersSecret, Zeroizing<Vec<u8>>)> {
+    let (gift, stand_in) = match device.members_secret() {
+        Some(secret) if device.is_due_secret(asker).ok()? => {
+            return Some((
+                Gift::ToGoOn,
+                secret.clone(),
+                [&[0; 32][..], secret.expose(), &[0; 64]].concat().into(),
+            ));
         }
-    }
+        Some(_) => (Gift::ToBeginAgain, &device.0.parting),
+        None => (Gift::ToGoOn, &device.0.secret_requester.as_ref()?.stand_in),
+    };
+    Some((gift, stand_in.secret.clone(), stand_in.answer.clone().into()))
 }
 
-/// The secret in an answer. The device keeps it, unless it is a stand-in.
-fn take_answer(device: &Device, answer: &[u8]) -> Option<MembersSecret> {
+/// The secret in an answer. The device keeps it only if it is the members'.
+fn take_answer(device: &Device, answer: &[u8]) -> Option<(Gift, MembersSecret)> {
     let plaintext = device.0.secret_requester.as_ref()?.reply_key.open(answer)?;
-    match MembersSecret::checked(plaintext.get(32..64)?, device.charter()) {
-        Some(secret) => Some(device.0.members_secret.get_or_init(|| secret).clone()),
-        None => by_member(device, Purpose::StandIn, &plaintext).map(MembersSecret::from_bytes),
+    if let Some(secret) = MembersSecret::checked(plaintext.get(32..64)?, device.charter()) {
+        return Some((Gift::ToGoOn, device.0.members_secret.get_or_init(|| secret).clone()));
     }
+    [(Gift::ToGoOn, Purpose::StandIn), (Gift::ToBeginAgain, Purpose::Parting)].into_iter().find_map(
+        |(gift, purpose)| {
+            by_member(device, purpose, &plaintext)
+                .map(|(_, secret)| (gift, MembersSecret::from_bytes(secret)))
+        },
+    )
 }
 
-/// The 32 bytes in `signed`, if a trusted root, admin or device has signed them.
-fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<[u8; 32]> {
+/// The key and the 32 bytes in `signed`, if a root, an admin or a device has signed them, whether or not it is still trusted.
+fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<(Key, [u8; 32])> {
     let (key, rest) = signed.split_first_chunk()?;
     let (payload, signature) = rest.split_first_chunk()?;
     let claim = Claim {
@@ -231,5 +346,6 @@ fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<[u8; 32
         message: purpose.message(device.network(), payload),
         signature: Signature(signature.try_into().ok()?),
     };
-    (claim.holds() && device.is_due_secret(&claim.key).ok()?).then_some(*payload)
+    let highest_role = || Some(device.trust().ok()?.all_grants(&claim.key).ok()?.next()?.ok()?.role);
+    (claim.holds() && highest_role()? != Role::Subkey).then_some((claim.key, *payload))
 }

@@ -316,7 +316,8 @@ fn a_declined_key_gets_no_meeting_through_a_puppet_that_it_enrolls_afterwards() 
     decline(&victim, &[net.depose(1)]);
     let puppet = net.new_device(&net.enroll(&net.teams[1][0], Role::Device));
     let [of_puppet, of_victim] = dock(&puppet, &victim);
-    assert_eq!((of_victim.outcome, of_puppet.facts_received), (Outcome::Refused, 0));
+    assert_eq!((of_victim.outcome, of_puppet.facts_received), (Outcome::Refused, 1));
+    assert!(is_revoked(&puppet, &net.teams[1][0]), "that one fact says why");
 }
 
 #[test]

@@ -194,6 +194,14 @@ impl Ledger {
         self.spare_contents().is_ok_and(|contents| contents.contains(&content))
     }
 
+    /// A revocation of `key` that waits here whole.
+    pub(crate) fn revocation_in_spare(&self, key: &Key) -> Option<Fact> {
+        self.spare.entries.lock().list.iter().find_map(|entry| match &entry.content {
+            Content::Revocation(_, fact) if fact.revoked_key() == Some(*key) => Some(fact.clone()),
+            _ => None,
+        })
+    }
+
     fn is_proved(&self, fact: &Fact) -> bool {
         self.charter.as_charter().is_some_and(|charter| validity::is_proved(charter, fact))
     }

@@ -58,10 +58,16 @@ fn no_stranger_subkey_revoked_or_cut_off_key_gets_the_secret() {
     let revocations = [root.revoke(&stolen), root.revoke_with(&third, &[&second])];
     let sponsor =
         Phone::caught_up(&root).holding(&cut_off.chain).holding(&subkey.chain).holding(&revocations);
-    for member in [root.enroll("stranger", Role::Device, "n"), subkey, stolen, cut_off, third] {
+    let outsiders = [root.enroll("stranger", Role::Device, "n"), subkey].map(|member| (member, false));
+    for (member, was_member) in
+        outsiders.into_iter().chain([stolen, cut_off, third].map(|member| (member, true)))
+    {
         let new = invited(&member);
         let [dialer, listener] = meet(&new, &sponsor);
-        assert_eq!((dialer.outcome, dialer.peer, listener.peer), (Outcome::Refused, None, None));
+        // A former member gets as far as the handshake, under another secret, to be told why it is refused.
+        let peers = (was_member.then(|| root.key()), was_member.then(|| member.key()));
+        assert_eq!((dialer.outcome, (dialer.peer, listener.peer)), (Outcome::Refused, peers));
+        assert_eq!((listener.outcome, listener.facts_sent), (Outcome::Refused, 0));
         assert_eq!(meet(&sponsor, &new)[1].outcome, Outcome::Refused);
         assert_eq!(new.members_secret(), None);
         assert!(sponsor.credentials(&member.key()).ok().is_none_or(|held| held.members_secret.is_none()));

@@ -1,0 +1,202 @@
+//! A device that a carrier has refused gets none of its other revocations, and so may not answer as before.
+
+use std::sync::Arc;
+
+use meetsync::fact::{Fact, Role, file};
+use meetsync::meeting::wire::Message;
+use meetsync::{Device, Outcome, Side, Staleness};
+use meetsync_testkit::link::{both_ways, sessions};
+use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{FaultyDisk, Member, Network};
+
+use super::support::{assert_no_yes, complete, device, dock, says_yes};
+use crate::by_hand::Call;
+
+/// More stolen tablets than an announcement names, and their revocations.
+fn thefts(net: &Network) -> (Vec<&Member>, Vec<Fact>) {
+    net.teams[10..22].iter().map(|team| (&team[5], net.revoke(&team[0], &team[5]))).unzip()
+}
+
+/// An enrollment of the tablet of team 0 by the admin of another.
+fn sponsored_by(net: &Network, team: usize, role: Role) -> Fact {
+    net.enroll_again(&net.teams[team][0], &net.teams[0][4], role).enrollment()
+}
+
+/// That tablet, after a complete meeting with a witness that has not heard.
+fn fresh_tablet(net: &Network, history: &[Fact]) -> Device {
+    let tablet = device(net, &net.teams[0][4], history);
+    complete(&tablet, &device(net, &net.teams[22][4], history));
+    tablet
+}
+
+/// A carrier that announces only the thefts.
+fn carrier(net: &Network, history: &[Fact]) -> Device {
+    let carrier = device(net, &net.teams[23][4], history);
+    give(&carrier, &thefts(net).1);
+    carrier
+}
+
+fn refuse([dialer, listener]: [&Device; 2]) {
+    assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
+}
+
+#[track_caller]
+fn assert_no_yes_for_thefts(net: &Network, device: &Device) {
+    thefts(net).0.into_iter().for_each(|stolen| assert_no_yes(device, stolen));
+}
+
+#[track_caller]
+fn assert_excluded(device: &Device) {
+    assert_eq!(device.status().unwrap().stale, Some(Staleness::Excluded));
+}
+
+#[test]
+fn a_new_enrollment_does_not_bring_back_the_agreements_from_before_a_refusal() {
+    for knew_before in [false, true] {
+        let net = Network::new();
+        let (tablet, carrier) = (fresh_tablet(&net, &[]), carrier(&net, &[net.depose(0)]));
+        give(&tablet, &Vec::from_iter(knew_before.then(|| net.depose(0))));
+        refuse([&tablet, &carrier]);
+        give(&tablet, &[sponsored_by(&net, 1, Role::Device)]);
+        assert_no_yes_for_thefts(&net, &tablet);
+        assert_eq!(tablet.status().unwrap().partly_stale, Some(Staleness::NotAgreed { subtree: None }));
+
+        complete(&tablet, &carrier);
+        assert!(says_yes(&tablet, &net.teams[5][4]));
+    }
+}
+
+#[test]
+fn a_device_is_told_of_each_of_its_chains_that_has_fallen() {
+    both_ways(|order| {
+        let net = Network::new();
+        let sponsors = [1, 2].map(|team| sponsored_by(&net, team, Role::Device));
+        let tablet = fresh_tablet(&net, &sponsors);
+        refuse(order([&tablet, &carrier(&net, &[0, 1, 2].map(|team| net.depose(team)))]));
+        assert_excluded(&tablet);
+        assert!(net.teams[..3].iter().all(|team| is_revoked(&tablet, &team[0])));
+    });
+}
+
+#[test]
+fn one_with_more_chains_than_it_shows_gives_no_yes_either() {
+    let net = Network::new();
+    let sponsors = Vec::from_iter((1..10).map(|team| sponsored_by(&net, team, Role::Device)));
+    let tablet = fresh_tablet(&net, &sponsors);
+    refuse([&tablet, &carrier(&net, &Vec::from_iter((0..10).map(|team| net.depose(team))))]);
+    assert_no_yes_for_thefts(&net, &tablet);
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_release_tells_of_only_one() {
+    let net = Network::new();
+    let tablet = fresh_tablet(&net, &[sponsored_by(&net, 1, Role::Device)]);
+    let refusal = Message::Refuse { revocation: net.depose(1).bytes().to_vec().into(), listening: true };
+    let refuse = || {
+        let mut call = Call::new(&net.teams[23][4], Side::Listener, &tablet);
+        call.say([Message::ShowChain]).listen().say([refusal.clone()]).listen();
+    };
+    refuse();
+    assert_no_yes(&tablet, &net.teams[0][0]);
+
+    // A thief can use each such revocation only once.
+    complete(&tablet, &device(&net, &net.teams[22][4], &[]));
+    refuse();
+    assert!(says_yes(&tablet, &net.teams[5][4]));
+}
+
+#[test]
+fn a_thiefs_refusal_with_other_revocations_ends_no_agreement() {
+    let net = Network::new();
+    let (tablet, thief) = (fresh_tablet(&net, &[]), &net.teams[3][0]);
+    let reasons = [net.revoke(thief, &net.teams[0][0]), net.revoke(thief, &net.teams[3][2])];
+    let revocation = net.revoke(thief, &net.teams[3][1]).bytes().to_vec().into();
+    let lies = [
+        Message::FurtherReasons(file::encode(&reasons).into()),
+        Message::Refuse { revocation, listening: true },
+    ];
+    Call::new(thief, Side::Listener, &tablet).say(lies).listen();
+    assert!(says_yes(&tablet, &net.teams[5][4]));
+}
+
+#[test]
+fn a_cut_off_carrier_that_is_a_subkey_elsewhere_hands_over_its_revocations() {
+    both_ways(|order| {
+        let net = Network::new();
+        let history = [sponsored_by(&net, 1, Role::Subkey), net.depose(0)];
+        let (stolen, revocations) = thefts(&net);
+        let carrier = device(&net, &net.teams[0][4], &[&history[..], &revocations].concat());
+        let depot = device(&net, &net.teams[23][4], &history);
+        refuse(order([&carrier, &depot]));
+        assert!(stolen.iter().all(|tablet| is_revoked(&depot, tablet)));
+    });
+}
+
+fn depot_on(net: &Network, history: &[Fact]) -> (Device, Arc<FaultyDisk>) {
+    let disk = Arc::<FaultyDisk>::default();
+    (net.device_on(disk.clone(), &net.teams[23][4], history), disk)
+}
+
+fn decline(depot: &Device, disk: &FaultyDisk, revocations: &[Fact]) {
+    disk.fill_up();
+    revocations.iter().for_each(|revocation| _ = depot.add_facts(std::slice::from_ref(revocation)));
+    assert_eq!(count_held(depot, revocations), 0);
+}
+
+#[test]
+fn a_peer_is_told_of_a_revocation_that_waits_in_the_spare() {
+    both_ways(|order| {
+        let net = Network::new();
+        for revocation in [net.depose(0), net.revoke(&net.teams[0][0], &net.teams[0][4])] {
+            let (tablet, (depot, disk)) = (fresh_tablet(&net, &[]), depot_on(&net, &thefts(&net).1));
+            decline(&depot, &disk, &[revocation]);
+            refuse(order([&tablet, &depot]));
+            assert_excluded(&tablet);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 496.
+fn a_peer_whose_revocation_the_spare_has_dropped_gives_no_yes() {
+    let (net, mut revocations) = (Network::new(), Vec::new());
+    let (tablet, (depot, disk)) = (fresh_tablet(&net, &[]), depot_on(&net, &[]));
+    let crowd = Vec::from_iter((0..300).map(|_| net.enroll(&net.teams[0][0], Role::Device)));
+    give(&depot, &Vec::from_iter(crowd.iter().map(Member::enrollment)));
+    revocations.extend(crowd.iter().chain([&net.teams[0][4]]).map(|key| net.revoke(&net.teams[0][0], key)));
+    decline(&depot, &disk, &revocations);
+    refuse([&tablet, &depot]);
+    assert_no_yes(&tablet, &net.teams[0][4]);
+}
+
+#[test]
+fn a_declined_revocation_leaves_a_peer_its_second_sponsor() {
+    let net = Network::new();
+    let history = [sponsored_by(&net, 1, Role::Device)];
+    for team in [0, 1] {
+        let (tablet, (depot, disk)) = (fresh_tablet(&net, &history), depot_on(&net, &history));
+        give(&depot, &thefts(&net).1);
+        decline(&depot, &disk, &[net.depose(team)]);
+        dock(&tablet, &depot);
+        assert_no_yes_for_thefts(&net, &tablet);
+    }
+}
+
+#[test]
+fn a_declined_revocation_ends_a_meeting_that_is_under_way() {
+    let net = Network::new();
+    for revocation in [net.depose(0), net.revoke(&net.teams[0][0], &net.teams[0][4])] {
+        let secrets = net.filler_in(1..12, 300);
+        let (thief, (depot, disk)) = (device(&net, &net.teams[0][4], &[]), depot_on(&net, &secrets));
+        let [mut calling, mut called] = sessions([&thief, &depot]);
+        let mut revocation = Some(revocation);
+        for _ in 0..100 {
+            std::iter::from_fn(|| calling.transmit()).for_each(|bytes| called.receive(&bytes));
+            if let Some(revocation) = revocation.take_if(|_| called.is_admitted()) {
+                decline(&depot, &disk, &[revocation]);
+            }
+            std::iter::from_fn(|| called.transmit()).for_each(|bytes| calling.receive(&bytes));
+        }
+        assert_eq!((called.finish().outcome, count_held(&thief, &secrets)), (Outcome::Refused, 0));
+    }
+}

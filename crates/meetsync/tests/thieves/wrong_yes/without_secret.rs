@@ -1,0 +1,87 @@
+//! A team that was provisioned from a snapshot answers before it has the members' secret. If it is cut off by then,
+//! it never gets that, and must still be told.
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Role};
+use meetsync::{Device, Identity, Outcome, Settings, Side, Staleness};
+use meetsync_testkit::link::{both_ways, sessions};
+use meetsync_testkit::network::{give, is_revoked, open_caught_up};
+use meetsync_testkit::{Member, Network};
+
+use super::support::{device, dock};
+
+fn without_secret(net: &Network, member: &Member, history: &[Fact]) -> Device {
+    let identity = Identity { members_secret: None, ..member.identity() };
+    let device = open_caught_up(net.platform(), &net.root, identity, Settings::default());
+    give(&device, &[&net.enrollments()[..], history].concat());
+    device
+}
+
+#[test]
+fn a_cut_off_device_without_the_secret_is_told_and_hands_over_its_revocations() {
+    for open in [device, without_secret] {
+        both_ways(|order| {
+            let net = Network::new();
+            let thefts = net.teams[10..22].iter().map(|team| net.revoke(&team[0], &team[5])).collect_vec();
+            let tablet = without_secret(&net, &net.teams[0][4], &thefts);
+            let carrier = open(&net, &net.teams[23][4], &[net.depose(0)]);
+            let [dialer, listener] = order([&tablet, &carrier]);
+            assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
+            assert_eq!(tablet.status().unwrap().stale, Some(Staleness::Excluded));
+            assert!(net.teams[10..22].iter().all(|team| is_revoked(&carrier, &team[5])));
+            assert_eq!(tablet.members_secret(), None);
+        });
+    }
+}
+
+#[test]
+fn also_if_the_bytes_come_one_by_one() {
+    both_ways(|order| {
+        let net = Network::new();
+        let tablet = without_secret(&net, &net.teams[0][4], &[]);
+        let carrier = device(&net, &net.teams[23][4], &[net.depose(0)]);
+        let mut ends = sessions(order([&tablet, &carrier]));
+        for _ in 0..20 {
+            for byte in std::iter::from_fn(|| ends[0].transmit()).concat() {
+                assert!(!ends[1].is_over() || is_revoked(&tablet, &net.teams[0][0]));
+                ends[1].receive(&[byte]);
+            }
+            ends.reverse();
+        }
+        assert_eq!(tablet.status().unwrap().stale, Some(Staleness::Excluded));
+    });
+}
+
+#[test]
+#[should_panic(expected = "it was not told")] // Known issue: bug 497.
+fn also_by_a_carrier_that_joined_later() {
+    let net = Network::new();
+    let (tablet, newcomer) =
+        (without_secret(&net, &net.teams[0][4], &[]), net.enroll(&net.teams[23][0], Role::Device));
+    dock(&tablet, &device(&net, &newcomer, &[net.depose(0)]));
+    assert!(is_revoked(&tablet, &net.teams[0][0]), "it was not told");
+}
+
+#[test]
+fn a_recording_of_that_call_does_not_tell_the_carrier_from_another_device() {
+    let net = Network::new();
+    let tablet = without_secret(&net, &net.teams[0][4], &[]);
+    let carrier = device(&net, &net.teams[23][4], &[net.depose(0)]);
+    let [mut calling, mut called] = sessions([&tablet, &carrier]);
+    let mut flights = Vec::new();
+    for _ in 0..4 {
+        flights.push(std::iter::from_fn(|| calling.transmit()).concat());
+        called.receive(flights.last().unwrap());
+        calling.receive(&std::iter::from_fn(|| called.transmit()).concat());
+    }
+    assert_eq!(called.finish().peer, Some(tablet.key()));
+    let replay = |device: &Device| {
+        let mut session = device.meet(Side::Listener).unwrap();
+        let shape = flights.iter().flatten().map(|byte| {
+            session.receive(&[*byte]);
+            (std::iter::from_fn(|| session.transmit()).concat().len(), session.is_over())
+        });
+        shape.collect_vec()
+    };
+    assert_eq!(replay(&carrier), replay(&device(&net, &net.teams[22][4], &[])));
+}
