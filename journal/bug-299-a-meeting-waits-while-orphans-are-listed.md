@@ -36,7 +36,7 @@ In `thieves/carried/listing.rs`, `honest_facts_are_agreed_on_…` took 48,955 re
 It now counts the meeting alone, with the same margin, and also with five honest facts: 78,542 reads without the fix, and 3,679 with it. The small case has 300 revoked keys instead of ten, so **it is looser** by what the announcement takes.
 
 On one busy machine, `buried`, `dead-floods` and `docked-device` were played without their audits. They had 1, 2 and 3 violations before, and none with the first form of the fix. The 99 honest facts crossed in 270 ms.
-That form also began the list at every start, which `a_start_reads_none_of_them` forbids. With that mended, `buried` passed as written. `dead-floods`, and `floods` with 300,000 junk revocations, had no violation when this was written, but had not ended.
+That form also began the list at every start, which `a_start_reads_none_of_them` forbids. With that mended, none had a violation: `buried` and `dead-floods` as written, `docked-device`, and `floods` without its audits and with 300,000 junk revocations. Its slowest revocation took 5.8 round trips.
 
 ## What it cost
 
@@ -46,4 +46,4 @@ That form also began the list at every start, which `a_start_reads_none_of_them`
 ## What is left
 
 A short meeting that itself brings a large fall, or follows a flood at once, moves the other facts and its agreements count. But if the revoked keys differ it can end before the orphans, and is then `cut`.
-A second round, a refused device's last words and the search for dead keys still wait for their lists inside the meeting. A long offer is made in one piece.
+That call into the meeting returns only once the list is whole, which was up to 6 s after the link had gone. A second round, a refused device's last words and the search for dead keys still wait for their lists inside the meeting. A long offer is made in one piece.
