@@ -7,6 +7,7 @@
 //! sent ahead of anything else that this device says, or the peer is told not to rely on that subtree.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use super::limits::EAGER_REVOCATIONS;
 use super::transfer::{ItemRef, RecentSet};
@@ -38,6 +39,8 @@ pub struct DueFacts {
     pub items: Vec<ItemRef>,
     /// The meeting is not complete until they are acknowledged.
     pub is_owed: bool,
+    /// Where the enrollments among them lie that had been pending.
+    pub released: Vec<Range<Position>>,
     /// All the subtrees that had too many late facts, if that list has changed.
     pub left_out: Option<SubtreeSet>,
 }
@@ -81,9 +84,13 @@ impl LateFacts {
         for key in &asked {
             items.extend(view.revoking(key)?.map(|record| ItemRef::Mark(record.at)));
         }
+        let mut released = Vec::new();
         for fact in std::mem::take(&mut self.released) {
-            if let Some(record) = view.get(&fact.id())? {
-                items.extend(self.item_for(view, &record)?);
+            if let Some(record) = view.get(&fact.id())?
+                && let Some(item) = self.item_for(view, &record)?
+            {
+                items.push(item);
+                released.extend(fact.as_enrollment().map(|_| record.at..record.end()));
             }
         }
         // The sums lack these keys' marks, and could agree with those of a peer that trusts them.
@@ -131,7 +138,7 @@ impl LateFacts {
         let is_owed = is_owed && !items.is_empty();
         items.extend(latest.iter().map(|record| ItemRef::Mark(record.at)));
         let left_out = (*self.left_out != *left_out_before).then(|| self.left_out.clone());
-        Ok(DueFacts { items, is_owed, left_out })
+        Ok(DueFacts { items, is_owed, released, left_out })
     }
 
     /// What to send for a record, if anything.

@@ -1,6 +1,10 @@
 //! The facts that a meeting has shown: those held when its exchange began, and those that the peer has sent.
 //!
 //! If the peer knows the key of such an enrollment to be revoked, it says so before it agrees on its slot.
+//! A pending fact that the meeting makes valid may come after that. It is shown once the peer has acknowledged it,
+//! since a revocation in reply goes ahead of the acknowledgement.
+
+use std::ops::Range;
 
 use rangemap::RangeSet;
 
@@ -16,11 +20,13 @@ pub struct Shown {
     pub parts: RangeSet<Position>,
     /// Counts the enrollments that have been added.
     pub changes: u64,
+    /// Facts that were pending, and have been sent to the peer.
+    pub unacknowledged: Vec<Range<Position>>,
 }
 
 impl Shown {
     pub fn up_to(log_end: Position) -> Self {
-        Self { parts: (log_end > 0).then_some(0..log_end).into_iter().collect(), changes: 0 }
+        Self { parts: (log_end > 0).then_some(0..log_end).into_iter().collect(), ..Self::default() }
     }
 
     /// Adds a fact that the peer has sent, if it is held. Any fact is added, so that the parts join up.
@@ -35,7 +41,16 @@ impl Shown {
         Ok(())
     }
 
+    pub fn add_acknowledged(&mut self) {
+        for part in std::mem::take(&mut self.unacknowledged) {
+            if self.parts.len() < MAX_PARTS {
+                self.parts.insert(part);
+                self.changes += 1;
+            }
+        }
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        self.parts.len() * 4 * size_of::<Position>()
+        (self.parts.len() + self.unacknowledged.len()) * 4 * size_of::<Position>()
     }
 }

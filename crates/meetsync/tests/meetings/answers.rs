@@ -163,6 +163,21 @@ fn a_thiefs_many_keys_cannot_push_out_an_honest_agreement() {
 }
 
 #[test]
+fn a_cut_meeting_counts_however_many_complete_ones_have_expired_before_it() {
+    let net = Network::new();
+    let device = net.device(&net.teams[0][1], &[]);
+    for _ in 0..70 {
+        let tablet = net.enroll(&net.teams[2][0], Role::Device);
+        net.meet(&device, &net.device(&tablet, &[]), 3.0).assert_both(Outcome::Complete);
+    }
+    net.clock.advance(settings().stale_after + HOUR);
+    let admins = (0..4000).map(|_| net.enroll(&net.teams[20][0], Role::Admin).enrollment());
+    let peer = net.device(&net.teams[2][1], &admins.collect::<Vec<_>>());
+    net.meet(&device, &peer, 3.0).assert_both(Outcome::Partial);
+    assert!(device.is_trusted(&net.teams[0][2].key()).unwrap());
+}
+
+#[test]
 fn signing_needs_agreement_on_the_signers_chain_and_the_teams_highest_version() {
     let net = Network::new();
     let (admin, coordinator) = (&net.teams[0][0], &net.coordinators[0]);

@@ -119,12 +119,13 @@ impl Exchange {
     /// made.
     pub(super) fn send_late_facts(&mut self, host: &Host) -> Result<()> {
         let (view, has_room) = (host.view()?, self.outbox.has_room_for_news());
-        let DueFacts { items, is_owed, left_out } =
+        let DueFacts { items, is_owed, released, left_out } =
             self.late.take_due(&view, self.parameters.side, &self.inbox.known_revoked, has_room)?;
         if !items.is_empty() {
             let sent = self.outbox.send_now(&view, &items)?;
             if is_owed {
                 self.outbox.owe();
+                self.inbox.shown.unacknowledged.extend(released);
             }
             // Acknowledgements count messages of facts, so those keep their order.
             let first: Vec<_> =

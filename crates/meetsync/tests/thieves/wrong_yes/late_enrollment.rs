@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Error, Need, Staleness, WhenStale};
-use meetsync_testkit::link::{meet, meet_through};
+use meetsync_testkit::link::{both_ways, meet, meet_through};
 use meetsync_testkit::network::{give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
@@ -204,4 +204,43 @@ fn a_late_admins_roster_is_not_edited_on_the_word_of_a_witness_that_held_its_rev
     complete(&witness, &admin);
     add_herself().unwrap();
     assert!(!admin.is_allowed(&accomplice.key(), &stolen.scope).unwrap());
+}
+
+/// The depot holds the tablet's enrollment as pending, and only the witness has that of its admin.
+fn waiting_for_its_admin(is_stolen: bool) -> (Member, Device, Device) {
+    let net = Network::new();
+    let admin = net.enroll(&net.teams[1][0], Role::Admin);
+    let tablet = net.enroll(&admin, Role::Device);
+    let witness = device(&net, &net.teams[20][4], &[admin.enrollment()]);
+    let depot = device(&net, &net.teams[21][4], &crowd(&net, &net.teams[1][0]));
+    if is_stolen {
+        give(&witness, &[net.revoke(&net.teams[1][0], &tablet)]);
+    }
+    depot.add_facts(&[tablet.enrollment()]).unwrap();
+    (tablet, witness, depot)
+}
+
+#[test]
+fn an_enrollment_that_was_pending_is_answered_for_after_a_complete_meeting() {
+    both_ways(|order| {
+        let (tablet, witness, depot) = waiting_for_its_admin(false);
+        let [dialer, listener] = order([&witness, &depot]);
+        complete(dialer, listener);
+        assert!(depot.is_trusted(&tablet.key()).unwrap());
+    });
+}
+
+#[test]
+fn but_gets_no_yes_at_any_moment_if_the_witness_held_its_revocation() {
+    both_ways(|order| {
+        let (tablet, witness, depot) = waiting_for_its_admin(true);
+        let [dialer, listener] = order([&witness, &depot]);
+        meet_through(dialer, listener, |to, bytes| {
+            for byte in bytes.chunks(1) {
+                to.receive(byte);
+                assert_no_yes(&depot, &tablet);
+            }
+        });
+        assert!(is_revoked(&depot, &tablet));
+    });
 }
