@@ -384,6 +384,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | **open**: not tried |
 | [520](bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
 | [521](bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
+| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | fixed |
 | [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
 | [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
 | [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
