@@ -26,9 +26,29 @@ struct OldKey {
     enrolled: Option<ChainLink>,
     /// Those of all its enrollments. A thief above it can have added wider ones.
     scopes: Vec<Scope>,
+    /// The keys of which it was a subkey.
+    acted_as: Vec<Key>,
 }
 
 impl OldKey {
+    /// The role that gives the new key no more than this one had. The old enrollment may be a thief's work, so it
+    /// never makes anyone an admin.
+    fn role_under(&self, sponsor: Key, names: &KeyNames) -> Result<Role> {
+        match self.acted_as.first() {
+            _ if self.enrolled.is_none() => Err(Failure::usage(
+                "the old key's role is not known here, and it may have been only a subkey; say with --role what the \
+                 new key is to be, such as --role device",
+            )),
+            None => Ok(Role::Device),
+            Some(_) if self.acted_as.contains(&sponsor) => Ok(Role::Subkey),
+            Some(other) => Err(Failure::Usage(format!(
+                "the old key was a subkey, which acted as {}. Have that device enroll it, with --role subkey. Here \
+                 --role subkey lets it act as THIS device, and --role device makes it a device of its own",
+                names.label(other)
+            ))),
+        }
+    }
+
     /// The team in which the new key may have this one's place. A device that is given another scope has left it, and
     /// a revoked one that is given a wider scope may have a new owner.
     fn team(&self, new: &Scope) -> Option<&Scope> {
@@ -53,9 +73,11 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.named)));
     let name = choose_name(context, &names, args, request, giver)?;
 
-    // The old enrollment may be a thief's work, so it never makes anyone an admin.
     let was = old.as_ref().and_then(|old| old.enrolled.as_ref());
-    let role = args.role.unwrap_or(was.map_or(Role::Device, |was| was.role.max(Role::Device)));
+    let role = match (args.role, &old) {
+        (None, Some(old)) => old.role_under(request.sponsor, &context.names())?,
+        (asked, _) => asked.unwrap_or(Role::Device),
+    };
     let own = context.client()?.explain(request.sponsor, None)?.chains;
     let is_within_own =
         |scope: &&Scope| own.iter().filter_map(|c| c.links.last()).any(|own| own.scope.holds(scope));
@@ -194,8 +216,11 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     }
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
     let scopes = explanation.chains.iter().filter_map(|chain| Some(chain.links.last()?.scope.clone()));
+    let enrollments = explanation.chains.iter().filter_map(|chain| chain.links.last_chunk());
+    let acted_as = enrollments.filter(|[_, own]| own.role == Role::Subkey).map(|[sponsor, _]| sponsor.key);
+    let (scopes, acted_as) = (scopes.collect(), acted_as.collect());
     let named = context.folder.holder_of_nickname(old)?;
-    Ok(Some(OldKey { key: old, named, standing: explanation.standing, enrolled, scopes: scopes.collect() }))
+    Ok(Some(OldKey { key: old, named, standing: explanation.standing, enrolled, scopes, acted_as }))
 }
 
 /// An admin's default scope, `inherited` or else the sponsor's `own`, must lie within every one that the old key had.
@@ -365,6 +390,9 @@ fn rescue_notice(names: &KeyNames, old: &OldKey, role: Role) -> String {
         if was.role == Role::Admin && role != Role::Admin {
             text += " The new one will not be an admin, unless you add --role admin.";
         }
+    }
+    if role == Role::Subkey {
+        text += "\nThe new key will act as THIS device, in every team that lists it.";
     }
     if old.standing == Standing::Trusted {
         text += "\nIf a key above it was stolen, revoke that. The device ends its old key when it hears of this one.";
