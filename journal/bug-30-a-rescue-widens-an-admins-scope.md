@@ -20,7 +20,7 @@ An admin's default scope must lie within every scope that the old key is known t
 
 ## What it cost
 
-One more option to type in those cases. A rescued device that is no admin still gets the sponsor's scope if its own is not known. An app's `enroll` is not told that it is a rescue, so the bindings' guide says to give the scope.
+One more option to type in those cases. A rescued device that is no admin still gets the sponsor's scope if its own is not known. An app's `enroll` is not told that it is a rescue, and its `enroll_request` needs the scope since [bug 501](bug-501-a-rescue-in-the-console-grants-more.md).
 
 ## The independent check
 

@@ -124,7 +124,8 @@ impl Device {
     }
 
     /// As `enroll`, for a request that `read_request` has accepted. If the device had another key, this says so, and
-    /// whoever revokes the new key can end that one too.
+    /// whoever revokes the new key can end that one too. Such a device becomes an admin only of a `scope` that
+    /// is given, and as a subkey it acts as this device, whichever it acted as before.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[uniffi::method(default(scope = None, even_if_stale = false, label = None))]
@@ -137,6 +138,11 @@ impl Device {
         label: Option<Label>,
     ) -> Result<crate::Fact> {
         let (whole, terms) = (WholeRequest::read(&text)?, Terms { role, scope, label, allowance_mb: 0 });
+        if whole.request.rescue.is_some() && role == Role::Admin && terms.scope.is_none() {
+            return Err(MeetsyncError::invalid(
+                "give the scope of a rescued admin: this device's own may be wider than her old key's",
+            ));
+        }
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 

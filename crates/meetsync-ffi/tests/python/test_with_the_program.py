@@ -130,6 +130,13 @@ class FoundedByTheProgram(NetworkTest):
             self.assertEqual(admin.earlier_keys(new.key()), [old.key()])
             self.assertEqual(self.hq("revoke", new.key(), "--yes")["earlier_keys"], [old.key()])
 
+    def test_an_app_gives_a_rescued_admin_no_scope_unasked(self):
+        admin, _, _ = self.app("admin", "--role", "admin")
+        request = new_signer().request(Invitation.read(admin.invite()), old=self.app("phone")[1])
+        with self.assertRaises(MeetsyncError):
+            admin.enroll_request(request, Role.ADMIN, even_if_stale=True)
+        admin.enroll_request(request, Role.ADMIN, "north", even_if_stale=True)
+
     def test_an_app_is_rescued_and_keeps_its_folder(self):
         (phone, old, _), new = self.app("phone"), new_signer()
         self.hq("revoke", "phone", "--yes")

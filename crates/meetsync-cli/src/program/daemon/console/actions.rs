@@ -65,6 +65,7 @@ enum ConsoleAction {
         ticket: String,
         role: Role,
         label: Option<Label>,
+        scope: Scope,
         team: Option<Scope>,
         new_team: bool,
         // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not
@@ -106,13 +107,12 @@ impl ConsoleAction {
     fn command(self) -> (Vec<String>, String) {
         let words = |line: &str| line.split(' ').map(String::from).collect::<Vec<_>>();
         match self {
-            Self::Enroll { ticket, role, label, team, new_team, even_if_stale, even_if_revoked } => {
+            Self::Enroll { ticket, role, label, scope, team, new_team, even_if_stale, even_if_revoked } => {
                 let mut line = words("enroll - --yes");
                 line.extend(json!(role).as_str().map(|role| format!("--role={role}")));
                 line.extend(label.map(|label| format!("--label={}", label.as_str())));
-                line.extend(
-                    team.iter().flat_map(|team| [format!("--scope={team}"), format!("--team={team}")]),
-                );
+                line.push(format!("--scope={scope}"));
+                line.extend(team.map(|team| format!("--team={team}")));
                 let flags = [
                     (new_team, "--new-team"),
                     (even_if_stale, "--even-if-stale"),

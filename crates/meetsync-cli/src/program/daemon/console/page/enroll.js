@@ -39,11 +39,20 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
     });
     const isInherited = was?.role && holds(own.scope, was.scope);
     const scope = isInherited ? was.scope : own.scope;
-    const place = isInherited && (await get("successor-roster", { team: scope, old, new: key }));
+    const place = old && scope && (await get("successor-roster", { team: scope, old, new: key }));
+    const roleDoubt = old && (await doubtAboutRole(old));
+    // A dropped key has a question of its own.
+    const lacksPlace = old && !place?.was_dropped && !(inherits && place?.was_listed);
+    const listing = el(
+      "select",
+      el("option", { value: "" }, "Do not put it on the roster"),
+      el("option", { value: "yes" }, "Put it on this team's roster"),
+    );
     const team = el("input", { value: scope, autocapitalize: "none", spellcheck: false });
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
     const role = el(
       "select",
+      roleDoubt && el("option", { value: "" }, "Choose…"),
       el("option", { value: "device" }, "Member"),
       el("option", { value: "admin" }, "Admin: can add and revoke"),
     );
@@ -64,21 +73,19 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
     }
 
     async function work({ even_if_stale }) {
+      if (!role.value) throw new Error("choose its role");
       const terms = {
         label: label.value.trim() || null,
-        team: team.value.trim(),
+        scope: team.value.trim(),
+        team: lacksPlace && !listing.value ? null : team.value.trim(),
         role: role.value,
       };
       if (new TextEncoder().encode(terms.label ?? "").length > MAX_LABEL_BYTES) throw new Error("the name is too long");
-      const new_team = await checkTeam(terms.team, own, was, newTeam);
-      await checkPlace(terms.team);
+      checkScope(terms.scope, own);
+      const new_team = terms.team !== null && (await checkTeam(terms.team, own, was, newTeam));
+      if (terms.team) await checkPlace(terms.team);
       const even_if_revoked = was?.standing === "revoked";
-      showEnrolled(
-        key,
-        terms.team,
-        was,
-        await run("enroll", { ticket, ...terms, new_team, even_if_stale, even_if_revoked }),
-      );
+      showEnrolled(key, terms, was, await run("enroll", { ticket, ...terms, new_team, even_if_stale, even_if_revoked }));
     }
     return [
       was && formerKey(was),
@@ -99,6 +106,8 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
       field("Team", team),
       newTeam,
       putBack,
+      lacksPlace && [el("p", "This device knows of no place in the team that passes to it."), field("Roster", listing)],
+      roleDoubt,
       field("Role", role),
       guardians.keys.length > 0 && [
         el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
@@ -124,10 +133,25 @@ const formerKey = ({ key, standing }) => [
   rows([row(who(key), "Its old key", standingBadge(standing))]),
 ];
 
-// Says whether the team's first roster is to be signed. A slip in typing must not start a team.
-async function checkTeam(team, own, was, newTeam) {
+// Even a member has more than a subkey had, so the admin must choose that.
+async function doubtAboutRole(old) {
+  const roles = (await get("explain", { key: old })).chains.map(({ links }) => links.at(-1).role);
+  if (!roles.length) return banner("warn", "Its old role is not known here", "It may have been only a subkey.");
+  if (!roles.includes("subkey")) return undefined;
+  return banner(
+    "warn",
+    "Its old key was only a subkey",
+    "Here it would become a device of its own. To keep it a subkey, have the device that it belongs to enroll it.",
+  );
+}
+
+function checkScope(team, own) {
   if (!/^[a-z0-9-]+(\/[a-z0-9-]+)*$/.test(team)) throw new Error("give a team's name, such as north/team-17");
   if (!holds(own.scope, team)) throw new Error(`this device can add only to ${own.scope} and the teams below it`);
+}
+
+// Says whether the team's first roster is to be signed. A slip in typing must not start a team.
+async function checkTeam(team, own, was, newTeam) {
   const view = await get("team", { team });
   if (isInConflict(view))
     throw new Error("two admins changed this team's roster at once. Settle that first, under “My team”");
@@ -137,12 +161,12 @@ async function checkTeam(team, own, was, newTeam) {
   throw new Error(`there is no team ${team}. Check the spelling, or tick “Start a new team”`);
 }
 
-const showEnrolled = (key, team, was, { successor }) =>
+const showEnrolled = (key, { team }, was, { successor, roster }) =>
   step(was ? "It is rescued" : "It is added", () => [
     keyList([key]),
     banner(
       "good",
-      `It is on the roster of ${team}`,
+      roster ? `It is on the roster of ${team ?? successor.team}` : "It is enrolled, and on no roster",
       "It learns that when the two devices meet, so keep them on the same Wi-Fi or hotspot.",
     ),
     was?.standing === "trusted" &&

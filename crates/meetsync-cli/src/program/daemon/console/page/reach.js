@@ -5,7 +5,7 @@ import { actions, cancel, close, confirmation, step } from "./flow.js";
 import { summaries } from "./names.js";
 import { age, badge, banner, button, count, el, keyLink, keyList, number, row, rows, steps, who } from "./parts.js";
 import { showTicket } from "./qr.js";
-import { whatFalls } from "./revoke.js";
+import { askToRevoke, whatFalls } from "./revoke.js";
 
 const PEERS_SHOWN = 30;
 
@@ -45,6 +45,9 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
   );
 }
 
+const earlierKeysWarning = () =>
+  banner("bad", "It had earlier keys, which are not revoked", "It may still hold them, so have them revoked too.");
+
 export const showRevoked = (key, earlierKeys = []) =>
   step("It is revoked", async () => {
     const { revocations } = await get("reach", { key });
@@ -56,10 +59,7 @@ export const showRevoked = (key, earlierKeys = []) =>
     return [
       keyList([key]),
       banner("good", "This device no longer trusts it", "The others do, until the news reaches them."),
-      earlierKeys.length > 0 && [
-        banner("bad", "It had earlier keys, which are not revoked", "It may still hold them, so have them revoked too."),
-        keyList(earlierKeys),
-      ],
+      earlierKeys.length > 0 && [earlierKeysWarning(), keyList(earlierKeys)],
       el("h3", "What to do now"),
       steps(
         "Bring this device onto the same Wi-Fi or hotspot as your teammates'. Each one that it meets passes the news on.",
@@ -86,7 +86,12 @@ export const askToImport = ({ kind, revokes, ticket }) =>
     const known = await summariesOrKeys(revokes);
     const news = known.filter(({ standing }) => standing !== "revoked");
     if (revokes.length && !news.length)
-      return [el("p", "This device knows of it already."), keyList(revokes), actions(cancel("Close"))];
+      return [
+        el("p", "This device knows of it already."),
+        keyList(revokes),
+        await earlierKeysLeft(revokes),
+        actions(cancel("Close")),
+      ];
     const preview = ({ key, role }) => (role ? whatFalls(key) : keyList([key]));
     const work = async () => showImported(revokes, await run("import", { ticket }));
     // Unlike any other revocation, one on paper is not in force anywhere yet.
@@ -110,6 +115,18 @@ export const askToImport = ({ kind, revokes, ticket }) =>
 // A store that is being repaired can tell nothing of a key, but keeps its revocation.
 const summariesOrKeys = (keys) => summaries(keys).catch(() => keys.map((key) => ({ key })));
 
+// A device that was stolen before it heard of its new key still holds the one before.
+async function earlierKeysLeft(keys) {
+  const earlier = new Set();
+  for (const { key, standing } of await summariesOrKeys(keys)) {
+    if (standing !== "revoked") continue;
+    const { to_end, left } = await get("earlier-keys", { key }).catch(() => ({ to_end: [], left: [] }));
+    for (const old of [...to_end, ...left]) earlier.add(old);
+  }
+  const toRow = (old) => row(who(old), undefined, button("link", "Revoke…", () => askToRevoke(old)));
+  return earlier.size > 0 && [earlierKeysWarning(), rows([...earlier].map(toRow))];
+}
+
 const showImported = (keys, { refusals }) =>
   step(refusals.length ? "Not all of it was taken" : "The revocation is in force here", async () => [
     refusals.length > 0 &&
@@ -119,5 +136,6 @@ const showImported = (keys, { refusals }) =>
         row(who(key), undefined, standing && (standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked"))),
       ),
     ),
+    await earlierKeysLeft(keys),
     actions(cancel("Done")),
   ]);
