@@ -40,7 +40,7 @@ By hand, with real daemons: a fact of kind 6 went through a device of `d65c0dc` 
 
 - `status` looks at every team that has rosters, once after a start, and each time at those with two live signers. There it reads the index, and the rosters below the last admin's unbroken run. A thief can lengthen that within its allowance. Such teams count towards the 4,096 after which a page ends. Not measured.
 - A small fact, when an edit puts back a member whom another admin dropped.
-- A flag too many where that fact is missing: the member was put back by an earlier release, by `sign_roster`, which names no basis, over a conflict, or by a leaver whose roster a successor has copied. Removing the key and adding it again clears it.
+- A flag too many where that fact is missing: the member was put back by an earlier release, by `sign_roster`, which names no basis, or over a conflict. Removing the key and adding it again clears it.
 
 What is left:
 
@@ -58,7 +58,7 @@ Seed 2179 has lost its mark. `a_removal_by_an_edit_is_flagged_…` is the other 
 Seeds 7437, 13531 and 15794 broke the first form of the rule, in which the word counted only in a version without a conflict. They are a test now. With the mend, seeds 0 to 39,999 all pass.
 With real daemons the fact went through a device of `d65c0dc`, all had one digest, and a device that joined after the revocation showed the flag.
 
-It costs a small fact with such an edit, which a handover does not copy later. `status` reads the notices of each admin whose teams it looks at, up to 16,384, once in a call. An independent check dropped all 1,024 members of another admin's roster in one edit, with real daemons. Its facts went through a device of `d65c0dc` in complete meetings. By reading, a thief's fact of kind 7 can add a flag and change no verdict.
+It costs a small fact with such an edit, which a handover copies since [bug 503](bug-503-a-handover-loses-a-flag.md). `status` reads the notices of each admin whose teams it looks at, up to 16,384, once in a call. An independent check dropped all 1,024 members of another admin's roster in one edit, with real daemons. Its facts went through a device of `d65c0dc` in complete meetings. By reading, a thief's fact of kind 7 can add a flag and change no verdict.
 
 ## The independent check
 

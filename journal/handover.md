@@ -6,7 +6,7 @@ A fact lives only while its whole chain does, so an admin who left was treated a
 
 ## The choice
 
-Each key directly below the leaver consents to the successor. The successor copies the leaver's enrollments of those keys, and its current rosters. Each device further down copies its own under the new chain.
+Each key directly below the leaver consents to the successor. The successor copies the leaver's enrollments of those keys, and its rosters ([earlier ones too](bug-502-a-handover-loses-the-previous-roster.md)). Each device further down copies its own under the new chain.
 A copy has the body and the date of its original. So it changes no verdict until the leaver is revoked, a copied roster is no conflict, and signing it twice makes one fact.
 
 ## What makes a device sign by itself

@@ -10,7 +10,7 @@ use crate::fact::{Body, Fact, Key, Scope};
 use crate::store::address::notices_and_unknown;
 use crate::store::{Result, Subtree};
 
-const KIND: u8 = 7;
+pub(super) const KIND: u8 = 7;
 
 /// `version` is that of her own roster. The `keys` are in order.
 pub fn body(team: &Scope, version: u64, keys: &[Key]) -> Body {

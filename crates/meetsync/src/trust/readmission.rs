@@ -17,6 +17,12 @@ pub fn body(team: &Scope, edited: u64, keys: &[Key]) -> Body {
     Body::Unknown { kind: KIND, bytes: encode(team, edited, keys) }
 }
 
+/// The team of a word on an edit: a fact of this kind, or [of the next](super::edited).
+pub fn team_of_word(body: &Body) -> Option<Scope> {
+    let Body::Unknown { kind: KIND | super::edited::KIND, bytes } = body else { return None };
+    decode(bytes).map(|(team, ..)| team)
+}
+
 pub fn encode(team: &Scope, version: u64, keys: &[Key]) -> Vec<u8> {
     let mut bytes = [team.as_str().as_bytes(), &[0], &version.to_be_bytes()].concat();
     bytes.extend(keys.iter().flat_map(|key| key.0));

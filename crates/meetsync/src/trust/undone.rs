@@ -47,6 +47,14 @@ struct Undone {
     comeback: Rc<Comeback>,
 }
 
+/// Members whom one version dropped, and one other lists again.
+pub(crate) struct UndoneRemoval {
+    pub dropped_in: u64,
+    pub listed_again_in: u64,
+    /// In order.
+    pub keys: Vec<Key>,
+}
+
 impl Trust<'_> {
     /// The highest version that dropped members whom the roster in force lists, as a conflict.
     pub(super) fn undone_removal(&self, team: &Scope, edits: &mut Edits) -> Result<Option<Conflict>> {
@@ -59,6 +67,28 @@ impl Trust<'_> {
         let listings = self.window(self.view.rosters(team)?, dropped_in, 1)?.into_values().concat();
         let conflict = self.conflict(team, dropped_in, &listings)?;
         Ok(Some(Conflict { brought_back: undone.iter().map(|one| one.key).sorted().collect(), ..conflict }))
+    }
+
+    /// The flagged removals that one of `signers` has undone.
+    pub(crate) fn undone_removals_by(
+        &self,
+        team: &Scope,
+        signers: &[Key],
+        edits: &mut Edits,
+    ) -> Result<Vec<UndoneRemoval>> {
+        let Some(in_force) = self.apparent_roster(team)? else { return Ok(Vec::new()) };
+        let mut keys = BTreeMap::<_, Vec<Key>>::new();
+        for one in self.undone(team, in_force.version, in_force.members, None, false, edits)? {
+            if one.comeback.signers.iter().filter_map(|chain| chain.last()).any(|key| signers.contains(key)) {
+                keys.entry((one.dropped_in, one.comeback.version)).or_default().push(one.key);
+            }
+        }
+        let removals = keys.into_iter().map(|((dropped_in, listed_again_in), keys)| UndoneRemoval {
+            dropped_in,
+            listed_again_in,
+            keys: keys.into_iter().sorted().collect(),
+        });
+        Ok(removals.collect())
     }
 
     /// Those of `members` who would be flagged as brought back, if `signer` added them to the roster in force.

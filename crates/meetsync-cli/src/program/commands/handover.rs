@@ -180,8 +180,19 @@ fn listing(names: &KeyNames, plan: &Takeover) -> String {
         }
         lines.push(line);
     }
-    for Roster { team, version, members } in &plan.rosters {
-        lines.push(format!("the roster of {team}, version {version}: {}", all(members)));
+    let mut above = None::<&Roster>;
+    for roster @ Roster { team, version, members } in &plan.rosters {
+        // A team's whole history would push the enrollments off the screen.
+        lines.push(match above.replace(roster).filter(|above| above.team == *team) {
+            Some(above) => {
+                let only_in = |one: &[Key], other: &[Key]| {
+                    all(&one.iter().copied().filter(|key| other.binary_search(key).is_err()).collect_vec())
+                };
+                let (with, without) = (only_in(members, &above.members), only_in(&above.members, members));
+                format!("  and version {version}: as the line above, with {with}, and without {without}")
+            }
+            None => format!("the roster of {team}, version {version}: {}", all(members)),
+        });
     }
     if !plan.notices.is_empty() {
         lines.push(format!("notices of the revoked keys {}", all(&plan.notices)));

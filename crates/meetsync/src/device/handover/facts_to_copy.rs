@@ -1,17 +1,20 @@
 //! Collects the facts that a key has signed and that should be signed again under a new chain.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, Roster, Scope};
-use crate::store::Subtree;
 use crate::store::address::notices_and_unknown;
-use crate::trust::{Grant, Trust};
+use crate::store::{Position, Subtree};
+use crate::trust::edited::{self, Edits};
+use crate::trust::{Grant, Trust, readmission};
 use crate::{CallerError, Error};
 
 /// Besides one fact for each key and team, a plan may have this many: notices, more enrollments of a key, more rosters
 /// of a team. Nobody would read more, and a stolen leaver could have its flood copied, and so outlast it.
+/// Words on edits and earlier rosters fill what is left, and are never a reason to refuse.
 const MAX_UNLISTED: usize = 4096;
 /// This many members of a roster take as much space as a usual fact.
 const MEMBERS_PER_FACT: usize = 8;
@@ -31,12 +34,21 @@ pub struct FactsToCopy {
     held: HashMap<Subtree, Vec<Enrollment>>,
     /// For each team, its latest live roster, and any others down to the version in force.
     rosters: Vec<(Roster, Date)>,
+    /// The rosters below those, each team's highest first. An admin who is out of range can still put the version in
+    /// force in conflict, and one of these then decides. They also show whom an edit dropped.
+    earlier_rosters: Vec<(Roster, Date)>,
+    /// Its distinct [words on edits](readmission::team_of_word).
+    words: Vec<(Body, Date)>,
+    /// The kind and the bytes of each, by the live chain under which it is signed.
+    said: HashSet<(Subtree, u8, Vec<u8>)>,
     /// The revocations that it has signed notices of, and those of the admins and devices that it has enrolled or
     /// that those rosters list. A revoked key stays behind, so its revocation would stop travelling once the old
     /// chain is cut. A thief could then have the key enrolled again, while a copied roster still lists it.
     revocations: Vec<Fact>,
     /// The keys that its notices revoke, by the chain of each notice.
     noticed: HashSet<(Subtree, Key)>,
+    /// What is left of [`MAX_UNLISTED`].
+    room: usize,
 }
 
 impl FactsToCopy {
@@ -82,40 +94,112 @@ impl FactsToCopy {
                 }
             }
         }
-        to_copy.rosters = current_rosters(trust, &[grants, cut_off].concat())?;
+        let earlier;
+        (to_copy.rosters, earlier) = current_rosters(trust, &[grants, cut_off].concat())?;
         for ((one, _), (next, _)) in to_copy.rosters.iter().tuple_windows() {
             if one.team == next.team {
                 count_unlisted(1 + next.members.len() / MEMBERS_PER_FACT)?;
             }
         }
+        let mut words = BTreeMap::new();
+        let mut note_if_word = |fact: &Fact| match fact.body() {
+            Body::Unknown { kind, bytes } if readmission::team_of_word(fact.body()).is_some() => {
+                words.entry((*kind, bytes.clone())).or_insert(fact.date());
+                Some((*kind, bytes.clone()))
+            }
+            _ => None,
+        };
         for chain in grants.iter().map(Grant::subtree).unique() {
             for item in trust.view().items(&notices_and_unknown(&chain), usize::MAX)? {
-                to_copy
-                    .noticed
-                    .extend(trust.view().read(item.at)?.fact.revoked_key().map(|key| (chain.clone(), key)));
+                let fact = trust.view().read(item.at)?.fact;
+                to_copy.noticed.extend(fact.revoked_key().map(|key| (chain.clone(), key)));
+                to_copy.said.extend(note_if_word(&fact).map(|(kind, bytes)| (chain.clone(), kind, bytes)));
             }
         }
         for chain in &cut_off_chains {
             for at in trust.view().positions_ever_in(&notices_and_unknown(chain), usize::MAX)? {
-                revoked.extend(trust.view().read(at)?.fact.revoked_key());
+                let fact = trust.view().read(at)?.fact;
+                revoked.extend(fact.revoked_key());
+                note_if_word(&fact);
             }
         }
         revoked.extend(to_copy.noticed.iter().map(|(_, key)| key));
         revoked.extend(to_copy.rosters.iter().flat_map(|(roster, _)| &roster.members));
         to_copy.revocations = revoked.iter().map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
         count_unlisted(to_copy.revocations.len())?;
+        to_copy.room = room;
+        to_copy.add_earlier_rosters(trust, earlier, revoked)?;
+        for ((kind, bytes), date) in words {
+            to_copy.add_word(bytes.len() / size_of::<Key>(), Body::Unknown { kind, bytes }, date);
+        }
         Ok(to_copy)
     }
 
-    /// The notices come first, so that no crash leaves the rest without them.
+    /// Only if there is room for it, and for the `keys` that it names.
+    fn add_word(&mut self, keys: usize, word: Body, date: Date) {
+        if let Some(left) = self.room.checked_sub(1 + keys / MEMBERS_PER_FACT) {
+            self.room = left;
+            self.words.push((word, date));
+        }
+    }
+
+    /// As many as there is room for, with the revocations of members that have not been `looked_up` yet.
+    fn add_earlier_rosters(
+        &mut self,
+        trust: &Trust,
+        earlier: Vec<Earlier>,
+        mut looked_up: BTreeSet<Key>,
+    ) -> Result<(), Error> {
+        for Earlier { at, .. } in earlier {
+            let (roster, fact) = trust.view().roster_at(at)?;
+            let unseen = roster.members.iter().filter(|key| looked_up.insert(**key));
+            let revocations: Vec<_> = unseen.map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
+            let size = 1 + roster.members.len() / MEMBERS_PER_FACT + revocations.len();
+            let Some(left) = self.room.checked_sub(size) else { break };
+            self.room = left;
+            self.revocations.extend(revocations);
+            self.earlier_rosters.push((roster, fact.date()));
+        }
+        Ok(())
+    }
+
+    /// Prepares a leaver's facts for `successor`, under whose key they will lie beside its own.
+    pub fn fit_to(&mut self, trust: &Trust, leaver: &Key, successor: &Self, own: &Key) -> Result<(), Error> {
+        let (mut flagged, mut edits) = (HashSet::new(), Edits::default());
+        for team in &self.rosters.iter().map(|(roster, _)| roster.team.clone()).dedup().collect_vec() {
+            for removal in trust.undone_removals_by(team, &[*leaver, *own], &mut edits)? {
+                flagged.insert((team.clone(), removal.dropped_in));
+                // One key will have signed the lists with the member and without, which looks like a choice.
+                self.add_word(
+                    removal.keys.len(),
+                    edited::body(team, removal.listed_again_in, &removal.keys),
+                    0,
+                );
+            }
+        }
+        // An old conflict between the two would be flagged anew, as a version that the successor has signed twice.
+        let its_own = successor.rosters.iter().chain(&successor.earlier_rosters);
+        let signed: HashSet<_> = its_own.map(|(one, _)| (one.team.clone(), one.version)).collect();
+        self.earlier_rosters.retain(|(one, _)| {
+            let version = (one.team.clone(), one.version);
+            !signed.contains(&version) || flagged.contains(&version)
+        });
+        Ok(())
+    }
+
+    /// The notices and words come first, so that no crash leaves the rest without them. For the same reason a team's
+    /// higher versions come before its lower ones.
     pub fn bodies(&self) -> impl Iterator<Item = (Body, Date)> {
         let notices =
             self.revocations.iter().map(|one| (Body::Notice(Notice { revocation: one.clone() }), one.date()));
         let enrollments =
             self.enrollments.values().flatten().map(|(one, date)| (Body::Enrollment(one.clone()), *date));
+        let rosters = self.rosters.iter().chain(&self.earlier_rosters);
+        let rosters = rosters.sorted_by_key(|(one, _)| (&one.team, Reverse(one.version)));
         notices
+            .chain(self.words.iter().cloned())
             .chain(enrollments)
-            .chain(self.rosters.iter().map(|(one, date)| (Body::Roster(one.clone()), *date)))
+            .chain(rosters.map(|(one, date)| (Body::Roster(one.clone()), *date)))
     }
 
     /// Whether it is signed already under the chain of `grant`.
@@ -137,19 +221,30 @@ impl FactsToCopy {
             Body::Notice(Notice { revocation }) => {
                 Ok(revocation.revoked_key().is_some_and(|key| self.noticed.contains(&(grant.subtree(), key))))
             }
+            Body::Unknown { kind, bytes } => Ok(self.said.contains(&(grant.subtree(), *kind, bytes.clone()))),
             _ => Ok(false),
         }
     }
 }
 
-fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<Vec<(Roster, Date)>, Error> {
+/// A roster below the current ones of its team.
+struct Earlier {
+    /// How many lie between. The least come first, so that one team's long history leaves room for the others.
+    depth: usize,
+    at: Position,
+}
+
+type Dated = (Roster, Date);
+
+/// The current rosters, and the earlier ones.
+fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<Earlier>), Error> {
     let mut chains_by_team = BTreeMap::<Scope, Vec<Subtree>>::new();
     for grant in grants.iter().filter(|grant| grant.role == Role::Admin) {
         for team in trust.view().teams_with_rosters_in(&grant.subtree(), &grant.scope)? {
             chains_by_team.entry(team?).or_default().push(grant.subtree());
         }
     }
-    let mut rosters = Vec::new();
+    let (mut rosters, mut earlier) = (Vec::new(), Vec::new());
     for (team, chains) in chains_by_team {
         let mut scans: Vec<_> =
             chains.iter().map(|chain| trust.view().rosters_by(&team, chain)).try_collect()?;
@@ -157,10 +252,10 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<Vec<(Roster, Date)
         let Some(highest) = latest.iter().flatten().map(|listing| listing.version).max() else { continue };
         // The latest counts even below the version in force, which may be a thief's.
         let in_force = trust.apparent_roster(&team)?.map_or(0, |roster| roster.version);
-        let mut seen = HashSet::new();
+        let (mut seen, mut copied, mut below) = (HashSet::new(), HashSet::new(), Vec::new());
         for ((scan, mut next), chain) in scans.iter_mut().zip(latest).zip(&chains) {
-            // Under a chain that is cut off, the older ones would only bring back members who were dropped.
-            let lowest = if trust.is_live(chain)? { highest.min(in_force) } else { highest };
+            let is_live = trust.is_live(chain)?;
+            let lowest = if is_live { highest.min(in_force) } else { highest };
             while let Some(listing) = next.filter(|listing| listing.version >= lowest) {
                 if seen.insert((listing.version, listing.members)) {
                     let fact = trust.view().read(listing.at)?.fact;
@@ -168,13 +263,30 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<Vec<(Roster, Date)
                         && !would_undo_a_removal(trust, chain, roster)?
                     {
                         rosters.push((roster.clone(), fact.date()));
+                        copied.insert(roster.version);
                     }
                 }
                 next = scan.next_listing()?;
             }
+            while let Some(listing) = next {
+                below.push((listing, is_live));
+                next = scan.next_listing()?;
+            }
+        }
+        below.sort_by_key(|(listing, is_live)| Reverse((listing.version, *is_live)));
+        let first = earlier.len();
+        for (listing, is_live) in below {
+            // A gap under a cut-off chain may be a fallen roster, which dropped a member of those below it.
+            if (is_live || copied.contains(&(listing.version + 1)))
+                && seen.insert((listing.version, listing.members))
+            {
+                copied.insert(listing.version);
+                earlier.push(Earlier { depth: earlier.len() - first, at: listing.at });
+            }
         }
     }
-    Ok(rosters)
+    earlier.sort_by_key(|one| one.depth);
+    Ok((rosters, earlier))
 }
 
 /// Whether a roster under a cut-off `chain` lists a key that a later one, which fell with it, had dropped. Whoever

@@ -18,7 +18,7 @@ use super::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
-use crate::trust::{Grant, Standing, Trust};
+use crate::trust::{Grant, Standing, Trust, readmission};
 use chains::Chains;
 pub(super) use consent::is_consent;
 use facts_to_copy::{Draft, FactsToCopy};
@@ -100,7 +100,7 @@ impl Device {
         Ok(takeover)
     }
 
-    /// Signs this device's live enrollments and current rosters under each chain that a handover has given it, and
+    /// Signs this device's live enrollments and rosters under each chain that a handover has given it, and
     /// says how many that were. Call it after the store has changed: see [`Device::on_change`].
     ///
     /// That includes what the leaver's revocation has cut off, if it came first.
@@ -182,10 +182,11 @@ impl Device {
             return Err(Error::Caller(CallerError::NotEntitled));
         }
         let leavers_grants = trust.live_grants(leaver)?;
-        let (theirs, ours) = (
+        let (mut theirs, ours) = (
             FactsToCopy::of_leaver(trust, leaver, &leavers_grants)?,
             FactsToCopy::own(trust, &own, &grants, &[])?,
         );
+        theirs.fit_to(trust, leaver, &ours, &own)?;
         let (mut drafts, mut keys_with_news) = (Vec::new(), HashSet::new());
         for (mut body, date) in theirs.bodies() {
             match &body {
@@ -261,7 +262,7 @@ fn permits(grant: &Grant, body: &Body) -> bool {
         Body::Enrollment(Enrollment { key, role, scope, .. }) => may_enroll(grant, key, *role, scope),
         Body::Roster(roster) => grant.may_sign_roster(&roster.team),
         Body::Notice(_) => true,
-        _ => false,
+        _ => readmission::team_of_word(body).is_some_and(|team| grant.may_sign_roster(&team)),
     }
 }
 

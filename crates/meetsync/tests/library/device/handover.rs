@@ -298,7 +298,7 @@ fn two_stolen_admins_get_a_bounded_number_of_copies_and_compacting_ends_that() {
 fn what_is_signed_meanwhile_follows_and_a_thiefs_roster_does_not() {
     let region = Region::new();
     let (successor, admin) = region.taken_over();
-    assert_eq!(admin.follow_handovers().unwrap(), 3, "two tablets, and the current roster alone");
+    assert_eq!(admin.follow_handovers().unwrap(), 4, "two tablets, and her two rosters");
     let late = Consent::sign(&secret("late"), admin.network(), admin.key(), Guardians::default()).unwrap();
     admin.enroll(late, Role::Device, None, WhenStale::Refuse).unwrap();
     admin.sign_roster(scope(TEAM), None, vec![key("late")], WhenStale::Refuse).unwrap();
@@ -336,7 +336,7 @@ fn nothing_that_a_thief_below_has_signed_is_copied_by_the_key_above_it() {
     region.facts.extend([thief.enrollment(), puppet.enrollment(), thief.notice(&thief.revoke(&puppet))]);
     region.facts.extend([TEAM, "n/t/made-up"].map(|team| thief.roster(team, 9, &[&thief])));
     let (_, admin) = region.taken_over();
-    assert_eq!(admin.follow_handovers().unwrap(), 4, "three enrollments, and her own roster");
+    assert_eq!(admin.follow_handovers().unwrap(), 5, "three enrollments, and her own two rosters");
 
     let admin = admin.holding(&[region.root.revoke(&region.leaver)]);
     assert_eq!(admin.roster(&scope(TEAM)).unwrap().unwrap().version, 2);
@@ -660,7 +660,7 @@ fn what_a_device_signed_before_it_heard_of_its_new_chain_outlasts_the_leaver() {
     }
     let facts = successor.arrivals(0, usize::MAX).unwrap().facts;
     let rosters = facts.iter().filter(|fact| fact.as_roster().is_some_and(|one| one.team == team));
-    assert_eq!(rosters.count(), 3, "the two that it held, and a copy of her last alone");
+    assert_eq!(rosters.count(), 5, "the two that it held, and a copy of each of her three");
     assert_eq!(admin.follow_handovers().unwrap(), 0);
 }
 

@@ -5,6 +5,7 @@ mod explain;
 mod export;
 mod freshness;
 mod handover;
+mod handover_history;
 mod joining;
 mod opening;
 mod rescue;

@@ -1,0 +1,167 @@
+//! After a handover, a team's earlier rosters must still decide a conflict, and show whom an edit dropped.
+
+use meetsync::WhenStale;
+use meetsync::fact::{Fact, Guardians, Key, Role};
+use meetsync::ticket::Invitation;
+use meetsync::trust::Conflict;
+use meetsync_admin::DeviceExt;
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, key, roots, scope};
+
+use crate::support::Phone;
+
+const TEAM: &str = "n/t";
+
+/// Alma is an admin below the leaver, and Sam one who is not.
+struct Fleet {
+    root: Member,
+    leaver: Member,
+    successor: Member,
+    alma: Member,
+    sam: Member,
+    members: [Member; 4],
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let [root, ..] = roots();
+        let [leaver, successor, sam] =
+            ["leaver", "successor", "sam"].map(|name| root.enroll(name, Role::Admin, "n"));
+        let alma = leaver.enroll("alma", Role::Admin, TEAM);
+        let members = ["a", "b", "c", "d"].map(|name| root.enroll(name, Role::Device, TEAM));
+        Self { root, leaver, successor, alma, sam, members }
+    }
+
+    /// Consecutive versions from `first` on. Each letter is a member.
+    fn rosters(&self, signer: &Member, first: u64, lists: &[&str]) -> Vec<Fact> {
+        let members =
+            |list: &str| Vec::from_iter(list.bytes().map(|letter| &self.members[usize::from(letter - b'a')]));
+        (first..).zip(lists).map(|(version, list)| signer.roster(TEAM, version, &members(list))).collect()
+    }
+
+    fn phone(&self, owner: &Member, facts: &[Fact]) -> Phone {
+        let all = [&self.successor, &self.alma, &self.sam].into_iter().chain(&self.members);
+        Phone::caught_up(owner).holding(&Vec::from_iter(all.flat_map(|one| one.chain.clone()))).holding(facts)
+    }
+
+    /// A device that joins after the leaver's revocation, and so holds only the copies of what was `known`.
+    fn newcomer(&self, known: &[Fact], is_revoked_first: bool) -> Phone {
+        let (successor, alma) = (self.phone(&self.successor, known), self.phone(&self.alma, known));
+        let invitation =
+            Invitation::new(&self.root.charter, &self.successor.secret, Guardians::default()).unwrap();
+        let leaver = self.leaver.key();
+        alma.consent_to_successor(&leaver, &invitation, WhenStale::SignAnyway, || true).unwrap();
+        meet(&alma, &successor);
+        meet(&self.phone(&self.root, &[]), &successor);
+        let plan = successor.plan_takeover(&leaver).unwrap();
+        successor.take_over(&leaver, &plan.keys, plan.basis).unwrap();
+        assert!(successor.plan_takeover(&leaver).unwrap().is_empty());
+        for is_revoked in [is_revoked_first, true, true] {
+            if is_revoked {
+                successor.add(&[self.root.revoke(&self.leaver)]);
+            }
+            meet(&alma, &successor);
+            alma.follow_handovers().unwrap();
+            meet(&alma, &successor);
+        }
+        assert_eq!(alma.follow_handovers().unwrap(), 0);
+        let newcomer = Phone::caught_up(&self.root.enroll("newcomer", Role::Device, TEAM));
+        meet(&newcomer, &successor);
+        newcomer
+    }
+
+    /// Who signed under the old chain, and whether that signer hears of the leaver's revocation before it copies.
+    fn cases(&self) -> [(&Member, bool); 3] {
+        [(&self.leaver, false), (&self.alma, false), (&self.alma, true)]
+    }
+}
+
+fn version_in_force(phone: &Phone) -> Option<u64> {
+    phone.trust().unwrap().apparent_roster(&scope(TEAM)).unwrap().map(|roster| roster.version)
+}
+
+fn flags(phone: &Phone) -> Vec<Conflict> {
+    phone.trust().unwrap().unsettled_conflicts(None, None, 8).unwrap().0
+}
+
+fn brought_back(phone: &Phone) -> Vec<Key> {
+    flags(phone).into_iter().flat_map(|flag| flag.brought_back).collect()
+}
+
+#[test]
+fn a_late_conflict_leaves_the_previous_version_in_force() {
+    let fleet = Fleet::new();
+    for (signer, is_revoked_first) in fleet.cases() {
+        let known =
+            [fleet.rosters(&fleet.sam, 1, &["a"]), fleet.rosters(signer, 2, &["", "b", "bc", "c"])].concat();
+        let newcomer = fleet.newcomer(&known, is_revoked_first);
+        newcomer.add(&fleet.rosters(&fleet.sam, 4, &["bd", "d"]));
+        assert_eq!(version_in_force(&newcomer), Some(3));
+    }
+}
+
+#[test]
+fn a_late_copy_goes_no_lower_than_a_removal_that_fell_with_the_leaver() {
+    let fleet = Fleet::new();
+    let mut known = [fleet.rosters(&fleet.alma, 1, &["ab"]), fleet.rosters(&fleet.alma, 3, &["bc"])].concat();
+    let cut_off = fleet.root.enroll("fallen", Role::Admin, "n");
+    known.extend([cut_off.enrollment(), fleet.root.revoke(&cut_off)]);
+    known.extend(fleet.rosters(&cut_off, 2, &["b"]));
+    let newcomer = fleet.newcomer(&known, true);
+    newcomer.add(&fleet.rosters(&fleet.sam, 3, &["bd"]));
+    assert_eq!(version_in_force(&newcomer), None);
+}
+
+#[test]
+fn a_removal_that_is_undone_later_is_flagged_and_a_new_member_is_not() {
+    let fleet = Fleet::new();
+    for (signer, is_revoked_first) in fleet.cases() {
+        for lists in [&["ab", "b"][..], &["ab", "b", "bd"]] {
+            let newcomer = fleet.newcomer(&fleet.rosters(signer, 1, lists), is_revoked_first);
+            newcomer.add(&fleet.rosters(&fleet.sam, 2, &["abc", "abcd", "acd"]));
+            assert_eq!(brought_back(&newcomer), [key("a")], "{lists:?}");
+        }
+    }
+}
+
+#[test]
+fn a_flag_stays_up_when_the_successor_is_the_other_admin() {
+    let fleet = Fleet::new();
+    for (remover, other) in [(&fleet.leaver, &fleet.successor), (&fleet.successor, &fleet.leaver)] {
+        let known =
+            [fleet.rosters(remover, 1, &["ab", "b"]), fleet.rosters(other, 2, &["abc", "abcd"])].concat();
+        assert_eq!(brought_back(&fleet.newcomer(&known, false)), [key("a")]);
+    }
+}
+
+#[test]
+fn a_settled_conflict_with_the_successor_is_not_flagged_as_its_own() {
+    let fleet = Fleet::new();
+    let known =
+        [fleet.rosters(&fleet.leaver, 1, &["a", "ab", "abc"]), fleet.rosters(&fleet.successor, 2, &["ac"])];
+    assert_eq!(flags(&fleet.newcomer(&known.concat(), false)), []);
+}
+
+#[test]
+fn a_member_who_was_put_back_knowingly_is_not_flagged() {
+    let fleet = Fleet::new();
+    for (signer, is_revoked_first) in fleet.cases() {
+        let (editor, team) = (fleet.phone(signer, &fleet.rosters(&fleet.sam, 1, &["ab", "b"])), scope(TEAM));
+        let basis = editor.roster_to_edit(&team).unwrap().basis;
+        editor.edit_roster(team, basis, None, vec![key("a"), key("b")], WhenStale::SignAnyway).unwrap();
+        let known = editor.arrivals(0, usize::MAX).unwrap().facts;
+        assert_eq!(flags(&fleet.newcomer(&known, is_revoked_first)), []);
+    }
+}
+
+#[test]
+fn a_long_history_is_cut_short_and_leaves_room_for_other_teams() {
+    let fleet = Fleet::new();
+    let mut known = fleet.rosters(&fleet.leaver, 1, &["a"; 4200]);
+    known.extend([1, 2].map(|version| fleet.leaver.roster("n/u", version, &[])));
+    let successor = fleet.phone(&fleet.successor, &known);
+    meet(&fleet.phone(&fleet.root, &[]), &successor);
+    let rosters = successor.plan_takeover(&fleet.leaver.key()).unwrap().rosters;
+    assert_eq!((rosters.len(), rosters[0].version), (2 + 4096, 4200));
+    assert_eq!(rosters.iter().filter(|one| one.team == scope("n/u")).count(), 2);
+}
