@@ -103,7 +103,7 @@ class StartingAgain(ProcessTest):
         self.assertTrue(root.ok("status")["confirmed"])
         # The tablet's thief asks to be rescued with the rest of alma's team. That must need --even-if-revoked.
         request = tablet.ok("rescue", root.ok("invite")["invitation"], "--yes")["request"]
-        return root.run("enroll", request, "--yes", "--even-if-stale").returncode
+        return root.run("enroll", request, "--role", "device", "--yes", "--even-if-stale").returncode
 
     def test_control_from_a_snapshot(self):
         self.assertEqual(self.story("snapshot", "provision"), 2)

@@ -28,7 +28,7 @@ class EarlierKeys(ProcessTest):
             device.run("meet", self.root.address)
 
     def move_to(self, sponsor, *options):
-        enroll(sponsor, ask(self.tablet, sponsor), *options)
+        enroll(sponsor, ask(self.tablet, sponsor), "--role", "device", *options)
         return self.tablet.key
 
     def revoke_only(self, key):

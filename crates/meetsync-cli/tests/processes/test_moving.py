@@ -71,7 +71,7 @@ class MovedUnderAnEarlierRelease(ProcessTest):
         return self.tablet.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
 
     def move_to(self, sponsor):
-        enrolled = sponsor.ok("enroll", self.ask(sponsor), "--even-if-stale", "--even-if-revoked", "--yes")
+        enrolled = sponsor.ok("enroll", self.ask(sponsor), "--role", "device", "--even-if-stale", "--even-if-revoked", "--yes")
         self.tablet.ok("accept", enrolled["welcome"])
 
     def keys_kept_after_the_upgrade(self):
@@ -106,7 +106,7 @@ class FallenNewKey(ProcessTest):
         self.first = self.tablet.key
         asked = self.ask("join", self.thief)
         self.second = asked["key"]
-        self.welcome = self.thief.ok("enroll", asked["request"], "--even-if-stale", "--yes")["welcome"]
+        self.welcome = self.thief.ok("enroll", asked["request"], "--role", "device", "--even-if-stale", "--yes")["welcome"]
 
     def ask(self, command, sponsor):
         return self.tablet.ok(command, sponsor.ok("invite")["invitation"], "--yes")
@@ -124,7 +124,7 @@ class FallenNewKey(ProcessTest):
         self.assertEqual(self.kept(), {self.second})
 
         asked = self.ask("rescue", self.root)
-        self.assertIn(self.second[:8], self.root.run("enroll", asked["request"], "--even-if-stale", "--yes").stderr)
+        self.assertIn(self.second[:8], self.root.run("enroll", asked["request"], "--role", "device", "--even-if-stale", "--yes").stderr)
         for _ in range(2):
             self.tablet.meet(self.root)
         self.assertEqual(self.kept(), set())
