@@ -114,7 +114,22 @@ def check_refusals(history, findings, run, is_as_provisioned):
                 may_be_new = reason == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], meeting) or may_rest_on_unsettled(history, meeting, call, before, after))
                 is_due = not is_plain_no and (may_be_new or has_lost_witness or may_be_unconfirmed or may_be_unsettled or reason in JUDGED_BY_REASON)
                 # `reasons.py` judges whether the device can be shut out.
-                findings.require(is_due or reason == "excluded", AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
+                findings.require(is_due or reason == "excluded" or may_be_ended_by_refusal(history, meeting, call, after), AVAILABLE, call, f"refused as {call.staleness} after {meeting}")
+
+
+def may_be_ended_by_refusal(history, since, call, after):
+    """A peer has refused the device after `since` began, when it had yet to learn that a chain had fallen, or to get another."""
+    run, own_key = call.run, history.keys[call.run.device]
+    fallen = [key for lineage in history.catalog.lineages(own_key) for key in lineage if after.finished(key)]
+    if call.staleness["reason"] != "not_agreed" or not fallen:
+        return False
+    for meeting in (each for caller in history.runs for each in caller.all_calls if each.op == "meetings"):
+        is_between = since.start - history.skew <= meeting.end and meeting.start <= call.end + history.skew
+        if is_between and meeting.body and meeting.body["outcome"] == "refused" and (meeting.run is run or run in history.far_ends(meeting)):
+            then = run.least_trust(meeting.start - history.skew)
+            if not then.trusted(own_key) or not all(map(then.finished, fallen)):
+                return True
+    return False
 
 
 def may_be_enrolled_since(history, run, key, call):

@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_enrolled_since, may_lack_second_word, overflowed_before, recent_visits
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, overflowed_before, recent_visits
 from .history import Run
 from .rules import within
 
@@ -150,6 +150,7 @@ def check_all_clear(history, findings, status, refusals):
             may_have_filled = call.staleness["reason"] == "not_agreed" and after.held & items.fillable & ~before.cut_off
             may_be_new = call.staleness["reason"] == "enrolled_since" and (may_be_enrolled_since(history, run, call.staleness["key"], status) or may_have_lost_its_witness(history, status, call))
             is_due = may_be_new or may_have_expired or may_have_fallen or may_have_filled or call.staleness["reason"] in (*JUDGED_BY_REASON, "excluded")
+            is_due = is_due or may_be_ended_by_refusal(history, status, call, run.most_trust(call.end))
             findings.require(is_due, STATUS, call, f"refused as {call.staleness} just after {status}")
 
 
