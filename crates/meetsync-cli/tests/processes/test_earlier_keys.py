@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -264,6 +265,27 @@ class EarlierKeys(ProcessTest):
         self.sol.ok("enroll-all", requests, sheet, "--even-if-stale", "--yes")
         self.revoke_after_its_sponsor(self.tablet.key)
         self.assert_revoked(void)
+
+    def assert_a_newcomers_first_key_is_ended_or_named(self, meanwhile):
+        self.tablet = self.device("newcomer")
+        first = self.move_to(self.alma)
+        meanwhile()
+        new = self.move_to(self.sol)
+        self.gather()
+        named = self.root.ok("revoke", new, "--yes").get("not_revoked", [])
+        self.gather()
+        self.assertTrue(first in named or self.root.standing(first) != "trusted", "it is trusted and was not named")
+
+    @known_issue(550, "it is trusted and was not named")
+    def test_a_newcomer_whose_daemon_ran_between_two_requests(self):
+        self.assert_a_newcomers_first_key_is_ended_or_named(lambda: self.tablet.serve().stop())
+
+    @known_issue(550, "it is trusted and was not named")
+    def test_a_newcomer_whose_second_request_of_three_was_not_granted(self):
+        self.assert_a_newcomers_first_key_is_ended_or_named(lambda: ask(self.tablet, self.root))
+
+    def test_control_a_newcomer_with_nothing_between_two_requests(self):
+        self.assert_a_newcomers_first_key_is_ended_or_named(lambda: None)
 
     def test_one_that_only_the_sponsor_knows_as_an_admins_is_only_named(self):
         """The promotion is cut off before alma hears of it, and waits for a handover."""

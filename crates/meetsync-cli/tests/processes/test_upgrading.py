@@ -57,6 +57,29 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
     def test_one_that_has_changed_its_key_since(self):
         self.assert_its_admin_needs_a_second_word("moved")
 
+    @known_issue(551, "a thief would be trusted")
+    def test_one_whose_earlier_key_is_not_in_its_folder(self):
+        # The test above is its control. An app keeps its earlier keys itself, and an operator can delete one.
+        next(self.device("moved").dir.glob("retired-*")).unlink()
+        self.assert_its_admin_needs_a_second_word("moved")
+
+    def start_with_no_room_for_the_doubt(self, name):
+        """It needs strace."""
+        tablet = self.device(name)
+        files = [word for file in ("sources.new", "seal.new") for word in ("-P", tablet.dir / "store" / file)]
+        strace = ["strace", "-f", "-o", "/dev/null", *files, "-e", "inject=pwrite64:error=ENOSPC"]
+        done = subprocess.run(strace + tablet.command("--log", "warn", "status"), capture_output=True, text=True)
+        self.assertIn("the disk is full", done.stderr)
+
+    @known_issue(551, "a thief would be trusted")
+    def test_one_whose_earlier_key_is_erased_on_a_full_disk(self):
+        self.start_with_no_room_for_the_doubt("moved")
+        self.assert_its_admin_needs_a_second_word("moved")
+
+    def test_control_a_full_disk_and_no_earlier_key(self):
+        self.start_with_no_room_for_the_doubt("twice")
+        self.assert_its_admin_needs_a_second_word("twice")
+
     def test_control_one_that_has_only_changed_its_key(self):
         self.assertTrue(self.trusts_its_admin("first-moved"))
 
