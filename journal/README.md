@@ -387,6 +387,12 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [502](bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
 | [503](bug-503-a-handover-loses-a-flag.md) | A handover lost the flag on an undone removal | fixed |
 | [504](bug-504-the-console-takes-a-paper-and-names-no-earlier-key.md) | The console took a paper and named no earlier key | fixed |
+| [510](bug-510-an-app-is-not-told-of-an-admins-key.md) | An app was not told of a stolen admin's earlier key | fixed |
+| [511](bug-511-an-app-does-not-say-that-it-was-an-admin.md) | `revoke` ended an admin's earlier key, and her team, if her device was an app | fixed |
+| [512](bug-512-an-app-enrolls-a-known-key.md) | An app enrolled a cut-off key again, unasked | fixed |
+| [513](bug-513-an-app-sees-no-undone-removal.md) | An app never saw the flag on an undone removal | fixed |
+| [514](bug-514-a-tablet-that-has-moved.md) | Revoking a tablet that had moved did not name its new key | fixed |
+| [515](bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
 | [520](bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
 | [521](bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
 | [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | fixed |

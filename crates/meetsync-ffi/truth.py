@@ -31,3 +31,6 @@ def _lower_bool(cls, value):
 
 _UniffiFfiConverterBoolean.check_lower = classmethod(_require_bool)
 _UniffiFfiConverterBoolean.lower = classmethod(_lower_bool)
+
+# A forked worker would keep the folders locked after the app was killed.
+os.register_at_fork(after_in_child=release_inherited_folders)

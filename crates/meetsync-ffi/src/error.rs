@@ -49,6 +49,9 @@ pub enum MeetsyncError {
     /// The key that asks a guardian to cosign is not trusted. Tell the person so.
     #[error("{reason}")]
     UntrustedAsker { standing: Standing, reason: String },
+    /// The key that asks to be enrolled has been before, so its thief may be asking. Tell the person so.
+    #[error("{reason}")]
+    KnownKey { standing: Standing, reason: String },
     /// The fact would not be valid. `code` is as in `Intake`.
     #[error("{reason}")]
     Refused { code: String, reason: String },
@@ -107,6 +110,7 @@ impl From<Error> for MeetsyncError {
                 Self::Changed { reason }
             }
             Error::Caller(CallerError::UntrustedAsker(standing)) => Self::UntrustedAsker { standing, reason },
+            Error::Caller(CallerError::KnownKey(standing)) => Self::KnownKey { standing, reason },
             Error::Caller(CallerError::NoConsent(why)) => Self::NoConsent { why, reason },
             Error::Caller(CallerError::Refused(refusal)) => {
                 Self::Refused { code: refusal.code().into(), reason }

@@ -15,6 +15,7 @@ mod types;
 
 pub use device::{
     Broadcast, Device, EncodedFacts, HandoverStatus, Owner, Progress, provision, read_credentials,
+    release_inherited_folders,
 };
 pub use error::{AppError, MeetsyncError};
 pub use meeting::Meeting;

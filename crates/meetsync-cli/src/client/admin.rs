@@ -38,6 +38,10 @@ impl Client {
         self.get("/v1/earlier-keys", api::KeyQuery { key })
     }
 
+    pub fn later_keys(&mut self, key: Key) -> Result<meetsync::LaterKeys> {
+        self.get("/v1/later-keys", api::KeyQuery { key })
+    }
+
     pub fn end_earlier_keys(&mut self, request: &api::EndEarlierKeys) -> Result<api::EarlierKeys> {
         self.post("/v1/earlier-keys", request)
     }

@@ -45,6 +45,14 @@ class EarlierKeys(ProcessTest):
         self.sol.ok("revoke", self.move_to(self.sol), "--yes")
         self.assert_revoked(self.old)
 
+    def test_revoking_the_old_key_names_the_new_one_and_leaves_it_to_a_person(self):
+        new = self.move_to(self.sol)
+        self.gather()
+        named = {"keys": [new], "is_complete": True}
+        self.assertEqual(self.alma.ok("revoke", self.old, "--for-later", "--yes").get("later_keys"), named)
+        self.assertEqual(self.root.ok("revoke", self.old, "--yes").get("later_keys"), named)
+        self.assertEqual(self.root.standing(new), "trusted")
+
     def test_a_paper_revokes_it_too(self):
         new = self.move_to(self.sol)
         self.gather()

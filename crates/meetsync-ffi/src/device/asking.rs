@@ -53,7 +53,26 @@ impl Device {
         Ok(self.inner()?.status()?)
     }
 
-    /// The roster versions in conflict, of one team or of all. `start` is the `next` of the page before.
+    /// The conflicts to raise an alarm about, as in the program's `status`: the first page of `unsettled_conflicts`,
+    /// and one from each scope beyond it, since a thief can fill any page.
+    #[uniffi::method(default(limit = 100))]
+    pub fn flagged_conflicts(&self, limit: u32) -> Result<ConflictPage> {
+        Ok(self.inner()?.inspect()?.flagged_conflicts(limit as usize)?)
+    }
+
+    /// Those that still need an admin, of one team or of all. Only these have `brought_back` and `made_by`, and a
+    /// removal that was undone may be among them alone. A page may be empty and still have a `next`.
+    #[uniffi::method(default(team = None, start = None, limit = 100))]
+    pub fn unsettled_conflicts(
+        &self,
+        team: Option<Scope>,
+        start: Option<ConflictCursor>,
+        limit: u32,
+    ) -> Result<ConflictPage> {
+        Ok(self.inner()?.inspect()?.unsettled_conflicts(team.as_ref(), start.as_ref(), limit as usize)?)
+    }
+
+    /// The roster versions with two lists, settled or not, of one team or of all. `start` is the `next` of the page before.
     #[uniffi::method(default(team = None, start = None, limit = 100))]
     pub fn conflicts(
         &self,

@@ -185,6 +185,13 @@ impl Device {
     }
 }
 
+/// For a process that was just forked: lets go of its parent's folders, which would otherwise stay locked after the
+/// parent was killed. Python calls it by itself.
+#[uniffi::export]
+pub fn release_inherited_folders() {
+    meetsync::platform::release_inherited_folders();
+}
+
 fn platform(folder: &str) -> Result<Platform> {
     Platform::system(Path::new(folder)).map_err(|error| MeetsyncError::in_folder(folder, &error))
 }

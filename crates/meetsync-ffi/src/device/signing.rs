@@ -13,10 +13,12 @@ use crate::{Fact, Signer};
 impl Device {
     /// Sponsors the key that gave `consent`; then hand it its `credentials`. Without a scope, it gets that of
     /// this device. `even_if_stale` is for a founder, who has nobody to meet yet. Every member can read
-    /// the `label`.
+    /// the `label`. A key that has been enrolled before throws `KnownKey`, unless `even_if_known`.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
-    #[uniffi::method(default(scope = None, even_if_stale = false, label = None))]
+    // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
+    // (gain not measured): use it only with its owner in front of you. See journal/bug-512-an-app-enrolls-a-known-key.md.
+    #[uniffi::method(default(scope = None, even_if_stale = false, label = None, even_if_known = false))]
     pub fn enroll(
         &self,
         consent: Consent,
@@ -24,7 +26,9 @@ impl Device {
         scope: Option<Scope>,
         even_if_stale: bool,
         label: Option<Label>,
+        even_if_known: bool,
     ) -> Result<Fact> {
+        self.inner()?.check_is_new(&consent.key, even_if_known)?;
         let terms = Terms { role, scope, label, allowance_mb: 0 };
         Ok(self.inner()?.enroll_with(consent, terms, when_stale(even_if_stale))?.into())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, Label, Role, Scope};
 use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
-use meetsync::{Identity, Standing, Terms};
+use meetsync::{EarlierKey, Identity, LaterKeys, Standing, Terms};
 
 use crate::device::signing::when_stale;
 use crate::error::{MeetsyncError, Result};
@@ -50,6 +50,13 @@ impl Invitation {
     }
 }
 
+impl Device {
+    fn may_have_been_admin(&self, key: &Key) -> Result<bool> {
+        // A store that is damaged cannot tell, and that must not hold up its rescue.
+        Ok(self.inner()?.may_have_been_admin(key).unwrap_or(true))
+    }
+}
+
 impl Invitation {
     /// All that a key knows of itself until it has met its sponsor.
     pub(crate) fn identity(&self, signer: &Signer) -> Identity {
@@ -65,14 +72,16 @@ impl Invitation {
 #[uniffi::export]
 impl Signer {
     /// Answers an invitation, agreeing for good to `guardians`. Like `consent`, it is only for a fresh key. For a
-    /// rescue, give the device's `old` one too.
-    #[uniffi::method(default(guardians = None, name = None, old = None))]
+    /// rescue, give the device's `old` one too, and the `device` itself, still open. Only that can tell that no team
+    /// hangs from the old key. Without it, whoever revokes the new key is shown the old one, but does not end it unasked.
+    #[uniffi::method(default(guardians = None, name = None, old = None, device = None))]
     pub fn request(
         &self,
         invitation: Arc<Invitation>,
         guardians: Option<Guardians>,
         name: Option<String>,
         old: Option<Arc<Signer>>,
+        device: Option<Arc<Device>>,
     ) -> Result<String> {
         let (network, sponsor) = (invitation.network(), invitation.sponsor());
         let name = name.map(TryInto::try_into).transpose().map_err(MeetsyncError::invalid)?;
@@ -80,6 +89,9 @@ impl Signer {
         let mut whole = WholeRequest::from(ticket::Request { network, sponsor, consent, name, rescue: None });
         if let Some(old) = old {
             whole.sign_rescue(&*old.0, &*self.0)?;
+            if device.map_or(Ok(true), |device| device.may_have_been_admin(&old.key()))? {
+                whole.mark_as_admins();
+            }
         }
         Ok(whole.to_text())
     }
@@ -128,7 +140,9 @@ impl Device {
     /// is given, and as a subkey it acts as this device, whichever it acted as before.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
-    #[uniffi::method(default(scope = None, even_if_stale = false, label = None))]
+    // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
+    // (gain not measured): use it only with its owner in front of you. See journal/bug-512-an-app-enrolls-a-known-key.md.
+    #[uniffi::method(default(scope = None, even_if_stale = false, label = None, even_if_known = false))]
     pub fn enroll_request(
         &self,
         text: String,
@@ -136,6 +150,7 @@ impl Device {
         scope: Option<Scope>,
         even_if_stale: bool,
         label: Option<Label>,
+        even_if_known: bool,
     ) -> Result<crate::Fact> {
         let (whole, terms) = (WholeRequest::read(&text)?, Terms { role, scope, label, allowance_mb: 0 });
         if whole.request.rescue.is_some() && role == Role::Admin && terms.scope.is_none() {
@@ -143,14 +158,20 @@ impl Device {
                 "give the scope of a rescued admin: this device's own may be wider than her old key's",
             ));
         }
+        self.inner()?.check_is_new(&whole.request.consent.key, even_if_known)?;
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 
-    /// The keys that the device with `key` had before, but for an admin's, whose team would fall.
-    /// If that device is stolen, show and revoke these too.
-    pub fn earlier_keys(&self, key: Key) -> Result<Vec<Key>> {
-        let earlier = self.inner()?.earlier_keys(key)?;
-        Ok(earlier.into_iter().filter(|old| !old.was_admin).map(|old| old.key).collect())
+    /// The keys that the device with `key` had before. If that device is stolen, show them all and revoke them too,
+    /// but one that `was_admin` only on a person's word.
+    pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>> {
+        Ok(self.inner()?.earlier_keys(key)?)
+    }
+
+    /// The keys that the device with `key` is said to have taken since. If that device is stolen, revoke `key` and
+    /// then show these. Revoke one only on a person's word: the thief of `key` can have signed for anyone's.
+    pub fn later_keys(&self, key: Key) -> Result<LaterKeys> {
+        Ok(self.inner()?.later_keys(key)?)
     }
 
     /// The credentials of `key` as a text: for a further root, a subkey, or a device that cannot meet this one.

@@ -82,7 +82,10 @@ fun Network.ownerIsAsked() {
         override fun agrees(sponsor: Key, guardians: Guardians) = answer && sponsor == standby.key()
     }
     check(thrown<MeetsyncException.NoConsent> { phone.consent(invitation, owner(false)) }.why == ConsentRefusal.NOT_AGREED)
-    standby.enroll(phone.consent(invitation, owner(true)), Role.DEVICE, evenIfStale = true)
+    val consent = phone.consent(invitation, owner(true))
+    meet(standby, root)
+    check(thrown<MeetsyncException.KnownKey> { standby.enroll(consent, Role.DEVICE) }.standing == Standing.TRUSTED)
+    standby.enroll(consent, Role.DEVICE, evenIfStale = true, evenIfKnown = true)
 }
 
 fun Network.keyStoreSigns() {

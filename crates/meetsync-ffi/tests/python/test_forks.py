@@ -1,6 +1,10 @@
 """What a forked process has inherited is over, and ending it there takes nothing from the parent."""
 
 import multiprocessing
+import os
+import signal
+import subprocess
+import sys
 
 from meetsync import *
 from support import GIVE_UP_SECONDS, Events, NetworkTest, new_signer
@@ -54,3 +58,23 @@ class Inheritance(NetworkTest):
             device.shut_down()
 
         self.in_a_child(found)
+
+    def test_a_worker_does_not_keep_a_killed_apps_folder_locked(self):
+        seed = random_seed()
+        signer = Signer.from_seed(seed)
+        self.enroll(signer)
+        folder, credentials = self.folder("app"), self.root.credentials(signer.key())
+        code = f"""
+import os, signal
+from meetsync import *
+device = Device.join({folder!r}, Signer.from_seed({seed!r}), {credentials!r})
+if os.fork() == 0:
+    print(os.getpid(), flush=True)
+signal.pause()"""
+        with subprocess.Popen([sys.executable, "-c", code], stdout=subprocess.PIPE) as app:
+            try:
+                self.addCleanup(os.kill, int(app.stdout.readline()), signal.SIGKILL)
+                self.assertRaises(MeetsyncError.InUse, Device.open, folder, signer, credentials)
+            finally:
+                app.kill()
+        self.keep(Device.open(folder, signer, credentials))

@@ -127,7 +127,7 @@ class FoundedByTheProgram(NetworkTest):
             else:
                 self.hq("enroll", new.request(Invitation.read(self.invitation), old=old), "--even-if-stale", "--yes")
             self.hq.meet(admin)
-            self.assertEqual(admin.earlier_keys(new.key()), [old.key()])
+            self.assertEqual([earlier.key for earlier in admin.earlier_keys(new.key())], [old.key()])
             self.assertEqual(self.hq("revoke", new.key(), "--yes")["earlier_keys"], [old.key()])
 
     def test_an_app_gives_a_rescued_admin_no_scope_unasked(self):

@@ -126,6 +126,13 @@ impl Device {
     }
 }
 
+/// The new key of which `fact` speaks, with each earlier key's signature for it, not verified.
+pub(super) fn successions(fact: &Fact) -> Vec<(Key, RescueProof)> {
+    let Body::Unknown { kind: KIND, bytes } = fact.body() else { return Vec::new() };
+    let Some(new) = bytes.first_chunk().copied().map(Key) else { return Vec::new() };
+    parse(fact, new).into_iter().flatten().map(|(proof, _)| (new, proof)).collect()
+}
+
 /// The first to have come, whatever the sponsor's thief has added. It stands when the sponsor is cut off.
 fn first_word(trust: &Trust, sponsor: &Subtree, new: Key) -> Result<Vec<(RescueProof, bool)>, Error> {
     let positions = trust.view().positions_ever_in(&notices_and_unknown(sponsor), readmission::MAX_READ)?;

@@ -93,6 +93,15 @@ pub enum CallerError {
         match .0 { Standing::Revoked => "revoked", Standing::CutOff => "cut off", Standing::Unknown | Standing::Trusted => "unknown here" }
     )]
     UntrustedAsker(Standing),
+    /// The key that asks to be enrolled has been before, and has this standing.
+    #[error(
+        "{}",
+        match .0 {
+            Standing::Revoked => "the key is revoked, and no enrollment undoes that; have its device ask with a fresh key",
+            _ => "the key has been enrolled before, and may have been stolen since; have its device ask with a fresh key, or, if its owner is in front of you and wants to keep it, say `even_if_known`",
+        }
+    )]
+    KnownKey(Standing),
     /// This device's key does not consent to that sponsor.
     #[error(transparent)]
     NoConsent(ConsentRefusal),

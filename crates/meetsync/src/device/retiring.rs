@@ -176,6 +176,13 @@ impl Device {
         Ok(())
     }
 
+    /// Whether a team may hang from `key`, a key of this device's: it is known as an admin's, or the store may not know
+    /// all about it. A request to replace such a key must [say so](crate::ticket::WholeRequest::mark_as_admins).
+    pub fn may_have_been_admin(&self, key: &Key) -> Result<bool, Error> {
+        let trust = self.trust()?;
+        Ok(trust.view().roots().contains(key) || !self.was_no_admin(&trust, key)?)
+    }
+
     /// Enrollments that are cut off count too, since a handover's copies may be on their way.
     fn was_no_admin(&self, trust: &Trust, key: &Key) -> Result<bool, Error> {
         let knows_its_past = self.store().is_caught_up() || self.store().is_made_with(key);

@@ -270,10 +270,8 @@ fn give_name(context: &Context, shown: &Names, name: &Nickname, key: Key) -> Res
 
 /// As if nothing had been compacted.
 fn standing_ever(context: &Context, key: Key) -> Result<Standing> {
-    Ok(match context.client()?.explain(key, None)?.standing {
-        Standing::Unknown if !context.client()?.dropped_by_compaction(&[key])?.is_empty() => Standing::CutOff,
-        standing => standing,
-    })
+    let standing = context.client()?.explain(key, None)?.standing;
+    Ok(standing.before_compaction(!context.client()?.dropped_by_compaction(&[key])?.is_empty()))
 }
 
 /// Refuses a key that is already known. It may have been revoked where this device has not heard of it, and a
@@ -282,11 +280,10 @@ fn check_is_new(context: &Context, args: &Enroll, key: &Key) -> Result<()> {
     let standing = standing_ever(context, *key)?;
     let known = format!("the key {} is {}", context.names().label(key), describe::standing(standing));
     match standing {
-        Standing::Unknown => Ok(()),
+        _ if standing.may_be_enrolled(args.even_if_known) => Ok(()),
         Standing::Revoked => Err(Failure::Usage(format!(
             "{known}, and no enrollment undoes that; run `meetsync rescue` on its device, which makes a fresh key"
         ))),
-        _ if args.even_if_known => Ok(()),
         _ => Err(Failure::Usage(format!(
             "{known}, so it has been enrolled before, and may have been stolen since. Run `meetsync join` on its \
              device, which makes a fresh key. If its owner is in front of you and wants to keep it, add --even-if-known"

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use meetsync::fact::Key;
 use meetsync::ticket::{Cosigned, Petition, Ticket};
-use meetsync::{CallerError, RevocationPlan, Standing};
+use meetsync::{CallerError, LaterKeys, RevocationPlan, Standing};
 use meetsync_admin::UrgentChoice;
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, RevokeRequest};
@@ -75,8 +75,13 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
     for key in &left {
         text += &format!("\n{}", not_revoked(&names, key));
     }
-    let value =
-        json!({ "revoked": true, "revocation": revocation, "earlier_keys": all, "not_revoked": left });
+    let later = later_keys(&mut client, key);
+    for line in describe_later(&names, &later) {
+        text += &format!("\n{line}");
+    }
+    let value = json!({
+        "revoked": true, "revocation": revocation, "earlier_keys": all, "not_revoked": left, "later_keys": later,
+    });
     context.output.result(&value, &text)?;
     context.output.advise(
         "It is in force here. Other devices learn of it as they meet: meet as many as you can.\n\
@@ -103,6 +108,35 @@ fn earlier_keys(client: &mut Client, key: Key) -> EarlierKeys {
         tracing::warn!(%error, "could not look for earlier keys of that device");
         EarlierKeys::default()
     })
+}
+
+/// Likewise. The search is the longer one, so it comes after the revocation.
+fn later_keys(client: &mut Client, key: Key) -> LaterKeys {
+    client.later_keys(key).unwrap_or_else(|error| {
+        tracing::warn!(%error, "could not look for later keys of that device");
+        LaterKeys::default()
+    })
+}
+
+fn describe_later(names: &KeyNames, later: &LaterKeys) -> Vec<String> {
+    let mut lines = Vec::new();
+    for new in &later.keys {
+        lines.push(format!(
+            "Its device has asked for a NEW KEY, which is NOT REVOKED: {}",
+            names.full_label(new)
+        ));
+    }
+    if !lines.is_empty() {
+        lines.push(
+            "If the device is stolen, have that revoked too. Ask the new key's sponsor first: a thief can name \
+             anyone's key."
+                .into(),
+        );
+    }
+    if !later.is_complete {
+        lines.push("Not all could be read, so its device may have a NEW KEY that is not named here.".into());
+    }
+    lines
 }
 
 fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
@@ -158,8 +192,15 @@ fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, ..
             .output
             .advise(&format!("Its device had an EARLIER KEY, which this paper does NOT REVOKE: {old}"));
     }
+    let later = later_keys(&mut client, request.key);
+    for line in describe_later(&names, &later) {
+        context.output.advise(&line);
+    }
     let all = [&on_paper[..], &left].concat();
-    let value = json!({ "revoked": false, "key": request.key, "paper": paper, "earlier_keys": all, "not_revoked": left });
+    let value = json!({
+        "revoked": false, "key": request.key, "paper": paper, "earlier_keys": all, "not_revoked": left,
+        "later_keys": later,
+    });
     context.output.ticket(&value, &paper, carry)?;
     Ok(Exit::Yes)
 }

@@ -4,7 +4,9 @@ use meetsync::fact::{
     Basis, Consent, Cosignature, FactId, Guardians, Key, Label, Role, Roster, Scope, Signature,
 };
 use meetsync::ticket::Cosigned;
-use meetsync::{ConsentRefusal, HandedEnrollment, InForce, RevocationPlan, RosterToEdit, Takeover};
+use meetsync::{
+    ConsentRefusal, EarlierKey, HandedEnrollment, InForce, LaterKeys, RevocationPlan, RosterToEdit, Takeover,
+};
 
 #[uniffi::remote(Enum)]
 enum Role {
@@ -108,4 +110,20 @@ struct RevocationPlan {
 struct Cosigned {
     plan: RevocationPlan,
     cosignature: Cosignature,
+}
+
+/// A key that a device had before its present one.
+#[uniffi::remote(Record)]
+struct EarlierKey {
+    key: Key,
+    /// It is or may be an admin's. A team may hang from it, and would fall if it were revoked.
+    was_admin: bool,
+}
+
+/// The keys that a device is said to have taken after another, but for those that are revoked.
+#[uniffi::remote(Record)]
+struct LaterKeys {
+    keys: Vec<Key>,
+    /// False if there was too much to read, as in a thief's flood. There may then be more.
+    is_complete: bool,
 }

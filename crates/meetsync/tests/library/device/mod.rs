@@ -7,6 +7,7 @@ mod freshness;
 mod handover;
 mod handover_history;
 mod joining;
+mod later_keys;
 mod opening;
 mod rescue;
 mod retiring;

@@ -64,9 +64,7 @@ impl Plan {
         let dropped = BTreeSet::from_iter(context.client()?.dropped_by_compaction(&keys)?);
         let teams = teams_of(context, &entries)?;
         for (entry, mut known) in entries.into_iter().zip(known) {
-            if known.standing == Standing::Unknown && dropped.contains(&known.key) {
-                known.standing = Standing::CutOff;
-            }
+            known.standing = known.standing.before_compaction(dropped.contains(&known.key));
             if known.standing == Standing::Unknown {
                 // A run that was cut short has listed it, and had not enrolled it yet.
                 match entry.row.team.as_ref().filter(|team| teams[*team].dropped_unenrolled.contains(&known.key)) {

@@ -19,6 +19,7 @@ const READS: &[&str] = &[
     "events",
     "explain",
     "facts",
+    "later-keys",
     "meetings",
     "names",
     "peers",

@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use meetsync::fact::{Fact, Key};
-use meetsync::{RevocationPlan, Standing};
+use meetsync::{LaterKeys, RevocationPlan, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, KeyQuery};
 
@@ -19,6 +19,12 @@ enum Means {
 #[utoipa::path(get, path = "/v1/earlier-keys", params(KeyQuery), responses((status = OK, body = EarlierKeys)))]
 pub async fn earlier_keys(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| list(node, key)).await
+}
+
+/// The keys that the device with `key` is said to have taken since.
+#[utoipa::path(get, path = "/v1/later-keys", params(KeyQuery), responses((status = OK, body = LaterKeys)))]
+pub async fn later_keys(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
+    answer(node, move |node| Ok(node.device.later_keys(key)?)).await
 }
 
 /// Revokes earlier keys of a device whose present key is revoked, and gives those that remain.

@@ -79,6 +79,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(admin::unenrolled))
         .routes(routes!(admin::successor_roster))
         .routes(routes!(earlier_keys::earlier_keys, earlier_keys::end_earlier_keys))
+        .routes(routes!(earlier_keys::later_keys))
         .routes(routes!(admin::export))
         .routes(routes!(admin::export_orphans))
         .routes(routes!(admin::export_urgent))

@@ -48,9 +48,26 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
 const earlierKeysWarning = () =>
   banner("bad", "It had earlier keys, which are not revoked", "It may still hold them, so have them revoked too.");
 
+// A device that has just moved is still known by its old key.
+async function laterKeys(key) {
+  const { keys, is_complete } = await get("later-keys", { key }).catch(() => ({ keys: [], is_complete: false }));
+  return [
+    keys.length > 0 && [
+      banner(
+        "bad",
+        "It has asked for a new key, which is not revoked",
+        "If it is stolen, have that revoked too. Ask the new key's sponsor first: a thief can name anyone's key.",
+      ),
+      keyList(keys),
+    ],
+    !is_complete && banner("warn", "Not all could be read", "It may have a new key that is not named here."),
+  ];
+}
+
 export const showRevoked = (key, earlierKeys = []) =>
   step("It is revoked", async () => {
     const { revocations } = await get("reach", { key });
+    const later = await laterKeys(key);
     const done = () => {
       close();
       // The first page lists no subkeys, and only the revocations that concern this device.
@@ -60,6 +77,7 @@ export const showRevoked = (key, earlierKeys = []) =>
       keyList([key]),
       banner("good", "This device no longer trusts it", "The others do, until the news reaches them."),
       earlierKeys.length > 0 && [earlierKeysWarning(), keyList(earlierKeys)],
+      later,
       el("h3", "What to do now"),
       steps(
         "Bring this device onto the same Wi-Fi or hotspot as your teammates'. Each one that it meets passes the news on.",

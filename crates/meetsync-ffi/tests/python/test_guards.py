@@ -1,0 +1,101 @@
+"""An app is told and refused what the program is."""
+
+from meetsync import *
+from support import NetworkTest, Person, new_signer
+
+TEAM = "north/t1"
+
+
+class Guards(NetworkTest):
+    def member(self, sponsor, role=Role.DEVICE):
+        signer = new_signer()
+        sponsor.enroll(signer.consent(sponsor.network(), sponsor.key()), role, "north", even_if_stale=True)
+        device = self.keep(Device.join(self.folder(signer.key()), signer, sponsor.credentials(signer.key())))
+        self.gather(sponsor, device)
+        return device, signer
+
+    def gather(self, *devices):
+        for device in devices * 2:
+            if device is not self.root:
+                self.meet(device, self.root)
+
+    def move(self, sponsor, old, device):
+        new = new_signer()
+        request = new.request(Invitation.read(sponsor.invite()), old=old, device=device)
+        sponsor.enroll_request(request, Role.DEVICE, even_if_stale=True)
+        return new
+
+
+class OtherKeys(Guards):
+    def test_an_admins_earlier_key_is_named(self):
+        for role in Role.ADMIN, Role.DEVICE:
+            tablet, old = self.member(self.root, role)
+            earlier = self.root.earlier_keys(self.move(self.root, old, tablet).key())
+            self.assertEqual(earlier, [EarlierKey(key=old.key(), was_admin=role is Role.ADMIN)])
+
+    def test_a_promotion_that_the_sponsor_has_not_heard_of_is_told_to_it(self):
+        alma, _ = self.member(self.root, Role.ADMIN)
+        tablet, old = self.member(alma)
+        consent = tablet.consent(Invitation.read(self.root.invite()), Person(lambda: True), even_if_stale=True)
+        self.root.enroll(consent, Role.ADMIN, even_if_stale=True, even_if_known=True)
+        self.gather(tablet)
+        for device in tablet, None:
+            earlier = alma.earlier_keys(self.move(alma, old, device).key())
+            self.assertEqual(earlier, [EarlierKey(key=old.key(), was_admin=True)])
+
+    def test_the_later_keys_of_a_tablet_that_has_moved_twice_are_named(self):
+        (alma, _), (bea, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
+        tablet, old = self.member(alma)
+        second = self.move(bea, old, tablet)
+        third = self.move(self.root, second, None)
+        self.gather(bea, alma)
+        alma.revoke(alma.plan_revocation(old.key()))
+        self.assertEqual(alma.later_keys(old.key()), LaterKeys(keys=[second.key(), third.key()], is_complete=True))
+
+
+class KnownKeys(Guards):
+    def assert_refused(self, signer, standing, **options):
+        request = signer.request(Invitation.read(self.root.invite()))
+        for enroll, asked in (self.root.enroll_request, request), (self.root.enroll, self.root.read_request(request).consent):
+            with self.assertRaises(MeetsyncError.KnownKey) as refused:
+                enroll(asked, Role.DEVICE, even_if_stale=True, **options)
+            self.assertEqual(refused.exception.standing, standing)
+        return request
+
+    def test_a_cut_off_key_needs_a_persons_word_also_after_a_compaction(self):
+        alma, _ = self.member(self.root, Role.ADMIN)
+        _, stolen = self.member(alma)
+        self.assert_refused(stolen, Standing.TRUSTED)
+        self.root.revoke(self.root.plan_revocation(alma.key()))
+        self.assert_refused(stolen, Standing.CUT_OFF)
+        self.root.compact()
+        self.assertEqual(self.root.explain(stolen.key()).standing, Standing.UNKNOWN)
+        request = self.assert_refused(stolen, Standing.CUT_OFF)
+        self.root.enroll_request(request, Role.DEVICE, even_if_stale=True, even_if_known=True)
+        self.assertEqual(self.root.explain(stolen.key()).standing, Standing.TRUSTED)
+
+    def test_no_word_helps_a_revoked_key(self):
+        _, stolen = self.member(self.root)
+        self.root.revoke(self.root.plan_revocation(stolen.key()))
+        self.assert_refused(stolen, Standing.REVOKED, even_if_known=True)
+
+
+class UndoneRemovals(Guards):
+    def test_one_is_flagged(self):
+        (sam, _), (cora, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
+        ben, ana, dan = (self.member(self.root)[1].key() for _ in range(3))
+
+        def edit(admin, members):
+            admin.edit_roster(TEAM, admin.roster_to_edit(TEAM).basis, members, even_if_stale=True)
+
+        edit(sam, [ben])
+        self.gather(sam, cora)
+        edit(sam, [])
+        edit(cora, [ben, ana])
+        edit(cora, [ben, ana, dan])
+        self.gather(sam, cora)
+        self.assertTrue(sam.is_allowed(ben, TEAM))
+        for page in sam.flagged_conflicts(), sam.unsettled_conflicts(TEAM):
+            self.assertEqual([conflict.brought_back for conflict in page.conflicts], [[ben]])
+        edit(sam, [ana, dan])
+        self.assertEqual(sam.flagged_conflicts().conflicts, [])

@@ -1,0 +1,134 @@
+//! The keys that a device took after a given one. A device that is stolen just after it has moved is still known by its
+//! old key, and revoking that leaves the new one trusted.
+//!
+//! No index leads from the old key to the [sponsor's word](super::earlier_keys), so this reads what every admin has said.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::earlier_keys::successions;
+use super::{Device, Error};
+use crate::fact::{Key, RescueProof, Role};
+use crate::store::address::{Tier, notices_and_unknown};
+use crate::store::{Position, Subtree, View};
+use crate::trust::readmission;
+
+/// A stolen admin can sign any number of facts, and claim any number of keys.
+const MAX_READ: usize = 65_536;
+const MAX_VERIFIED: usize = 256;
+
+/// The keys that a device is said to have taken after another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct LaterKeys {
+    /// Those that are not revoked. The key before each has signed for it.
+    pub keys: Vec<Key>,
+    /// False if there was too much to read. There may then be more.
+    pub is_complete: bool,
+}
+
+impl Device {
+    /// The keys that the device with `key` has taken since, as far as admins have said. If that device is stolen, revoke
+    /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
+    pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
+        let trust = self.trust()?;
+        let Search { said, mut is_complete, .. } = Search::run(trust.view())?;
+        let (mut found, mut searched, mut verified) = (vec![key], 0, 0);
+        while let Some(&old) = found.get(searched) {
+            searched += 1;
+            for (new, proof) in said.get(&old).into_iter().flatten() {
+                if verified == MAX_VERIFIED {
+                    is_complete = false;
+                } else if !found.contains(new) {
+                    verified += 1;
+                    found.extend(proof.is_to(self.network(), *new).then_some(*new));
+                }
+            }
+        }
+        let mut keys = Vec::new();
+        for later in found.into_iter().skip(1) {
+            keys.extend((!trust.is_revoked(&later)?).then_some(later));
+        }
+        Ok(LaterKeys { keys, is_complete })
+    }
+}
+
+/// What is left to read of an admin's facts, and below that admin.
+enum Unread {
+    Enrollment {
+        sponsor: Subtree,
+        at: Position,
+    },
+    Facts(Vec<Position>),
+    /// They take turns, so that a thief's flood gets no more reads than its siblings do, until those are done.
+    InTurn(VecDeque<Unread>),
+}
+
+struct Search<'a> {
+    view: &'a View,
+    opened: HashSet<Subtree>,
+    /// By the old key, and not verified.
+    said: HashMap<Key, Vec<(Key, RescueProof)>>,
+    is_complete: bool,
+}
+
+impl<'a> Search<'a> {
+    fn run(view: &'a View) -> Result<Self, Error> {
+        let mut search = Self { view, opened: HashSet::new(), said: HashMap::new(), is_complete: true };
+        let roots = view.roots().iter().map(|root| search.open(Subtree::default().child(*root)));
+        let mut unread = Unread::InTurn(roots.try_collect()?);
+        for _ in 0..MAX_READ {
+            if !search.read_one(&mut unread)? {
+                return Ok(search);
+            }
+        }
+        Ok(Self { is_complete: false, ..search })
+    }
+
+    /// Cut-off admins count too, since a handover leaves their word behind.
+    fn open(&mut self, admin: Subtree) -> Result<Unread, Error> {
+        let mut parts = VecDeque::new();
+        if self.opened.insert(admin.clone()) {
+            let [facts, below] = [notices_and_unknown(&admin), Tier::Members.slots(&admin, Role::Admin)]
+                .map(|span| self.view.positions_ever_in(&span, readmission::MAX_READ));
+            let (facts, below) = (facts?, below?);
+            self.is_complete &= facts.len().max(below.len()) < readmission::MAX_READ;
+            // The oldest is read first, which is from before any theft.
+            parts.push_back(Unread::Facts(facts.into_iter().sorted().rev().dedup().collect()));
+            parts.extend(
+                below.into_iter().sorted().map(|at| Unread::Enrollment { sponsor: admin.clone(), at }),
+            );
+        }
+        Ok(Unread::InTurn(parts))
+    }
+
+    /// False if nothing was left.
+    fn read_one(&mut self, unread: &mut Unread) -> Result<bool, Error> {
+        match unread {
+            Unread::Enrollment { sponsor, at } => {
+                let Some(key) = self.view.read(*at)?.fact.subject() else { return Ok(false) };
+                *unread = self.open(sponsor.child(key))?;
+                Ok(true)
+            }
+            Unread::Facts(positions) => {
+                let Some(at) = positions.pop() else { return Ok(false) };
+                for (new, proof) in successions(&self.view.read(at)?.fact) {
+                    self.said.entry(proof.old).or_default().push((new, proof));
+                }
+                Ok(true)
+            }
+            Unread::InTurn(parts) => {
+                while let Some(mut part) = parts.pop_front() {
+                    if self.read_one(&mut part)? {
+                        parts.push_back(part);
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            }
+        }
+    }
+}
