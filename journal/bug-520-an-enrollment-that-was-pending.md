@@ -14,7 +14,9 @@ Since [bug 14](bug-14-late-enrollments.md) an agreement speaks only for what the
 
 Such an enrollment is sent out of turn, and a peer that holds its revocation replies ahead of its acknowledgement. So it counts as shown once that acknowledgement has come, and all that came with it is stored.
 
-If any fact fails in either direction during that round trip, it does not count, since the failed one may be the reply. The key then waits for the next meeting, as before. It costs nothing on the link.
+It costs nothing on the link.
+
+The first fix did not count it if any fact failed during that round trip, and an independent check's random load still met the refusal. That caution was needless, since the enrollment and the reply both go unpacked, and it is gone.
 
 ## Test
 

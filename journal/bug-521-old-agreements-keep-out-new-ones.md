@@ -14,10 +14,12 @@ Of 64 agreements, one that is not whole went before any whole one, even an expir
 
 In the busiest branch only the best agreement that still counts is spared, and the oldest of the others goes. While over half of all have expired, one of those goes. They are not all dropped, since an old agreement can be a second word, and a thief must not be able to push those out.
 
+An independent check found that the first fix still evicted a partial agreement at once, beside its own witness's whole one. So a branch may now always have two.
+
 ## Cost
 
 Up to 32 expired agreements stay beside a crowd of new witnesses. An older whole agreement can now give way to a partial one, if its branch has a later whole one.
 
 ## Test
 
-`a_cut_meeting_counts_however_many_complete_ones_…` in `meetings/answers.rs` fails without the fix. `device/agreements.rs` has two more.
+`a_cut_meeting_counts_however_many_complete_ones_…` in `meetings/answers.rs` fails without the fix. `device/agreements.rs` has three more.

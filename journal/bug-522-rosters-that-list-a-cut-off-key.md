@@ -13,7 +13,9 @@ And a retry was queued behind all its signer's first attempts, though it was mea
 
 ## Fix
 
-A member whose first enrollment is cut off is spelt out. Within one key's tier, retries go first, so a guess that fails for any other reason costs bytes but stops nothing.
+A member with no live enrollment is spelt out. Within one key's tier, short retries go first, so a guess that fails for any other reason costs bytes but stops nothing.
+
+An independent check found two new stalls in the first fix, and both are mended. It looked only at a member's first enrollment, so a team that had been handed over was spelt out, and a roster of 800 never crossed. And it put long retries first too, so three huge rosters kept all their signer's others back.
 
 ## Cost
 
@@ -21,4 +23,4 @@ A member whose first enrollment is cut off is spelt out. Within one key's tier, 
 
 ## Test
 
-Both tests in `meetings/stalls/failed_guesses.rs` fail without their half of the fix.
+Each of the four tests in `meetings/stalls/failed_guesses.rs` fails without its part of the fix.

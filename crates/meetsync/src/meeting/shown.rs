@@ -2,7 +2,7 @@
 //!
 //! If the peer knows the key of such an enrollment to be revoked, it says so before it agrees on its slot.
 //! A pending fact that the meeting makes valid may come after that. It is shown once the peer has acknowledged it,
-//! since a revocation in reply goes ahead of the acknowledgement.
+//! since a revocation in reply goes ahead of the acknowledgement. Both go unpacked, so neither can fail to be read.
 
 use std::ops::Range;
 

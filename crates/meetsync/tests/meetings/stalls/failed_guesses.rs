@@ -1,7 +1,7 @@
 //! No thief acts. Rosters are packed against an enrollment that the receiver lacks, so each first attempt fails.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Allowances, Settings};
+use meetsync::{Allowances, Device, Settings};
 use meetsync_testkit::network::{count_held, give, settings};
 use meetsync_testkit::{Member, Network};
 
@@ -26,10 +26,8 @@ fn rosters_that_list_a_cut_off_key_cross_in_short_meetings() {
     assert_eq!(held.last(), Some(&news.len()), "{held:?}");
 }
 
-/// The enrollment lies in a subtree that is full at the taker, and so is left out.
-#[test]
-fn a_second_attempt_does_not_wait_for_all_first_ones() {
-    let net = Network::new();
+/// A carrier and a taker. The key's enrollment lies in a subtree that is full at the taker, and so is left out.
+fn with_a_declined_key(net: &Network) -> ([Device; 2], Member) {
     let tablet = &net.teams[23][1];
     let allowances = Allowances { device_bytes: 2000, ..Allowances::default() };
     let taker = net.device_with(&net.teams[21][4], &[], Settings { allowances, ..settings() });
@@ -39,8 +37,45 @@ fn a_second_attempt_does_not_wait_for_all_first_ones() {
     net.meet(&carrier, &taker, 30.0);
     let declined =
         subkeys[2500..].iter().find(|subkey| count_held(&taker, &[subkey.enrollment()]) == 0).unwrap();
-    let news = rosters_with(&net, declined);
+    ([carrier, taker], declined.clone())
+}
+
+#[test]
+fn a_second_attempt_does_not_wait_for_all_first_ones() {
+    let net = Network::new();
+    let ([carrier, taker], declined) = with_a_declined_key(&net);
+    let news = rosters_with(&net, &declined);
     give(&carrier, &news);
     let held = progress(&net, [&carrier, &taker], &news, (WEAK, 2.0), 3);
     assert!(held[0] > 0 && held.is_sorted_by(|before, after| before < after), "{held:?}");
+}
+
+#[test]
+fn but_a_huge_one_does_not_keep_its_signers_short_facts_back() {
+    let net = Network::new();
+    let ([carrier, taker], declined) = with_a_declined_key(&net);
+    let signer = &net.coordinators[0];
+    let crowd: Vec<_> = (0..780).map(|_| net.enroll(signer, Role::Device)).collect();
+    let enrollments: Vec<_> = crowd.iter().map(Member::enrollment).collect();
+    [&carrier, &taker].into_iter().for_each(|device| give(device, &enrollments));
+    let members: Vec<_> = crowd.iter().chain([&declined]).collect();
+    let huge = ["a", "b", "c"].map(|team| signer.roster(&format!("{}/{team}", signer.scope), 1, &members));
+    let news = rosters_with(&net, &crowd[0]);
+    give(&carrier, &[&huge[..], &news].concat());
+    let held = progress(&net, [&carrier, &taker], &news, (WEAK, 1.5), 25);
+    assert!(held.last() > Some(&150), "{held:?}");
+}
+
+#[test]
+fn a_member_whose_first_sponsor_is_revoked_is_not_spelt_out() {
+    let net = Network::new();
+    let (old, new) = (&net.teams[23][0], &net.teams[0][0]);
+    let crowd: Vec<_> = (0..800).map(|_| net.enroll(old, Role::Device)).collect();
+    let moved: Vec<_> = crowd.iter().map(|member| net.enroll_again(new, member, Role::Device)).collect();
+    let history: Vec<_> =
+        crowd.iter().chain(&moved).map(Member::enrollment).chain([net.depose(23)]).collect();
+    let (carrier, taker) = net.pair(&history);
+    let news = [net.roster(new, 1, &moved)];
+    give(&carrier, &news);
+    assert_eq!(progress(&net, [&carrier, &taker], &news, (POOR, 3.0), 1), [1]);
 }
