@@ -411,3 +411,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | **open**: not tried |
 | [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open**: not tried |
 | [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: not tried |
+| [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | **open**: not tried |
+| [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | **open**: not tried |
+| [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | **open**: not tried |
+| [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | **open**: not tried |
+| [564](bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | **open**: not tried |
+| [565](bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | **open**: not tried |
+| [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | **open**: not tried |
+| [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | **open**: not tried |
+| [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | **open**: not tried |
+| [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: not tried |

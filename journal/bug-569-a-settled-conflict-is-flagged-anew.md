@@ -1,0 +1,17 @@
+# Bug 569: a handover flags a conflict that the successor had settled
+
+**Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
+
+**Open.** No fix was tried.
+
+## How it showed
+
+The leaver's last roster was in conflict with one of the successor's, who settled that with a higher version. After the handover `status` flagged it again. No verdict changed. That happened before the fix too.
+
+## Cause
+
+`FactsToCopy::fit_to` spares the successor only the leaver's earlier rosters. Her latest is always copied, so one key has signed both lists, and its own higher version does not settle that.
+
+## Test
+
+`test_a_conflict_with_the_leaver…` in `test_handover_limits.py` is expected to fail.
