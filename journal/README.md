@@ -372,8 +372,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
 | [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
-| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: the fix that is known is worse |
-| [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | partly fixed |
+| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: no fix is sound while earlier releases are met |
+| [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
+| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | **open**: it takes an upgrade of the carrier |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |

@@ -30,8 +30,9 @@ A feature bit was tried in place of the empty message. It changed the salt of ev
 
 ## Judges that were changed
 
-The simulator's `may_miss_revocation` allowed a wait after any eight revoked keys. It now wants an account that covers the key, or over 256. That of `checker/judge/reasons.py` also allows one for a key whose revocation was signed, and in a run with an earlier release, both only in a subtree that can fill.
+The simulator's `may_miss_revocation` allowed a wait after any eight revoked keys. It now wants an account that covers the key, or over 256. That of `checker/judge/reasons.py` also allows one for a key whose revocation was signed, and after the device has met an earlier release, both only in a subtree that can fill.
 The old peer of the frozen wire tests reads with today's channel. It now skips optional messages, as the first release does. `a_packed_revocation_is_taken_at_once_…` lists all that a device says, which now includes the empty account.
+An independent check found one of these too lax: any daemon of an earlier release in the run excused a wait, even on a device that had never met it. That is mended.
 
 ## Test
 

@@ -14,7 +14,9 @@ The device cannot check [the account](bug-412-more-than-eight-sponsors.md#fix). 
 
 ## Why it is not fixed
 
-The wait could end when the peer that caused it is revoked. But the device cannot tell that peer from an honest carrier that is stolen or retired afterwards, and would then say yes for the keys that this one held back. That is worse, and so is undoing the fix. To have the peer prove each sponsor by a revoked key of its own would narrow this, though not for a peer that passes for an earlier release. It was not tried.
+The wait could end when the peer that caused it is revoked. But the device cannot tell that peer from an honest carrier that is stolen or retired afterwards, and would then say yes for the keys that this one held back. That is worse, and so is undoing the fix.
+
+No proof can be demanded while earlier releases are met. Take an honest deputy of an earlier release whose facts fill the team, which holds a revocation that it does not send, and which is stolen the next day. A thief that holds none can send the very same bytes. The device sees one history, so it either waits in both cases or gives a wrong yes in the first. Proofs in the account would bind only a thief that chose to give one, so none was built.
 
 ## Test
 

@@ -2,8 +2,6 @@
 
 **Found by:** an attack on the fix of bug 412, by its author.
 
-**Fixed for up to 256 keys in a subtree, and open beyond.**
-
 ## How it showed
 
 Only in the library. A team was full on a carrier, and not on its peer. They met, and a device that had not heard then brought the enrollment of a key that the carrier knew to be revoked. The peer said yes. One such key was enough.
@@ -16,14 +14,19 @@ A subtree is left out in both directions. The side with room probes only the key
 
 The side that is full gives [the account](bug-412-more-than-eight-sponsors.md#fix) too, and its peer probes the named keys that it lacks. They come with their enrollments.
 
-## What is left
+That left all but 256 behind. So the peer now searches the marks of the subtrees that the account leaves unnamed, in one direction, and fetches what it lacks (`meeting/mark_search.rs`).
 
-Keys that are not named stay behind: those of a sponsor with more than its share of 256, and all if the carrier is of an earlier release. A device with room cannot wait for them, or any thief could call any subtree full and stop its new keys. The meeting would have to go on searching the marks of a subtree that it has left out, in one direction. That was not tried.
+- Parts with the same fingerprint are passed over, so short meetings add up without any saved state.
+- Sponsors take turns, and the search comes after everything outside the subtree, so a thief's crowd holds up only itself.
+- The keys are charged like any others. Where the device fills up, it stops, and the carrier gives its account again, so that the rest is awaited. Before, no second account was given.
+- The carrier waits until its peer says that it is through. A meeting that ends sooner is cut on both sides. None vouches for a subtree that is left out.
+
+A carrier of an earlier release does none of this: [bug 442](bug-442-a-full-carrier-of-an-earlier-release.md).
 
 ## Test
 
-`a_revocation_crosses_from_a_carrier_that_is_full_…` in `meetings/no_room/left_behind.rs`, which failed before. `so_do_more_than_that_carrier_can_name` is expected to fail.
+`a_revocation_crosses_from_a_carrier_that_is_full_…` and `so_do_more_than_that_carrier_can_name` in `meetings/no_room/left_behind.rs`. The four in `meetings/no_room/full_carrier.rs` fail without the search, and `a_peer_that_fills_up_later_is_given_the_account_again` in `thieves/revoked_in.rs` without the second account.
 
 ## What it cost
 
-Up to one more account for each such subtree, and a few round trips if keys are lacked.
+A second optional message. Up to one more account for each such subtree, and half a round trip at the end. Each later meeting of the two asks at least two questions for each unnamed subtree, of a round trip each, and takes about 8 bytes for each mark in a part that still differs.

@@ -91,7 +91,7 @@ def may_lack_room(history, call, before, after):
     if top and before.finished(top):
         return False
     if call.op == "trusted" and staleness["reason"] == "fact_awaited":
-        if may_miss_revocation(history, key, top, after) and not before.finished(key):
+        if may_miss_revocation(history, call, key, top, after) and not before.finished(key):
             return True
         # No client need have read the enrollment of an unknown key.
         lacked = (id for id in history.catalog.enrollments.get(key, ()) if not before.holds(id))
@@ -109,9 +109,9 @@ def may_lack_room(history, call, before, after):
     return could_fill(history, top) and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
 
 
-def may_miss_revocation(history, key, signer, held):
+def may_miss_revocation(history, call, key, signer, held):
     """A yes below `signer` may wait if a subtree around it can fill, and a peer may have named a revoked key between the two,
-    or given no account since it is of an earlier release. Or if that subtree has many revoked keys, and one is below `signer`."""
+    or this device has met one of an earlier release, which gives no account. Or if that subtree has many revoked keys, and one is below `signer`."""
     def above(each):
         return set().union(*history.catalog.lineages(each)) - {each}
     # A device counts a key once under each of its sponsors, whether or not it holds theirs.
@@ -121,7 +121,8 @@ def may_miss_revocation(history, key, signer, held):
     is_flooded = any(sum(top in chain for chain in revoked) >= SAMPLE_FACTS for top in tops)
     between = (each for each in {key} | above(key) if signer in above(each))
     may_be_named = any(history.catalog.revocations.get(each) for each in between)
-    may_be_untold = signer in tops and any(run.is_old for run in history.runs)
+    met = (visit.peer for run in history.runs_of[call.run.device] for visit in run.contacts if visit.start <= call.end)
+    may_be_untold = signer in tops and any(peer.is_old for peer in met)
     may_be_unnamed = is_flooded and any(signer in chain for chain in revoked)
     sponsors = {history.views[id]["author"] for id in history.catalog.enrollments.get(key, ()) if held.holds(id)}
     is_held_below = any(signer == sponsor or signer in above(sponsor) for sponsor in sponsors)

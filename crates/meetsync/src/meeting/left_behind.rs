@@ -4,7 +4,7 @@
 //! whether a revocation has not. Instead the sender accounts for **every** mark that it holds there: it names the key, or
 //! says that it has more below some sponsor than it names. The side without room awaits whatever it cannot show that it
 //! has. From a peer that gives no such account it awaits revocations in the whole subtree.
-//! A side that has room asks for the named keys instead.
+//! A side that has room asks for the named keys instead, and searches for the others (`mark_search`).
 
 use std::collections::BTreeMap;
 
@@ -42,11 +42,17 @@ pub struct RevokedIn {
 
 #[derive(Default)]
 pub struct LeftBehind {
-    /// The full subtrees for which this side has accounted.
-    told: Vec<Subtree>,
+    /// The subtrees for which this side has accounted since the peer is full there, and since only this side is.
+    told_full: Vec<Subtree>,
+    told_with_room: Vec<Subtree>,
+    /// How many accounts it has sent, and how many of those the peer must be through with before the meeting ends.
+    sent: u8,
+    awaited: Option<u8>,
     /// Wherever this side has said in this meeting that it has no room. The peer's word makes it wait nowhere else.
     was_full: SubtreeSet,
+    /// How many accounts have come, with the empty one, and with how many others this side has said that it is through.
     heard: usize,
+    through: u8,
     /// Where it awaits all, since the peer gives no account.
     unaccounted: SubtreeSet,
 }
@@ -61,13 +67,35 @@ impl LeftBehind {
         self.was_full.insert(subtree, MAX_ACCOUNTS);
     }
 
+    pub fn was_full(&self) -> &SubtreeSet {
+        &self.was_full
+    }
+
+    /// Whether the peer may yet ask for keys that it has room for.
+    pub fn awaits_peer(&self) -> bool {
+        self.awaited.is_some()
+    }
+
+    pub fn hear_through(&mut self, accounts: u8) {
+        self.awaited.take_if(|awaited| *awaited <= accounts);
+    }
+
+    /// The number of accounts that have come, unless the peer has been told it.
+    pub fn say_through(&mut self) -> Option<u8> {
+        let accounts = u8::try_from(self.heard.saturating_sub(1)).ok()?;
+        (std::mem::replace(&mut self.through, accounts) != accounts).then_some(accounts)
+    }
+
     /// A subtree that is full on either side and not searched, for which an account is still due.
+    /// A peer awaits nothing while it has room, so one that fills up later is given another.
     pub fn untold<'a>(&self, full: &'a FullSubtrees, left_out: &[Subtree]) -> Option<&'a Subtree> {
+        let is_in = |told: &[Subtree], full: &Subtree| told.iter().any(|told| told.holds(full));
         let is_due = |full: &&Subtree| {
-            left_out.iter().any(|left| narrower(left, full).is_some())
-                && !self.told.iter().any(|told| told.holds(full))
+            left_out.iter().any(|left| narrower(left, full).is_some()) && !is_in(&self.told_full, full)
         };
-        full.all_at_peer().chain(full.here()).find(is_due).filter(|_| self.told.len() < MAX_ACCOUNTS)
+        let here = full.here().filter(|full| !is_in(&self.told_with_room, full));
+        let may_tell = self.told_full.len() + self.told_with_room.len() < MAX_ACCOUNTS;
+        full.all_at_peer().chain(here).find(is_due).filter(|_| may_tell)
     }
 
     /// The next account that is due.
@@ -79,12 +107,22 @@ impl LeftBehind {
     ) -> Result<Option<RevokedIn>> {
         let Some(subtree) = self.untold(full, left_out) else { return Ok(None) };
         let account = RevokedIn::of(&host.view()?, subtree)?;
-        self.told.push(subtree.clone());
+        self.sent += u8::from(!account.is_empty());
+        if full.all_at_peer().contains(subtree) {
+            self.told_full.push(subtree.clone());
+        } else {
+            self.told_with_room.push(subtree.clone());
+            self.awaited = if account.is_empty() { self.awaited } else { Some(self.sent) };
+        }
         Ok(Some(account))
     }
 
-    /// Returns the keys to ask for.
-    pub fn hear(&mut self, host: &Host, RevokedIn { named, unnamed }: RevokedIn) -> Result<Vec<ShortId>> {
+    /// Returns the keys to ask for, and the subtrees to search.
+    pub fn hear(
+        &mut self,
+        host: &Host,
+        RevokedIn { named, unnamed }: RevokedIn,
+    ) -> Result<(Vec<ShortId>, Vec<Subtree>)> {
         self.heard += 1;
         let names: usize = named.0.iter().map(|(_, keys)| keys.0.len()).sum();
         let mut subtrees = named.0.iter().map(|(subtree, _)| subtree).chain(&unnamed.0);
@@ -97,15 +135,16 @@ impl LeftBehind {
         }
         let (without_room, with_room): (Vec<_>, Vec<_>) =
             named.0.into_iter().partition(|(subtree, _)| self.was_full.holds(subtree));
-        let unnamed = unnamed.0.into_iter().filter(|subtree| self.was_full.holds(subtree));
+        let (unnamed, to_search): (Vec<_>, Vec<_>) =
+            unnamed.0.into_iter().partition(|subtree| self.was_full.holds(subtree));
         let named = without_room.into_iter().map(|(subtree, keys)| (subtree, Some(keys.0)));
-        host.ledger.await_revocations(unnamed.map(|subtree| (subtree, None)).chain(named))?;
+        host.ledger.await_revocations(unnamed.into_iter().map(|subtree| (subtree, None)).chain(named))?;
 
         let (view, mut wanted) = (host.view()?, Vec::new());
         for key in with_room.into_iter().flat_map(|(_, keys)| keys.0) {
             wanted.extend(view.revoking_any(&key)?.next().is_none().then_some(key));
         }
-        Ok(wanted)
+        Ok((wanted, to_search))
     }
 
     /// For a peer that gives no account.

@@ -1,7 +1,8 @@
 //! What a peer's account of its revoked keys in a full subtree can do, and its silence.
 
 use meetsync::fact::{Body, Role};
-use meetsync::meeting::wire::{List, Message, RevokedIn};
+use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, RevokedIn, WireSpan};
+use meetsync::store::address::Tier;
 use meetsync::{Allowances, Device, Error, Settings, Side, Staleness};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, settings};
@@ -78,6 +79,58 @@ fn too_many_names_subtrees_or_accounts_end_the_meeting() {
         call.say(flight);
         assert_ended_because(call.session.finish(), "too many revoked keys");
     }
+}
+
+#[test]
+fn a_peer_that_fills_up_later_is_given_the_account_again() {
+    let net = Network::new();
+    let (tablet, device) = (&net.teams[4][1], tight_device(&net));
+    let subkey = net.enroll(tablet, Role::Subkey);
+    give(&device, &[subkey.enrollment(), net.revoke(tablet, &subkey)]);
+    let accounts =
+        |call: &Call| call.count_heard(|message| matches!(message, Message::RevokedIn(it) if !it.is_empty()));
+    let mut call = call(&net.teams[3][3], &device);
+    assert_eq!(accounts(call.say([raw(&tablet.subkeys(4))]).listen()), 1);
+    let declined =
+        Message::Ack { messages: 0, failed: List::default(), full: List(vec![subtree_of(tablet)]) };
+    assert_eq!(accounts(call.say([declined]).listen()), 2);
+}
+
+#[test]
+fn marks_that_were_not_asked_about_or_are_too_many_end_the_meeting() {
+    let net = Network::new();
+    let (peer, device) = (&net.teams[3][3], tight_device(&net));
+    let ask = MarkMessage::Ask(WireSpan::of(&Tier::RevokedMembers.span()));
+    for (flight, why) in [
+        (vec![MarkMessage::Listed(List::default())], "out of turn"),
+        (vec![MarkMessage::Parts(List(vec![(Bound::after(&[], &[1]), [0; 16]); 2]))], "out of turn"),
+        (vec![ask; 2], "out of turn"),
+        (vec![MarkMessage::Want(List(vec![[0; 8]; 257]))], "too many marks"),
+    ] {
+        let mut call = call(peer, &device);
+        call.say(flight.into_iter().map(Message::Marks));
+        assert_ended_because(call.session.finish(), why);
+    }
+}
+
+/// An earlier release says no more than this, whichever revoked keys it has there.
+#[test]
+#[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 442.
+fn nothing_stays_with_a_full_carrier_of_an_earlier_release() {
+    let net = Network::new();
+    let (admin, device) = (&net.teams[4][0], tight_device(&net));
+    let full = || List(vec![subtree_of(admin)]);
+    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
+    call.say([
+        Message::KnownFull(full()),
+        Message::Ack { messages: 0, failed: List::default(), full: full() },
+    ]);
+    call.listen().say([Message::Finished]).listen();
+    let has_asked = call.count_heard(|message| matches!(message, Message::Ask(_) | Message::Want { .. })) > 0;
+    assert!(
+        has_asked || waits(&net, &device, admin, Role::Device),
+        "it trusts a key whose revocation its peer held"
+    );
 }
 
 #[test]

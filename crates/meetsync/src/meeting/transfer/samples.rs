@@ -117,10 +117,7 @@ impl Samples {
         marks.sort_by_key(|(_, item)| Reverse(item.at));
         let left = most.saturating_sub(sent.len());
         // An enrollment takes its revocation along. The mark alone would cost a round trip more.
-        let enrollment = |(_, mark): (_, Item)| Item {
-            address: address::shifted(&(mark.address.clone()..mark.address), 1).start,
-            ..mark
-        };
+        let enrollment = |(_, mark): (_, Item)| mark.into_enrollment();
         Ok(in_fair_order(marks, 1, |(chain, _)| (chain, 1)).into_iter().take(left).map(enrollment).collect())
     }
 

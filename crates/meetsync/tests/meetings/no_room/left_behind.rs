@@ -130,7 +130,6 @@ fn a_revocation_crosses_from_a_carrier_that_is_full_to_a_device_that_lacks_its_k
 }
 
 #[test]
-#[should_panic(expected = "it trusts keys whose revocations its peer held")] // Known issue: bug 441.
 fn so_do_more_than_that_carrier_can_name() {
     assert_eq!(
         trusted_after_a_full_carrier_of(300),

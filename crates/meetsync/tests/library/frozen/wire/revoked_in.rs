@@ -1,7 +1,7 @@
-//! An optional message. The bytes follow `docs/protocol.md`.
+//! Two optional messages. The bytes follow `docs/protocol.md`.
 
 use meetsync::fact::Key;
-use meetsync::meeting::wire::{List, Message, RevokedIn};
+use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, RevokedIn, WireSpan};
 
 #[test]
 fn it_is_still_written_and_read_in_the_same_way() {
@@ -11,4 +11,20 @@ fn it_is_still_written_and_read_in_the_same_way() {
     assert_eq!(Message::RevokedIn(RevokedIn { named, unnamed }).to_bytes().unwrap(), bytes);
     assert_eq!(Message::from_bytes(&bytes).unwrap().to_bytes().unwrap(), bytes);
     assert_eq!(Message::RevokedIn(RevokedIn::default()).to_bytes().unwrap(), [66, 0, 0]);
+}
+
+#[test]
+fn so_is_the_search_of_marks() {
+    let marks = || List(vec![*b"one mark"]);
+    let parts = List(vec![(Bound::after(&[2, 5], &[2, 6]), *b"sixteen of bytes")]);
+    for (message, bytes) in [
+        (MarkMessage::Ask(WireSpan::of(&(vec![2, 5]..vec![2, 7]))), &[68, 0, 2, 2, 5, 1, 1, 7][..]),
+        (MarkMessage::Listed(marks()), b"\x44\x01\x01one mark"),
+        (MarkMessage::Parts(parts), b"\x44\x02\x01\x01\x01\x06sixteen of bytes"),
+        (MarkMessage::Want(marks()), b"\x44\x03\x01one mark"),
+        (MarkMessage::Through(200), &[68, 4, 200]),
+    ] {
+        assert_eq!(Message::Marks(message).to_bytes().unwrap(), bytes);
+        assert_eq!(Message::from_bytes(bytes).unwrap().to_bytes().unwrap(), bytes);
+    }
 }
