@@ -406,12 +406,12 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [536](bug-536-serve-beside-a-command.md) | `serve` failed with `in_use` if a command had the folder | fixed |
 | [537](bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
 | [538](bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
-| [550](bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | **open**: not tried |
-| [551](bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | **open**: not tried |
-| [552](bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | **open**: not tried |
-| [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | **open**: not tried |
-| [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open**: not tried |
-| [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: not tried |
+| [550](bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
+| [551](bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | **open** if nothing names that key |
+| [552](bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
+| [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
+| [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
+| [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | fixed |
 | [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | **open**: not tried |
 | [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | **open**: not tried |
 | [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | **open**: not tried |

@@ -32,7 +32,7 @@ A device that was ever wiped or repaired under an earlier release needs one meet
 ## A second wipe, and a new key
 
 The third sign was missed in two cases, which a real `d65c0dc` showed. After a second wipe the log begins with the revocations of the second copy, so those are now passed over. After a change of key it begins with the earlier key's chain, so the program tells the library which keys it has put aside.
-Both tests of `WipedAndChangedUnderAnEarlierRelease` failed before, on folders that `d65c0dc` wrote. They cost the same meeting. An app keeps its earlier keys itself, so there the second case stays.
+Both tests of `WipedAndChangedUnderAnEarlierRelease` failed before, on folders that `d65c0dc` wrote. They cost the same meeting. For an app, which keeps its earlier keys itself, see [bug 551](bug-551-a-wiped-store-whose-earlier-key-is-gone.md).
 
 ## What is still open
 

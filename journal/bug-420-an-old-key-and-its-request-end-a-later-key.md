@@ -31,7 +31,6 @@ Ordering the keys by the credentials was turned down, since they can come back w
 - A small file, `ended-KEY`, for each erased key.
 - The device still starts with the restored key. It holds the later secret until the operator renames that to `secret.key`, or a new request is granted.
 
-## What is left
+## An independent check
 
-A folder from before this fix has no such evidence. If it loses `secret.key`, `request` and the old key's `retired-KEY.key` before its first start with this release, and an older key comes back, it looks like one that has moved to that key.
-Nor can a device tell that its key was in use if it has lost the store, the credentials and `ended-*`, catches up from a peer that has not heard of that key, and then makes a request. That looks like a void request, whose key ends once it is known.
+It found bugs [552](bug-552-a-restore-before-the-first-start.md), [553](bug-553-a-forgotten-key-passes-for-a-void-one.md), [554](bug-554-an-old-secret-that-nothing-dates.md) and [555](bug-555-a-granted-request-that-comes-back.md), whose fixes amend the rule above.

@@ -22,4 +22,4 @@ If that file is lost too, the old key's own signature for the new one will do, w
 
 ## What it cost
 
-If `ended-KEY` is lost as well, and the sponsor ran an earlier release, nothing shows the order. The secret is then kept until it is revoked or the next request is granted, since it could be the later one.
+If `ended-KEY` is lost as well, and the sponsor ran an earlier release, nothing shows the order ([bug 554](bug-554-an-old-secret-that-nothing-dates.md)). The secret is then kept until it is revoked or the next request is granted, since it could be the later one.

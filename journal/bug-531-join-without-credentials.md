@@ -20,4 +20,9 @@ A folder without credentials was taken for one that had never joined. [Bug 188](
 
 ## What it cost
 
-A key that has a store, but was never enrolled, needs a new folder once its credentials are lost. So does one that is to join after its `found` was killed. A folder that has lost the credentials, the store and the second copy still counts as new.
+A key that has a store, but was never enrolled, needs a new folder once its credentials are lost. So does one that is to join after its `found` was killed.
+
+## A folder with only its key
+
+One that has lost the store and the second copy too cannot be told from that of a newcomer whose first command was killed, so `join` goes on. But it now refuses a root's key, and each request names the old key. That may have been an admin's, so whoever revokes the new key is only told of it.
+The two tests `…_that_has_only_its_key` failed before.

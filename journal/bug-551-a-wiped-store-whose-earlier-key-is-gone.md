@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 284](bug-284-confirmed-by-its-thief-before-the-upgrade.md).
 
-**Open.** No fix was tried.
+**Open** if nothing on the device names that key. The full disk, the app, and a deleted file beside its `request` are fixed.
 
 ## How it showed
 
@@ -14,6 +14,19 @@ The program also erases that file itself. If the writes of `sources` and `seal` 
 
 The log begins with the earlier key's chain. `doubt_earlier_confirmation` knows that key as the device's own only from the name of that file.
 
+## Fix
+
+The key that vouched in `request` counts as the device's own too. If no known key is on the log's first chain, the store keeps that chain in the file `first-chain`, and looks again at each start and whenever `Device::retire` is given a key. That is how an app names its earlier keys. `retire` fails until the doubt is on the disk, so no key is erased before.
+
 ## Test
 
-The two tests `test_one_whose_earlier_key_is_…` in `test_upgrading.py` are expected to fail.
+In `test_upgrading.py`, `…_is_erased_on_a_full_disk`, `…_whose_request_still_names_…` and `…_turns_up_after_the_conversion` failed before. `an_app_whose_wiped_store_…` in `library/device/retiring.rs` has the app's side. `…_is_not_in_its_folder` is expected to fail.
+
+## What it cost
+
+A small file in some converted stores. On a full disk such a device keeps its old secret until there is room. An app has the doubt only from its first `retire` on.
+
+## What is still open
+
+With no file that names the key, all that is left is a log that begins with somebody's chain. So does that of a device that was honestly provisioned, since a snapshot begins with the first enrollments. Nothing that the earlier release stored ties the two keys together.
+So a fix has to doubt provisioned stores too. That was tried for [bug 284](bug-284-confirmed-by-its-thief-before-the-upgrade.md#what-is-still-open), stopped an honest fleet, and was not tried again.

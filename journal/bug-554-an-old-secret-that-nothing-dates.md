@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 421](bug-421-an-old-request-keeps-an-old-secret.md).
 
-**Open.** No fix was tried.
+**Open** if `request` is lost too. The case as it showed is fixed.
 
 ## How it showed
 
@@ -13,6 +13,15 @@ An enrollment with the consent alone, through the API, does the same. The fix of
 
 The line in the restored file stops at the void request's key. Only `ended-KEY` or the sponsor's fact leads on to the present one. `request` says so too, and is not asked.
 
+## Fix
+
+If the present key's own request is vouched for by the old key, the old key came before. That is the same signature as in the sponsor's fact.
+
 ## Test
 
-`test_an_old_secret_of_which_the_sponsor_…` in `test_key_order_limits.py` is expected to fail.
+`test_an_old_secret_of_which_the_sponsor_…` in `test_key_order_limits.py` failed before. `…_of_which_no_request_tells_either` is expected to fail.
+
+## What is still open
+
+If `request` comes from the backup too, the folder has two enrolled admins' keys, a line that does not name the present one, and another key's request. So has the folder of [bug 362](bug-362-a-restored-key-ends-a-later-one.md), where `secret.key` is the older key and the one put aside is in use. To erase it there loses an admin's key, and the files' times are too weak a reason for that.
+Only a line in `secret.key` itself could not be lost without the present key. That was not tried, since no earlier release could then start with that folder.

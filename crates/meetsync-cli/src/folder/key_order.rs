@@ -1,7 +1,7 @@
 //! Which of a device's keys is the later one. A restore can bring back any file, `secret.key` too, and any file can be
 //! lost. So the evidence is a line in the very file that would be erased, and an old copy of it is still true.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use meetsync::fact::Key;
 
@@ -34,16 +34,23 @@ impl Note {
         format!("{START}{}, and followed by{later}\n", if self.was_in_use { "used" } else { UNUSED })
     }
 
-    /// Whether the device went on to another request after `key` and kept this one, so that `key` never took its place.
+    /// Whether the device went on to another request after `key` and kept this one.
     pub fn outlasted(&self, key: &Key) -> bool {
         self.later.contains(key) && self.later.last() != Some(key)
     }
 
-    /// Whether `key` has followed `old`, whose note this is. The note may be from a backup, and stop short of `key`.
+    /// Whether `key` was made after `old`, whose note this is. The note may be from a backup, and stop short of `key`.
     /// The device's other `notes` then lead on.
     pub fn leads_to(&self, old: &Key, key: &Key, notes: &HashMap<Key, Note>) -> bool {
-        let next = |from: &Key| notes.get(from)?.later.last().copied();
-        let follows = |first| std::iter::successors(first, next).take(notes.len() + 1).any(|one| one == *key);
-        !self.outlasted(key) && (follows(self.later.last().copied()) || follows(next(old)))
+        let (mut seen, mut to_read) =
+            (HashSet::from([old]), Vec::from_iter(notes.get(old).into_iter().chain([self])));
+        while let Some(note) = to_read.pop() {
+            if note.later.contains(key) {
+                return true;
+            }
+            to_read
+                .extend(note.later.iter().filter(|one| seen.insert(*one)).filter_map(|one| notes.get(one)));
+        }
+        false
     }
 }

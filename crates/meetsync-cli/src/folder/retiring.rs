@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use meetsync::fact::{Fact, Key, SecretKey, Signer};
 use meetsync::{Device, Standing};
@@ -25,6 +25,8 @@ struct Surroundings {
     in_credentials: Option<Key>,
     /// The key that has vouched for the last request.
     voucher: Option<Key>,
+    /// The other keys of which that request tells its sponsor.
+    named: Vec<Key>,
     is_request_of_present: bool,
     /// The present key has been put aside before, so it has come back.
     is_present_back: bool,
@@ -36,9 +38,10 @@ struct Surroundings {
 
 impl Surroundings {
     /// For a key that an earlier release put aside. It is taken for older than the present one, unless that may be back.
-    fn first_note(&self, key: Key) -> Note {
+    fn first_note(&self, key: Key, may_be_later: bool) -> Note {
         let is_voucher = self.voucher == Some(key);
-        if self.is_present_back || (is_voucher && !self.is_request_of_present) {
+        let is_in_doubt = if is_voucher { !self.is_request_of_present } else { may_be_later };
+        if self.is_present_back || is_in_doubt {
             return Note { was_in_use: true, later: Vec::new() };
         }
         Note { was_in_use: is_voucher || self.in_credentials == Some(key), later: vec![self.present] }
@@ -51,13 +54,27 @@ impl DeviceFolder {
         let mut keys: Vec<_> = self.file_names()?.iter().filter_map(|name| key_in(name)).collect();
         keys.sort_by_cached_key(|key| {
             let name = retired_name(key);
-            let written = fs::metadata(self.path.join(&name)).and_then(|file| file.modified());
             (
                 self.note(&name).ok().flatten().map_or(usize::MAX, |note| note.later.len()),
-                Reverse(written.ok()),
+                Reverse(self.written(&name)),
             )
         });
         Ok(keys)
+    }
+
+    /// Those, and the one that vouched for the last request, whose secret may be gone.
+    pub(super) fn earlier_keys(&self) -> Result<Vec<Key>> {
+        let voucher = self.last_request().ok().flatten().and_then(|last| last.request.rescue);
+        Ok(self.retired_keys()?.into_iter().chain(voucher.map(|proof| proof.old)).collect())
+    }
+
+    fn written(&self, name: &str) -> Option<SystemTime> {
+        fs::metadata(self.path.join(name)).and_then(|file| file.modified()).ok()
+    }
+
+    /// Every release writes `secret.key` last, and a restore keeps the files' times.
+    fn was_put_aside_since_secret(&self, key: &Key) -> bool {
+        self.written(&retired_name(key)) > self.written(SECRET_KEY)
     }
 
     /// Gives the device a new key, under the old one's passphrase if it has one. The old one is put aside, since the
@@ -79,12 +96,13 @@ impl DeviceFolder {
             || around.has_present_ended_one;
         note.later.push(new.key());
         self.write_noted(&name, old.to_text().as_bytes(), Some(&note))?;
-        let others = self.retired_keys()?;
+        let others = self.retired_keys()?.into_iter().filter(|key| *key != old.key());
+        let others: Vec<_> = others.map(|key| (key, self.was_put_aside_since_secret(&key))).collect();
         self.replace(SECRET_KEY, file.to_text().as_bytes())?;
         // Last, or a kill would leave them waiting for a key that never was. If this fails, the old key's note leads on.
-        for key in others.into_iter().filter(|key| *key != old.key()) {
+        for (key, may_be_later) in others {
             if let Ok(note) = self.note(&retired_name(&key)) {
-                let mut note = note.unwrap_or_else(|| around.first_note(key));
+                let mut note = note.unwrap_or_else(|| around.first_note(key, may_be_later));
                 note.later.push(new.key());
                 let _ = self.change_note(&key, &note);
             }
@@ -135,12 +153,18 @@ impl DeviceFolder {
 
     fn end_if_replaced(&self, device: &Device, key: Key, around: &Surroundings) -> Result<()> {
         let (present, written) = (around.present, self.note(&retired_name(&key))?);
-        let note = written.clone().unwrap_or_else(|| around.first_note(key));
-        let is_replaced = !note.was_in_use
-            || note.leads_to(&key, &present, &around.notes)
-            || device.inspect()?.standing(&key)? == Standing::Revoked
-            || (!note.outlasted(&present)
-                && device.earlier_keys(present)?.iter().any(|said| said.key == key));
+        let standing = device.inspect()?.standing(&key)?;
+        // Times can be wrong, so they count only after a restore.
+        let may_be_later =
+            written.is_none() && self.was_put_aside_since_secret(&key) && !device.status()?.caught_up;
+        let note = written.clone().unwrap_or_else(|| around.first_note(key, may_be_later));
+        let is_older = note.leads_to(&key, &present, &around.notes)
+            || (around.is_request_of_present && around.voucher == Some(key))
+            || device.earlier_keys(present)?.iter().any(|said| said.key == key);
+        // A key that the device had given up, and that has come back, takes another's place only if it is of use.
+        let is_present_void = (around.is_present_back || note.outlasted(&present))
+            && device.inspect()?.standing(&present)? != Standing::Trusted;
+        let is_replaced = !note.was_in_use || standing == Standing::Revoked || (is_older && !is_present_void);
         let is_over = is_replaced && {
             let signer = (!self.was_admin(&key)).then(|| self.retired_signer_without_asking(&key)).flatten();
             match is_spare_during_request(key, &note, around) {
@@ -150,7 +174,7 @@ impl DeviceFolder {
         };
         if !is_over {
             // From now on no restore can change what is known of it.
-            let is_new = written.is_none() && note.was_in_use && !note.later.is_empty();
+            let is_new = written.is_none() && note.was_in_use;
             return if is_new { self.change_note(&key, &note) } else { Ok(()) };
         }
         // For when a backup brings the secret back. A full disk must not keep it from being erased.
@@ -171,7 +195,9 @@ impl DeviceFolder {
 
     fn surroundings(&self) -> Result<Surroundings> {
         let (present, names) = (self.key()?, self.file_names()?);
-        let request = self.last_request()?.map(|whole| whole.request);
+        let last = self.last_request()?;
+        let named = last.iter().flat_map(|whole| &whole.others).map(|(proof, _)| proof.old).collect();
+        let request = last.map(|whole| whole.request);
         let (mut notes, mut has_present_ended_one) = (HashMap::<Key, Note>::new(), false);
         for name in &names {
             let ended = name.strip_prefix(ENDED).and_then(|key| key.parse().ok());
@@ -192,6 +218,7 @@ impl DeviceFolder {
                 .and_then(|held| held.chain.last().and_then(Fact::as_enrollment).map(|own| own.key)),
             is_request_of_present: request.as_ref().is_none_or(|request| request.consent.key == present),
             voucher: request.and_then(|request| request.rescue).map(|proof| proof.old),
+            named,
             is_present_back: names.contains(&retired_name(&present)) || notes.contains_key(&present),
             has_present_ended_one,
             notes,
@@ -199,12 +226,19 @@ impl DeviceFolder {
     }
 }
 
-/// Whether `key` can end before the present one is enrolled: it was never in use, or the voucher has taken its place.
+/// Whether `key` can end before the present one is enrolled: the voucher has taken its place, or it was never in use and no
+/// revoker would be told of it.
 fn is_spare_during_request(key: Key, note: &Note, around: &Surroundings) -> bool {
     if !around.is_request_of_present || around.voucher == Some(key) {
         return false;
     }
+    if !note.was_in_use {
+        // A device that has forgotten an enrollment takes its key for unused.
+        return !around.named.contains(&key);
+    }
     let mut before = note.clone();
     before.later.pop_if(|last| *last == around.present);
-    !note.was_in_use || around.voucher.is_some_and(|voucher| before.leads_to(&key, &voucher, &around.notes))
+    around
+        .voucher
+        .is_some_and(|voucher| !before.outlasted(&voucher) && before.leads_to(&key, &voucher, &around.notes))
 }

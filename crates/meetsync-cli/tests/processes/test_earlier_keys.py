@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -284,13 +283,21 @@ class EarlierKeys(ProcessTest):
         self.gather()
         self.assertTrue(first in named or self.root.standing(first) != "trusted", "it is trusted and was not named")
 
-    @known_issue(550, "it is trusted and was not named")
     def test_a_newcomer_whose_daemon_ran_between_two_requests(self):
         self.assert_a_newcomers_first_key_is_ended_or_named(lambda: self.tablet.serve().stop())
 
-    @known_issue(550, "it is trusted and was not named")
     def test_a_newcomer_whose_second_request_of_three_was_not_granted(self):
         self.assert_a_newcomers_first_key_is_ended_or_named(lambda: ask(self.tablet, self.root))
+
+    def test_a_newcomer_with_a_store_whose_request_is_shown_again(self):
+        self.tablet = self.device("newcomer")
+        first = self.move_to(self.alma)
+        self.tablet.ok("status")
+        request = ask(self.tablet, self.sol)
+        self.assertEqual(ask(self.tablet, self.sol), request)
+        enroll(self.sol, request)
+        self.revoke_after_its_sponsor(self.tablet.key)
+        self.assert_revoked(first)
 
     def test_control_a_newcomer_with_nothing_between_two_requests(self):
         self.assert_a_newcomers_first_key_is_ended_or_named(lambda: None)

@@ -58,17 +58,18 @@ class KeyOrderLimits(ProcessTest):
         self.hear()
         self.assertIn(in_use, self.kept(), "the key in use is erased")
 
-    @known_issue(552, "the key in use is erased")
     def test_a_restore_before_the_first_start_after_an_upgrade(self):
         self.assert_an_earlier_releases_key_is_kept(has_started=False)
 
     def test_control_after_that_start(self):
         self.assert_an_earlier_releases_key_is_kept(has_started=True)
 
-    def assert_a_forgotten_key_is_kept(self, *lost):
+    def assert_a_forgotten_key_is_kept(self, *lost, is_request_in_backup=False):
         self.prepare("device")
         other = self.root.sponsor("other", "--role", "admin")
         other.meet(self.root)
+        if is_request_in_backup:
+            self.ask(self.root)
         self.shell(BACK_UP)
         self.grant(self.ask(self.root))
         self.meet_the_root()
@@ -81,12 +82,23 @@ class KeyOrderLimits(ProcessTest):
         self.hear()
         self.assertIn(in_use, self.kept(), "the key in use is erased")
 
-    @known_issue(553, "the key in use is erased")
     def test_a_request_after_catching_up_from_one_who_has_not_heard_of_the_key(self):
         self.assert_a_forgotten_key_is_kept("ended-*")
 
+    def test_the_same_if_the_backup_was_made_before_that_key_was_granted(self):
+        self.assert_a_forgotten_key_is_kept("ended-*", is_request_in_backup=True)
+
     def test_control_with_the_file_of_the_ended_key(self):
         self.assert_a_forgotten_key_is_kept()
+
+    def test_a_granted_key_that_the_open_request_has_no_room_to_name_is_erased(self):
+        self.prepare("device")
+        other = self.root.sponsor("other", "--role", "admin")
+        self.grant(void := self.ask(self.root))
+        for sponsor in [other, self.root] * 2 + [other]:
+            self.ask(sponsor)
+        self.hear()
+        self.assertEqual((void["key"] in self.kept(), self.first in self.kept()), (False, True))
 
     def assert_an_old_secret_is_erased_again(self, *lost):
         self.prepare("admin")
@@ -103,9 +115,12 @@ class KeyOrderLimits(ProcessTest):
         self.assertEqual(self.depot.standing(self.depot.key), "trusted")
         self.assertEqual(self.kept(), set(), "an old secret is kept")
 
-    @known_issue(554, "an old secret is kept")
     def test_an_old_secret_of_which_the_sponsor_has_said_nothing(self):
         self.assert_an_old_secret_is_erased_again("ended-*")
+
+    @known_issue(554, "an old secret is kept")
+    def test_an_old_secret_of_which_no_request_tells_either(self):
+        self.assert_an_old_secret_is_erased_again("ended-*", "request")
 
     def test_control_with_the_file_that_tells_of_its_end(self):
         self.assert_an_old_secret_is_erased_again()
@@ -123,9 +138,19 @@ class KeyOrderLimits(ProcessTest):
         self.assertNotIn(self.first, self.kept(), "the old key lives on")
         self.assertEqual(self.root.standing(self.first), "revoked")
 
-    @known_issue(555, "the old key lives on")
     def test_a_granted_request_that_comes_back_after_a_later_one(self):
         self.assert_a_restored_requests_key_ends_the_old_one(asks_again=True)
+
+    def test_one_that_was_revoked_as_superfluous_does_not_end_the_key_in_use(self):
+        self.prepare("device")
+        asked = self.ask(self.root)
+        self.shell(BACK_UP)
+        self.grant(asked)
+        self.ask(self.root.sponsor("other", "--role", "admin"))
+        self.restore_without("secret.key", "request")
+        self.assertEqual(self.root.api("POST", "/v1/revocations", {"key": asked["key"]})[0], 200)
+        self.hear()
+        self.assertIn(self.first, self.kept())
 
     def test_control_with_no_later_request(self):
         self.assert_a_restored_requests_key_ends_the_old_one(asks_again=False)

@@ -29,6 +29,27 @@ class JoinWithoutCredentials(ProcessTest):
         shutil.rmtree(tablet.dir / "store")
         self.assert_it_keeps_its_key(tablet)
 
+    def lose_all_but_the_key(self, device):
+        for file in device.dir.iterdir():
+            if file.name != "secret.key":
+                shutil.rmtree(file) if file.is_dir() else file.unlink()
+
+    def test_a_root_that_has_only_its_key(self):
+        key = self.root.key
+        self.lose_all_but_the_key(self.root)
+        done = self.root.run("join", self.invitation, "--yes")
+        self.assertEqual((done.returncode, self.root.key), (ERROR, key))
+        self.assertIn("new folder", done.stderr)
+
+    def test_any_other_that_has_only_its_key_names_it_in_each_request(self):
+        tablet = self.root.sponsor("tablet")
+        old = tablet.key
+        self.lose_all_but_the_key(tablet)
+        tablet.ok("join", self.invitation, "--yes")
+        request = tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")["request"]
+        self.root.ok("enroll", request, "--yes", "--even-if-stale")
+        self.assertIn(old, self.root.ok("revoke", tablet.key, "--yes")["not_revoked"])
+
     def test_after_the_cure_the_request_names_the_earlier_key(self):
         tablet = self.root.sponsor("tablet")
         old = tablet.key

@@ -59,8 +59,24 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
 
     @known_issue(551, "a thief would be trusted")
     def test_one_whose_earlier_key_is_not_in_its_folder(self):
-        # The test above is its control. An app keeps its earlier keys itself, and an operator can delete one.
+        # The test above is its control. An operator can delete that file, and this folder has no request.
         next(self.device("moved").dir.glob("retired-*")).unlink()
+        self.assert_its_admin_needs_a_second_word("moved")
+
+    def test_one_whose_request_still_names_its_earlier_key(self):
+        # The archive has no requests, so a copy makes one with the earlier key.
+        moved = self.device("moved").dir
+        shutil.copytree(moved, self.home / "copy")
+        next(moved.glob("retired-*")).rename(self.home / "copy/secret.key")
+        self.device("copy").ok("join", self.admin.ok("invite")["invitation"], "--yes")
+        shutil.copy(self.home / "copy/request", moved)
+        self.assert_its_admin_needs_a_second_word("moved")
+
+    def test_one_whose_earlier_key_turns_up_after_the_conversion(self):
+        file = next(self.device("moved").dir.glob("retired-*"))
+        file.rename(self.home / "aside")
+        self.trusts_its_admin("moved")
+        (self.home / "aside").rename(file)
         self.assert_its_admin_needs_a_second_word("moved")
 
     def start_with_no_room_for_the_doubt(self, name):
@@ -71,7 +87,6 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
         done = subprocess.run(strace + tablet.command("--log", "warn", "status"), capture_output=True, text=True)
         self.assertIn("the disk is full", done.stderr)
 
-    @known_issue(551, "a thief would be trusted")
     def test_one_whose_earlier_key_is_erased_on_a_full_disk(self):
         self.start_with_no_room_for_the_doubt("moved")
         self.assert_its_admin_needs_a_second_word("moved")

@@ -65,6 +65,8 @@ impl Device {
     /// The revocation is signed at once, but takes effect only when meetings with two peers, or one with a root, have
     /// run to their ends, and have not shown the key to be an admin's.
     pub fn retire(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
+        // An app names its earlier keys only here. And once `old` is erased, no start could note this.
+        self.doubt_earlier_confirmation(*old)?;
         let trust = self.trust()?;
         Ok(is_or_was_enrolled(&trust, &self.key())? && self.end_key(&trust, old, signer)?)
     }
@@ -73,6 +75,7 @@ impl Device {
     /// The key of the credentials is then kept, and so is one that a later request can still entrust.
     #[doc(hidden)]
     pub fn retire_unused(&self, old: &Key, signer: Option<&dyn Signer>) -> Result<bool, Error> {
+        self.doubt_earlier_confirmation(*old)?;
         let (trust, in_credentials) = (self.trust()?, self.0.identity.chain.last().and_then(Fact::subject));
         if in_credentials.is_some_and(|key| key != *old) && trust.standing(old)? != Standing::Unknown {
             return self.end_key(&trust, old, signer);

@@ -101,18 +101,30 @@ fn first_request(
         // A request that was lost can be shown again.
         made.sealed_others = last.sealed_others.clone();
         made.others = last.others.clone();
-    } else if !is_unused {
-        let new = own_key::new_secret()?;
-        made = request(&new)?;
-        // Nothing shows here whether the sponsor is trusted. But a key that has never had a store has done nothing.
-        let is_root = charter.as_charter().is_some_and(|charter| charter.roots.contains(&current.key()));
-        if last.is_some() && folder.is_fresh() && !is_root {
-            made.entrust_others(&[&*current], SystemClock.date())?;
-            made.name_other(&*current, false)?;
+    } else {
+        if !is_unused {
+            if charter.as_charter().is_some_and(|charter| charter.roots.contains(&current.key())) {
+                return Err(Failure::usage(
+                    "this key is a root's, and would stay one whatever became of the new key; give --dir a new \
+                     folder to join in",
+                ));
+            }
+            let (new, is_fresh) = (own_key::new_secret()?, folder.is_fresh());
+            made = request(&new)?;
+            if !is_fresh {
+                // It may have had a store, and a team.
+                folder.mark_admin(&current.key())?;
+            } else if last.is_some() {
+                // Nothing shows here whether the sponsor is trusted. But a key that has never had a store has done nothing.
+                made.entrust_others(&[&*current], SystemClock.date())?;
+            }
+            folder.replace_secret(&new, !is_fresh)?;
+            folder.mark_fresh()?;
+            tell_of_new_key(context, current.key());
         }
-        folder.replace_secret(&new, false)?;
-        folder.mark_fresh()?;
-        tell_of_new_key(context, current.key());
+        for other in other_signers(context, &made)? {
+            made.name_other(&*other, folder.was_admin(&other.key()))?;
+        }
     }
     folder.write_credentials(&Credentials { charter, chain: Vec::new(), members_secret: None })?;
     folder.write_request(&made)?;
@@ -173,7 +185,9 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         signer = Arc::new(new);
     }
     let key = signer.key();
-    match (last.filter(|last| last.request.consent.key == key && last.succession().is_some()), enrolled) {
+    let is_whole =
+        |last: &WholeRequest| last.succession().is_some() || (enrolled.is_none() && last.has_others());
+    match (last.filter(|last| last.request.consent.key == key && is_whole(last)), enrolled) {
         // What it entrusts bears a date, and the request must be the same when it is shown again.
         (Some(last), _) => {
             let name = made.request.name.take();
@@ -187,9 +201,9 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
             } else if may_entrust(context, old.key(), invitation.sponsor)? {
                 made.entrust_revocation(&*old, SystemClock.date())?;
             }
-            entrust_others(context, &mut made, old.key())?;
+            entrust_others(context, &mut made)?;
         }
-        (None, None) => {}
+        (None, None) => entrust_others(context, &mut made)?,
     }
     context.folder.write_request(&made)?;
     if status.key != key && context.embedded.get().is_none() {
@@ -198,17 +212,20 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     Ok(made)
 }
 
-/// The device may have made other requests since it had `old`, and not have heard that they were granted.
-fn entrust_others(context: &Context, made: &mut WholeRequest, old: Key) -> Result<()> {
+/// The keys that are put aside, latest first, but for the two of `made`. Any may be enrolled, unknown to the device.
+fn other_signers(context: &Context, made: &WholeRequest) -> Result<Vec<Arc<dyn Signer>>> {
+    let (folder, Request { consent, rescue, .. }) = (&context.folder, &made.request);
+    let is_other = |key: &&Key| **key != consent.key && rescue.is_none_or(|proof| proof.old != **key);
+    let keys = folder.retired_keys()?;
+    Ok(keys.iter().filter(is_other).filter_map(|key| folder.retired_signer_without_asking(key)).collect())
+}
+
+fn entrust_others(context: &Context, made: &mut WholeRequest) -> Result<()> {
     let mut others = Vec::new();
-    for key in context.folder.retired_keys()? {
-        if ![old, made.request.consent.key].contains(&key)
-            && let Some(signer) = context.folder.retired_signer_without_asking(&key)
-        {
-            made.name_other(&*signer, was_admin(context, key)?)?;
-            if may_entrust(context, key, made.request.sponsor)? {
-                others.push(signer);
-            }
+    for signer in other_signers(context, made)? {
+        made.name_other(&*signer, was_admin(context, signer.key())?)?;
+        if may_entrust(context, signer.key(), made.request.sponsor)? {
+            others.push(signer);
         }
     }
     let others: Vec<_> = others.iter().take(WholeRequest::MAX_OTHERS).map(|signer| &**signer).collect();

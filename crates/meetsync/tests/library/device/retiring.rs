@@ -5,7 +5,7 @@ use meetsync::fact::{Body, Guardians, RescueProof, Role};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, roots, scope};
 
-use crate::support::Phone;
+use crate::support::{Phone, settings};
 
 fn retire(phone: &Phone, old: &Member) -> bool {
     phone.retire(&old.key(), Some(&old.secret)).unwrap()
@@ -56,6 +56,25 @@ fn one_peer_that_is_no_root_is_not_enough_however_often_it_is_met() {
         }
         meet(&phone, &Phone::caught_up(&second).holding(&news));
         assert_eq!(phone.standing(old.key()), standing);
+    }
+}
+
+#[test]
+fn an_app_whose_wiped_store_an_earlier_release_confirmed_doubts_its_admin_once_it_names_its_old_key() {
+    let [root, ..] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let [old, new, other] = ["old", "new", "other"].map(|name| admin.enroll(name, Role::Device, "n"));
+    for (named, is_answered) in [(&other, true), (&old, false)] {
+        let (sponsor, wiped) =
+            (Phone::caught_up(&admin).holding(&[new.enrollment()]), Phone::caught_up(&old));
+        let disk = wiped.disk.clone();
+        drop(wiped);
+        // As a conversion leaves it.
+        disk.create("confirmed-again").unwrap();
+        let phone = Phone::on(disk, &new, settings()).restart();
+        retire(&phone, named);
+        meet(&phone, &sponsor);
+        assert_eq!(phone.is_trusted(&admin.key()).is_ok(), is_answered);
     }
 }
 
