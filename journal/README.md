@@ -412,6 +412,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
 | [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
 | [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | fixed |
+| [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: not tried |
 | [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | **open**: not tried |
 | [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | **open**: not tried |
 | [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | **open**: not tried |

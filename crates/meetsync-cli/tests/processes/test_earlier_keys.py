@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -288,6 +289,12 @@ class EarlierKeys(ProcessTest):
 
     def test_a_newcomer_whose_second_request_of_three_was_not_granted(self):
         self.assert_a_newcomers_first_key_is_ended_or_named(lambda: ask(self.tablet, self.root))
+
+    @known_issue(556, "it is trusted and was not named")
+    def test_a_granted_request_before_more_void_ones_than_count(self):
+        self.assert_a_newcomers_first_key_is_ended_or_named(
+            lambda: [ask(self.tablet, sponsor) for sponsor in (self.root, self.alma) * 2]
+        )
 
     def test_a_newcomer_with_a_store_whose_request_is_shown_again(self):
         self.tablet = self.device("newcomer")
