@@ -329,7 +329,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
 | [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
 | [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | fixed |
+| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed: right after the flood it is cut, and returns late |
 | [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
 | [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
 | [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
@@ -357,7 +357,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | fixed |
+| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed: not while an enrollment stays away |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -375,6 +375,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: no fix is sound while earlier releases are met |
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
 | [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | **open**: it takes an upgrade of the carrier |
+| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: the fix that is known is worse |
+| [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | partly fixed |
+| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed by a bound: beyond it a teammate's stays behind |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |

@@ -15,11 +15,11 @@ From a refused peer a device took only the revocations of keys that it trusted. 
 ## Fix
 
 The refuser also asks for the named keys that are cut off (`meeting/last_words.rs`), and stores their revocations (`ingest/cut_off.rs`). No message has changed.
-It cannot tell the honest tablet from the thief, so the bound is the one that orphans have already: the enrollment that it holds has paid for one revocation, and a thief can add no enrollment after its fall.
+It cannot tell the honest tablet from the thief, so the first bound was the one that orphans have already: the enrollment that it holds has paid for one revocation, and a thief can add no enrollment after its fall.
 
 - Trusted keys are asked for first, and only 16 others in a turn while more may be named. So junk does not delay those.
 - Only what was asked for is verified, and a forged one ends the hearing.
-- If the disk declines them, one message's worth waits in the spare, unless orphans wait there already, and the carrier's report says to call again. Keeping all would let a revoked thief overflow the spare, whose mark stands for the whole network after a compaction.
+- If the disk declines them, one message's worth waits in the spare, and the carrier's report says to call again. Keeping all would let a revoked thief overflow the spare, whose mark stands for the whole network after a compaction.
 
 ## Test
 
@@ -30,10 +30,8 @@ Three judges allowed no such revocation outside a full meeting. Each now allows 
 
 ## What it cost
 
-A revoked thief can now revoke the keys that it had enrolled, 8,192 in a call, on a device that holds their enrollments. Those then cross as orphans, after all else: once to each device that holds the enrollments, and within the rooms to others. Until they have, a short meeting is not complete ([bug 145](bug-145-a-flood-of-names.md), [bug 146](bug-146-a-large-dead-subtree.md#what-it-cost)).
+A revoked thief could now revoke all the keys that it had enrolled, on a device that held their enrollments. That was [bug 481](bug-481-a-revoked-thief-plants-revocations.md), whose fix gives each fallen subtree a small room.
 If it revokes its honest team, their rescue needs `--even-if-revoked`.
-No bound on a disk or a link has grown. The thief could do the same before its fall, and after it through any device that has not heard.
-A cap for each fallen key was not built: a thief's keys, or a region's honest ones, would push the teammate out again.
 
 ## What is left
 

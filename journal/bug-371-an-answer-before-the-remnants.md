@@ -39,4 +39,16 @@ A new pass begins only when more keys or signers fit such a hint than before, an
 `nor_before_a_later_search` was an expected failure, and passes unchanged. `left_remnants.rs` has the same after a restart and a compaction, and `a_thiefs_enrollments_ask_for_no_pass`.
 
 **Cost:** a thief can still make answers wait for one pass with each lost enrollment of its own that it brings back, or by about 2^32 signatures for a signer's hint. The note is now `remnant-search`, and grows with the lost enrollments.
-A lost member that comes back only as a subkey has no card, and asks for no pass until the next repair or compaction. Until all its enrollments are back a roster is lost like any other, and an older one is in force.
+A lost member that comes back only as a subkey has no card, and asks for no pass until the next repair or compaction.
+
+## What is left
+
+Until all its enrollments are back a roster is lost like any other. An older one is in force, and can give `allowed` for a member that the lost one removed. `no_older_roster_allows_a_member_while_a_remnant_waits` in `left_remnants.rs` is expected to fail.
+
+The rule that suggests itself is to refuse about a team while a remnant of a later roster of it waits. It was not built, since it is not sound:
+
+- A remnant's signature cannot be checked until all its keys are back. A gap is searched at every position, and a thief can plant what looks like a record in its own facts (`planted_records.rs`). So it could name any signer, any team and the highest version, and after the damage stop answers outside its subtree. Revoking it would not end that.
+- A record spells its team only if that is not its signer's scope. If the signer's enrollment is the lost one, nothing says which team to refuse about, or whether the signer is cut off.
+- An enrollment that is cut off never comes back, so an honest remnant can wait for good.
+
+A rule that believed only the records whose place in the log is certain might be sound where the signer is held. That was not tried, and it is not shown that no fix is possible.

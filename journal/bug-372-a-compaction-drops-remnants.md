@@ -29,3 +29,4 @@ A real daemon that compacted before the enrollments came said `allowed` from the
 
 Nothing tells whether a remnant is cut off, so one whose enrollment never comes back stays on the disk for good. It takes about 15 bytes more than its record, and 32 for each known member. Only the records that lay in the log at the damage can be such.
 As in any gap, a flipped bit there is not corrected, and costs that one fact. A repair verifies the whole of a file that begins with a gap. Format 14's progress note has one more field.
+While a roster waits, an older one is in force. That is [what is left of bug 371](bug-371-an-answer-before-the-remnants.md#what-is-left).

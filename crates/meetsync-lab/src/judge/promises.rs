@@ -140,7 +140,8 @@ impl Observation<'_> {
 
     /// A device takes one revocation of a key that it trusted at some time in the meeting. In a full meeting it also
     /// takes one of a key with no live enrollment at the giver, up to a bound for each dead subtree unless it held an
-    /// enrollment of that key. From a peer that it refuses it takes one only if it held that. It takes no other.
+    /// enrollment of that key. From a member that it refuses as revoked or cut off it takes one only if it held that.
+    /// It takes no other.
     fn count_needless_revocations(&self, crossed: &FactSet, giver: &Side, taker: &Side) -> usize {
         let catalog = &self.script.catalog;
         let revocations = crossed.iter().filter(|&fact| catalog[fact].is_revocation());
@@ -153,7 +154,11 @@ impl Observation<'_> {
         let knows = self.script.verdicts(&taker.after);
         let is_member =
             !knows.is_revoked(giver.key) && knows.roles(giver.key).any(|(fact, _)| knows.is_live(fact));
-        let may_refuse = !is_member && self.may_admit(giver, taker);
+        // The taker need not hold the chain that the giver shows.
+        let is_fallen_member = givers.roles(giver.key).any(|(fact, role)| {
+            role != Role::Subkey && (knows.is_revoked(giver.key) || !knows.is_live(fact))
+        });
+        let may_refuse = is_fallen_member && !is_member && self.may_admit(giver, taker);
         let is_orphan =
             |&key: &_| is_full_meeting && !givers.roles(key).any(|(fact, _)| givers.is_live(fact));
         let dead_subtree = |key| {

@@ -2,9 +2,9 @@
 //!
 //! Those are sent blindly, so they must be few. After them the two take turns. The carrier ends each of its turns by
 //! naming further revoked keys, or none. The refuser stores all that came before, and asks for those that it trusts.
-//! Last it asks for those that are cut off, such as the carrier's teammates.
+//! Last it asks for those that are cut off, such as the carrier's teammates, as far as they have room.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
 use itertools::Itertools;
 
@@ -13,10 +13,13 @@ use super::limits::{FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAME
 use super::message::{LastWords, Message};
 use super::transfer::prefix;
 use super::{Host, Result, admission, eager};
-use crate::fact::{Fact, file};
+use crate::fact::{Fact, Key, file};
 use crate::store::address::{self, Tier};
 use crate::store::{Position, Subtree, in_fair_order};
 use crate::trust::{Standing, Trust};
+
+/// What may be read for the list of orphans while trusted keys wait.
+const LISTING_READS: u64 = 512;
 
 /// The carrier's part.
 pub struct Handing {
@@ -173,9 +176,16 @@ impl Hearing {
                 Standing::Revoked | Standing::Unknown => {}
             }
         }
-        // A thief's dead keys must not delay trusted ones that are yet to be named. A few keep the turns going.
-        let cut_off =
-            self.cut_off.iter().take(if named.is_empty() { FURTHER_WANTED } else { FURTHER_AT_ONCE });
+        // A thief's dead keys must not delay trusted ones, even if yet to be named. A few keep the turns going.
+        let most = if self.cut_off.is_empty()
+            || !(self.trusted.is_empty() || host.ledger.can_offer_orphans(LISTING_READS)?)
+        {
+            0
+        } else {
+            self.drop_those_without_room(host)?;
+            if named.is_empty() { FURTHER_WANTED } else { FURTHER_AT_ONCE }
+        };
+        let cut_off = self.cut_off.iter().take(most);
         let keys = self.trusted.iter().chain(cut_off).take(FURTHER_WANTED).copied().collect_vec();
         (self.left, self.is_unanswered) = (keys.len(), !keys.is_empty());
         if self.has_declined && keys.is_empty() && named.is_empty() {
@@ -183,6 +193,15 @@ impl Hearing {
             return Ok(Message::Bye);
         }
         Ok(Message::LastWords(LastWords::Want(List(keys))))
+    }
+
+    fn drop_those_without_room(&mut self, host: &Host) -> Result<()> {
+        let view = host.view()?;
+        let keys: Vec<Key> =
+            self.cut_off.iter().map(|short| view.key_with_prefix(short)).flatten_ok().try_collect()?;
+        let fitting = with_room(host, &keys)?;
+        self.cut_off = keys.iter().filter(|key| fitting.contains(key)).map(|key| prefix(&key.0)).collect();
+        Ok(())
     }
 
     fn take(&mut self, host: &Host, bytes: &[u8]) -> Result<Heard> {
@@ -193,6 +212,7 @@ impl Hearing {
         let mut sent: BTreeMap<ShortId, &Fact> =
             facts.iter().filter_map(|fact| Some((prefix(&fact.revoked_key()?.0), fact))).collect();
         sent.retain(|short, _| self.trusted.contains(short) || self.cut_off.contains(short));
+        let were_trusted = sent.keys().copied().filter(|short| self.trusted.contains(short)).collect_vec();
         for wanted in [&mut self.trusted, &mut self.cut_off] {
             wanted.retain(|short| !sent.contains_key(short));
         }
@@ -206,7 +226,9 @@ impl Hearing {
         heard.new += self.take_cut_off(host, passed_over.into_values())?;
         let trust = host.ledger.trust()?;
         for (short, fact) in sent {
-            if standing(&trust, &short)? == Standing::Revoked {
+            let now = standing(&trust, &short)?;
+            // One that its sponsor's revocation has overtaken may have had no room.
+            if now == Standing::Revoked || (now == Standing::CutOff && were_trusted.contains(&short)) {
                 // The size of its name pays for the framing.
                 heard.useful_bytes += file::entry_bytes(fact) + size_of::<ShortId>();
             }
@@ -227,6 +249,9 @@ impl Hearing {
                 needed.push(fact.clone());
             }
         }
+        let fitting = with_room(host, &keys)?;
+        keys.retain(|key| fitting.contains(key));
+        needed.retain(|fact| fact.revoked_key().is_some_and(|key| fitting.contains(&key)));
         let taken = host.ledger.take_revocations_of_cut_off(&needed)?;
         self.has_declined |= taken.is_disk_full;
         for key in keys {
@@ -234,6 +259,15 @@ impl Hearing {
         }
         Ok(taken.new)
     }
+}
+
+/// Those of the cut-off `keys` whose revocations would be taken.
+fn with_room(host: &Host, keys: &[Key]) -> Result<HashSet<Key>> {
+    if keys.is_empty() {
+        return Ok(HashSet::new());
+    }
+    host.list_orphans()?;
+    Ok(host.ledger.with_fallen_room(keys, Ok)?)
 }
 
 /// The standing of the enrolled key that begins so. Unknown if there is none.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use meetsync::{Outcome as Claim, Report};
 
 use super::Judge;
-use crate::catalog::FactSet;
+use crate::catalog::{FactSet, Says};
 use crate::history::MeetingRecord;
 use crate::judge::{CatchUp, Observation, Side};
 use crate::link::{Call, Shape, Traffic};
@@ -168,6 +168,25 @@ fn from_a_refused_peer_it_takes_the_revocation_of_a_cut_off_key_and_none_of_an_u
     assert_eq!(judge.broken([&common, &["d5 revoked"]], &["d5 revoked"]), "");
     let unknown = judge.broken([&common, &["shared revoked"]], &["shared revoked"]);
     assert!(unknown.contains("d0 took 1 revocations"));
+}
+
+#[test]
+fn from_a_stranger_or_a_subkey_it_takes_no_revocation_of_a_cut_off_key() {
+    let judge = Judge::new();
+    for (held, enrollment) in [
+        (&["flooder revoked"][..], "standby admin"),
+        (&["flooder revoked"], "subkey"),
+        (&["flooder revoked", "subkey", "d13 revoked"], "subkey"),
+    ] {
+        let up = Instant::now();
+        let mut giver = judge.side(1, &[enrollment, "d5 revoked"], &[], up);
+        let fact = judge.facts(&[enrollment]).iter().next().unwrap();
+        let Says::Enrollment(grant) = judge.script.catalog[fact].says else { unreachable!() };
+        giver.key = grant.key;
+        let sides = [judge.side(0, held, &["d5 revoked"], up), giver];
+        let broken = Observation::new(&judge.script, sides, call(up, Claim::Cut)).broken_promises();
+        assert!(broken.join("; ").contains("d0 took 1 revocations"), "{enrollment}: {broken:?}");
+    }
 }
 
 #[test]

@@ -151,9 +151,12 @@ impl Ledger {
         self.keep(orphans.iter().filter(|fact| self.is_proved(fact)).filter_map(entry).collect());
     }
 
-    /// Whether any revocation waits whose key is not trusted.
-    pub(super) fn has_passed_over(&self) -> bool {
-        self.spare.has_passed_over.load(Ordering::Relaxed)
+    /// The keys that are not trusted and whose revocations wait. `None` if they take over a quarter of the slots.
+    pub(super) fn passed_over_if_few(&self) -> Option<Vec<Key>> {
+        let entries = self.spare.entries.lock();
+        let passed_over = entries.list.iter().filter(|entry| entry.content.why() == Why::PassedOver);
+        let keys = passed_over.filter_map(|entry| entry.content.key()).collect_vec();
+        (keys.len() <= self.spare.cap / 4).then_some(keys)
     }
 
     /// Keeps revocations that cannot be unpacked, since the store cannot be read.
@@ -464,7 +467,9 @@ impl Ledger {
                 Why::PassedOver => !self.store().is_low_on_space() && !is_revoked(&view, content)?,
                 _ => false,
             };
-            if is_due || subtree.is_some() {
+            // The reserve is not for a key that is cut off. A revoked thief may have sent its revocation.
+            let is_cut_off = *why == Why::PassedOver && is_cut_off(&view, content)?;
+            if is_due || (subtree.is_some() && !is_cut_off) {
                 let source = if *why >= Why::Uncopied { FactSource::Store } else { FactSource::Operator };
                 due.push((Verified::read_back(fact.clone()), source));
             }
@@ -544,6 +549,10 @@ fn subtree_at_stake(view: &View, why: Why, revocation: &Fact) -> Result<Option<S
 
 fn is_revoked(view: &View, content: &Content) -> Result<bool> {
     content.key().map_or(Ok(false), |key| view.is_revoked(&key))
+}
+
+fn is_cut_off(view: &View, content: &Content) -> Result<bool> {
+    content.key().map_or(Ok(false), |key| Ok(!view.roots().contains(&key) && !view.is_enrolled(&key)?))
 }
 
 fn declined(revocation: &Fact, subtree: Subtree) -> Entry {

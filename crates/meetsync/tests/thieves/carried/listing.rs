@@ -124,3 +124,45 @@ fn what_changes_while_they_are_listed_is_not_missed() {
         assert!(lost.iter().all(|key| peer.trust().unwrap().view().is_revoked(&key.key()).unwrap()));
     }
 }
+
+/// Reads stand for time. It is about what all else in such a meeting takes, several times over.
+const READS_OF_A_SHORT_MEETING: u64 = 5 * PUPPETS as u64;
+
+/// A meeting just after the fall, whose link goes after so many reads. It returns whether that was complete, and how
+/// many reads were made after the link had gone.
+fn short_meeting_after_a_flood(is_maintained: bool) -> (bool, u64) {
+    let net = Network::new();
+    let flood = flood(&net);
+    let holder = device(&net, &net.teams[20][4], &flood);
+    let peer = device(&net, &net.teams[22][4], &[&flood[..], &[net.depose(0)]].concat());
+    give(&holder, &[net.revoke(&net.teams[5][0], &net.enroll(&net.teams[5][0], Role::Device))]);
+    holder.add_facts(&[net.depose(0)]).unwrap();
+    maintain(&peer);
+    is_maintained.then(|| maintain(&holder));
+    let (mut sessions, end) = (sessions([&holder, &peer]), work::so_far().reads + READS_OF_A_SHORT_MEETING);
+    for from in [0, 1].into_iter().cycle().take(100).take_while(|_| work::so_far().reads < end) {
+        if let Some(bytes) = sessions[from].transmit().filter(|_| work::so_far().reads < end) {
+            sessions[1 - from].receive(&bytes);
+        }
+    }
+    let late = work::so_far().reads.saturating_sub(end);
+    (sessions.map(Session::finish).iter().all(|report| report.outcome == Outcome::Complete), late)
+}
+
+#[test]
+fn control_a_short_meeting_is_complete_and_on_time_once_maintenance_has_listed_them() {
+    assert_eq!(short_meeting_after_a_flood(true), (true, 0));
+}
+
+#[test]
+#[should_panic(expected = "it was cut")] // Known issue: bug 299.
+fn a_short_meeting_right_after_a_flood_is_complete() {
+    assert!(short_meeting_after_a_flood(false).0, "it was cut");
+}
+
+#[test]
+#[should_panic(expected = "after the link had gone")] // Known issue: bug 299.
+fn a_short_meeting_right_after_a_flood_returns_when_its_link_goes() {
+    let (_, late) = short_meeting_after_a_flood(false);
+    assert!(late < 8192, "{late} reads, more than a piece, after the link had gone");
+}

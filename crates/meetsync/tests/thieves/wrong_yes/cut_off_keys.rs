@@ -11,7 +11,7 @@ use super::support::{Disks, assert_no_yes, complete, device, dock, says_yes};
 use crate::by_hand::{Call, channel_of};
 
 /// The enrollments of so many keys by the admin of team 0, and their revocations.
-fn puppets(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
+pub fn puppets(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
     let thief = &net.teams[0][0];
     let keys = (0..count).map(|_| net.enroll(thief, Role::Device));
     keys.map(|key| (key.enrollment(), net.revoke(thief, &key))).unzip()
@@ -33,7 +33,7 @@ fn sent(revocation: &[u8]) -> Message {
 }
 
 /// A live admin enrolls the key, and the device hears that from a witness that lacks its revocation.
-fn enroll_again(net: &Network, peer: &Device, key: &Member) {
+pub fn enroll_again(net: &Network, peer: &Device, key: &Member) {
     let again = net.enroll_again(&net.teams[9][0], key, Role::Device);
     complete(peer, &device(net, &net.teams[22][4], &[again.enrollment()]));
 }
@@ -56,17 +56,20 @@ fn a_teammates_revocation_crosses_from_behind_the_thiefs_and_outlasts_a_restart(
 }
 
 #[test]
-fn a_revoked_thief_adds_one_revocation_for_each_enrollment_that_was_held_and_no_other() {
+fn a_revoked_thief_adds_up_to_64_revocations_of_keys_whose_enrollments_were_held_and_no_other() {
     let net = Network::new();
     let ((held, paid), (unheld, unpaid)) = (puppets(&net, 600), puppets(&net, 600));
     let history = [&held[..], &[net.depose(0)]].concat();
     let [victim, other] = [21, 22].map(|team| device(&net, &net.teams[team][4], &history));
     let thief = device(&net, &net.teams[0][0], &[&held[..], &unheld, &paid, &unpaid].concat());
     let received = [(); 2].map(|()| dock(&thief, &victim)[1].facts_received);
-    assert_eq!((received, count_held(&victim, &paid)), ([600, 0], 600));
+    // Its honest team keeps its places.
+    let room = 64 - net.teams[0][1..].len();
+    assert_eq!((received, count_held(&victim, &paid)), ([room as u64, 0], room));
+    assert_eq!(count_held(&victim, &unpaid), 0);
     // They cross between two others once, and their meetings are complete.
     complete(&victim, &other);
-    assert_eq!(count_held(&other, &paid), 600);
+    assert_eq!(count_held(&other, &paid), room);
     assert!(dock(&victim, &other).iter().all(|report| report.bytes_sent < 2000));
 }
 

@@ -198,6 +198,16 @@ fn the_first_answer_after_the_enrollment_has_the_roster() {
     }
 }
 
+/// The second roster has removed that member, and was acknowledged before the damage.
+#[test]
+#[should_panic(expected = "allowed by an older roster")] // Known issue: bug 371.
+fn no_older_roster_allows_a_member_while_a_remnant_waits() {
+    let net = Network::new();
+    let (scene, team) = (scene(&net), &net.teams[1]);
+    let answer = scene.tablet.device.is_allowed(&team[3].key(), &team[0].scope);
+    assert!(!matches!(answer, Ok(true)), "allowed by an older roster");
+}
+
 /// Answers wait for each pass. If one were made, it would fail.
 #[test]
 fn a_thiefs_enrollments_ask_for_no_pass() {

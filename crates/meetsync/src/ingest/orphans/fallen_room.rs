@@ -1,0 +1,82 @@
+//! The room for the revocations of cut-off keys that a refused peer hands over. That peer may be the thief.
+//!
+//! Each fallen subtree has its own: that of the highest revoked key above a key's first enrollment, so a thief gets no
+//! new one by revoking its deputies. It follows from the store, so neither a restart nor another call renews it, and
+//! what the thief has left on other devices counts too once it has come.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+
+use crate::fact::Key;
+use crate::ingest::Ledger;
+use crate::store::{Position, Result, View};
+
+/// So many of the keys that the fallen one enrolled first always have a place. No later puppet can take it.
+const OLDEST: usize = 32;
+/// So many others can be revoked after the fall. Together they cross the poorest link in about two meetings.
+const OTHERS: usize = 32;
+
+struct FallenRoom {
+    fell_at: Position,
+    oldest: HashSet<Key>,
+    used: usize,
+}
+
+impl FallenRoom {
+    fn new(view: &View, fallen: &Key) -> Result<Self> {
+        let oldest = view.enrollments_by(fallen)?.take(OLDEST);
+        Ok(Self {
+            fell_at: view.revoking(fallen)?.map_or(0, |record| record.at),
+            oldest: oldest.filter_map_ok(|record| record.fact.subject()).try_collect()?,
+            used: 0,
+        })
+    }
+
+    fn take(&mut self, key: &Key) -> bool {
+        self.oldest.contains(key) || {
+            self.used += 1;
+            self.used <= OTHERS
+        }
+    }
+}
+
+/// The highest revoked key above the first enrollment of `key`.
+pub(in crate::ingest) fn fallen_above(view: &View, key: &Key) -> Result<Option<Key>> {
+    let Some(link) = view.first_enrollment(key)? else { return Ok(None) };
+    Ok(view.first_revoked(&link.chain)?.map(|depth| link.chain[depth]))
+}
+
+impl Ledger {
+    /// Calls `work` with those of the enrolled `keys` that have room. No other meeting counts on it meanwhile.
+    pub(crate) fn with_fallen_room<T>(
+        &self,
+        keys: &[Key],
+        mut work: impl FnMut(HashSet<Key>) -> Result<T>,
+    ) -> Result<T> {
+        self.with_orphans(|view, orphans| {
+            let (mut rooms, mut placed) = (HashMap::new(), Vec::new());
+            for key in keys.iter().unique() {
+                let fallen = fallen_above(view, key)?;
+                if let Some(fallen) = fallen
+                    && let Entry::Vacant(room) = rooms.entry(fallen)
+                {
+                    room.insert(FallenRoom::new(view, &fallen)?);
+                }
+                placed.push((*key, fallen));
+            }
+            for (key, orphan) in orphans.by_key.iter() {
+                for above in orphan.enrolled.iter().flat_map(|enrolled| enrolled.sponsor.iter()) {
+                    if let Some(room) = rooms.get_mut(above).filter(|room| room.fell_at < orphan.revoked_at) {
+                        room.take(key);
+                    }
+                }
+            }
+            placed.retain(|(key, fallen)| {
+                fallen.and_then(|fallen| rooms.get_mut(&fallen)).is_none_or(|room| room.take(key))
+            });
+            work(placed.into_iter().map(|(key, _)| key).collect())
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! A revoked thief hands over the revocations of its puppets. Each fallen subtree has a small room for those.
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
+use meetsync::{Device, Settings};
+use meetsync_testkit::network::{count_held, give, is_revoked, maintain};
+use meetsync_testkit::{Member, Network};
+
+use super::cut_off_keys::{enroll_again, puppets};
+use super::support::{Disks, assert_no_yes, complete, device, dock, tidy};
+
+/// The revoked admin of team 0 calls with these.
+fn plant(net: &Network, victim: &Device, junk: &[Fact]) {
+    dock(&device(net, &net.teams[0][0], junk), victim);
+}
+
+/// A tablet of `team` calls with the revocation of `lost`, which the team's admin had signed.
+fn hand_over(net: &Network, peer: &Device, team: usize, lost: &Member) {
+    dock(&device(net, &net.teams[team][4], &[net.revoke(&net.teams[team][0], lost)]), peer);
+}
+
+#[test]
+fn further_calls_restarts_and_revoked_deputies_gain_a_revoked_thief_nothing() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (thief, depot) = (&net.teams[0][0], &net.teams[21][4]);
+    let deputies = (0..4).map(|_| net.enroll(thief, Role::Admin)).collect_vec();
+    let (mut history, mut lots) = (deputies.iter().map(Member::enrollment).collect_vec(), Vec::new());
+    for deputy in &deputies {
+        let keys = (0..100).map(|_| net.enroll(deputy, Role::Device)).collect_vec();
+        history.extend(keys.iter().map(Member::enrollment));
+        lots.push(keys.iter().map(|key| net.revoke(deputy, key)).collect_vec());
+    }
+    drop(disks.set_up(&net, depot, &[history, vec![net.depose(0)]].concat()));
+    for (deputy, lot) in deputies.iter().zip(&lots) {
+        let victim = disks.start(&net, depot);
+        plant(&net, &victim, &[net.revoke(thief, deputy)]);
+        lot.chunks(50).for_each(|some| plant(&net, &victim, some));
+        assert!(is_revoked(&victim, deputy));
+    }
+    assert_eq!(count_held(&disks.start(&net, depot), &lots.concat()), 32);
+}
+
+#[test]
+fn what_it_has_left_on_another_device_counts_once_it_has_come() {
+    let net = Network::new();
+    let (enrollments, junk) = puppets(&net, 300);
+    let history = [enrollments, vec![net.depose(0)]].concat();
+    let [first, second] = [21, 22].map(|team| device(&net, &net.teams[team][4], &history));
+    plant(&net, &first, &junk[100..200]);
+    complete(&first, &second);
+    plant(&net, &second, &junk[200..]);
+    assert_eq!(count_held(&second, &junk), 32);
+}
+
+#[test]
+fn it_takes_no_place_of_an_earlier_teammate_or_of_another_subtree() {
+    let net = Network::new();
+    let (enrollments, junk) = puppets(&net, 300);
+    let others = (0..60).map(|_| net.enroll(&net.teams[1][0], Role::Device)).collect_vec();
+    let peer = device(&net, &net.teams[21][4], &enrollments);
+    give(&peer, &others.iter().map(Member::enrollment).collect_vec());
+    give(&peer, &[net.depose(0), net.depose(1)]);
+    plant(&net, &peer, &junk);
+    for (team, lost) in [(0, &net.teams[0][5]), (1, &others[59])] {
+        hand_over(&net, &peer, team, lost);
+        assert!(is_revoked(&peer, lost));
+    }
+}
+
+#[test]
+fn it_uses_none_of_the_reserve_and_no_other_subtrees_part_of_the_spare() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let ((enrollments, junk), lost) = (puppets(&net, 300), &net.teams[1][5]);
+    let history = [enrollments, vec![net.depose(0), net.depose(1)]].concat();
+    let peer = disks.set_up(&net, &net.teams[21][4], &history);
+    maintain(&peer);
+    disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
+    tidy(&peer);
+    let free = disks.store.free_bytes().unwrap();
+    junk.chunks(50).for_each(|some| plant(&net, &peer, some));
+    assert_eq!((count_held(&peer, &junk), disks.store.free_bytes().unwrap()), (0, free));
+    hand_over(&net, &peer, 1, lost);
+    disks.store.make_room();
+    enroll_again(&net, &peer, lost);
+    assert_no_yes(&peer, lost);
+}
+
+#[test]
+fn a_puppet_with_many_enrollments_in_the_spare_leaves_the_device_a_witness() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (thief, puppet) = (&net.teams[0][0], net.enroll(&net.teams[0][0], Role::Device));
+    let again = (0..600).map(|_| net.enroll_again(thief, &puppet, Role::Device).enrollment());
+    let history = again.chain([puppet.enrollment(), net.depose(0)]).collect_vec();
+    let peer = disks.set_up(&net, &net.teams[21][4], &history);
+    maintain(&peer);
+    disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
+    plant(&net, &peer, &[net.revoke(thief, &puppet)]);
+    let view = peer.ledger().store().view().unwrap();
+    assert!(peer.ledger().unvouched_subtrees(&view).unwrap().is_empty());
+}
+
+/// The lost tablet was enrolled after the puppets.
+fn lose_a_late_teammate(planted: usize) {
+    let net = Network::new();
+    let ((enrollments, junk), lost) = (puppets(&net, 100), net.enroll(&net.teams[0][0], Role::Device));
+    let peer = device(&net, &net.teams[21][4], &enrollments);
+    give(&peer, &[lost.enrollment()]);
+    give(&peer, &[net.depose(0)]);
+    plant(&net, &peer, &junk[..planted]);
+    hand_over(&net, &peer, 0, &lost);
+    enroll_again(&net, &peer, &lost);
+    assert_no_yes(&peer, &lost);
+}
+
+#[test]
+fn control_a_late_teammates_revocation_crosses_while_there_is_room() {
+    lose_a_late_teammate(30);
+}
+
+/// The peer cannot tell that tablet from one more puppet.
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 481.
+fn a_late_teammates_revocation_crosses_after_its_thief_has_used_the_room() {
+    lose_a_late_teammate(100);
+}

@@ -1,0 +1,43 @@
+# Bug 481: a revoked thief plants thousands of revocations
+
+**Found by:** an independent check of the fix of [bug 314](bug-314-a-cut-off-carriers-teammate.md), which caused it.
+
+**Fixed**, by a bound. A revocation beyond that stays behind.
+
+## How it showed
+
+On real daemons, a thief whom all had revoked handed a device the revocations of 30,000 of its puppets in 20 s. A peer on a poor link then needed about 750 meetings for them, and a new device eight instead of one to catch up.
+On a tight disk they used up the reserve, and 46 of 50 honest revocations were declined.
+
+## Cause
+
+The refuser took one for each cut-off enrollment that it held, and the thief had chosen that number before its fall. They were stored like any other revocation, in the reserve too.
+
+## Fix
+
+Each fallen subtree has a room (`ingest/orphans/fallen_room.rs`). It is that of the highest revoked key above a key's first enrollment, so revoking a deputy opens no other.
+
+- The 32 keys that the fallen one enrolled first always have a place, so later puppets cannot push out its team.
+- Any other is taken while fewer than 32 others there have been revoked since the fall. That is counted from the store, so no call or restart renews it, and what came from other devices counts.
+- What has no room is not asked for, or verified. The commit checks again, under the lock of the list of orphans.
+- None goes into the reserve. One message's worth for each fallen subtree waits in the spare, while those take no more than a quarter of it. The spare stores no revocation that was passed over, and whose key is cut off, until the disk has room.
+
+With that alone, the rerun showed that a waiting puppet with 600 cut-off enrollments made the device no witness for anything. Those of a key with no live one now do not count (`ingest/declined.rs`).
+In the first case the thief planted 64, both peers needed two meetings on the poor link, and the tight disk stored all 50 honest revocations.
+
+## Test
+
+`thieves/wrong_yes/cut_off_room.rs`. `a_revoked_thief_adds_…` in `cut_off_keys.rs` demanded that all 600 be taken, and now demands the bound.
+The lab's judge allowed such a revocation from a stranger or a cut-off subkey too. It now asks for a member that is revoked or cut off (`from_a_stranger_or_a_subkey_…`).
+
+## What it cost
+
+- A refuser needs its list of orphans before it asks for a cut-off key ([bug 299](bug-299-a-meeting-waits-while-orphans-are-listed.md#what-is-left)). It asks first for the trusted keys that have been named, but those that are named later wait for that.
+- On a tight disk a lost teammate's revocation waits in the spare, and is not passed on until there is room.
+
+## What is left
+
+A key beyond the first 32, or further down, stays behind once the room is used: by the thief, or by many honest revocations in a fallen region. The carrier is not told. It ends when the carrier is rescued, or its facts are exported. `…_after_its_thief_has_used_the_room` is expected to fail.
+The refuser cannot tell that key from one more puppet, so some bound is forced.
+
+The room is each device's own. A thief can leave other revocations on each device that has none of them yet, up to 64 on each, and those cross as orphans ([bug 145](bug-145-a-flood-of-names.md)).
