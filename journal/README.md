@@ -424,3 +424,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | **open**: not tried |
 | [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | **open**: not tried |
 | [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: not tried |
+| [580](bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
+| [581](bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
+| [582](bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
+| [583](bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |

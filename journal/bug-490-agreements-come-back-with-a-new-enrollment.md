@@ -9,7 +9,7 @@ A carrier of 13 revocations refused a cut-off tablet, which then said `excluded`
 [Bug 19](bug-19-a-cut-off-device-says-yes.md)'s fix only hid the agreements while the device was shut out.
 
 ## Fix
-A refusal that the facts bear out ends every agreement, as if it had expired (`Device::note_refusal`). They bear it out if the device is shut out, or if a chain has fallen that was live when the peer first asked or spoke about it.
+A refusal that the facts bear out ends every agreement, as if it had expired (`Device::note_refusal`). They bear it out if the device is shut out, or if a chain has fallen that was live when the peer first asked or spoke about it ([bug 583](bug-583-a-refusal-on-a-held-link.md) has narrowed that).
 A refusal alone ends nothing, not even the refuser's own agreement: any thief can refuse, and the other witnesses' agreements would still give the same yes.
 
 ## Test

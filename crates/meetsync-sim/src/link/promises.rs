@@ -179,6 +179,10 @@ impl Link {
                 fact.subject()
             ));
         }
+        let is_in_spare = |fact: &Fact| {
+            fact.as_revocation().is_some_and(|body| node.observer.maybe_declined.contains(&body.key))
+        };
+        let not_from_spare = || facts.iter().filter(|fact| !is_in_spare(fact)).cloned().collect_vec();
         node.blame(match message {
             // It goes to anyone who has the members' secret.
             Message::Announcement(_) => {
@@ -189,18 +193,15 @@ impl Link {
                 );
                 node.observer.check_sent(&facts, &known, &[], |_| false)
             }
-            Message::Refuse { .. } | Message::FurtherReasons(_) => {
-                let is_in_spare = |fact: &Fact| {
-                    fact.revoked_key().is_some_and(|key| node.observer.maybe_declined.contains(&key))
-                };
-                node.observer
-                    .check_shown(&facts.iter().filter(|fact| !is_in_spare(fact)).cloned().collect_vec())
-            }
-            Message::Bye
-            | Message::ShowChain
-            | Message::Chain(_)
+            Message::Refuse { .. }
+            | Message::FurtherReasons(_)
             | Message::LastWords(_)
-            | Message::Revocation(_) => node.observer.check_shown(&facts),
+            | Message::Revocation(_) => node.observer.check_shown(&not_from_spare()),
+            Message::Bye | Message::ShowChain | Message::Chain(_) => node.observer.check_shown(&facts),
+            Message::Latest(_) => self.check_admission(nodes, index, &known).and_then(|()| {
+                let is_asked = |key: &Key| end.traffic.is_asked(key);
+                node.observer.check_sent(&not_from_spare(), &known, &end.traffic.offered, is_asked)
+            }),
             Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_wanted = |key: &Key| is_among(key, &end.traffic.orphans_wanted);
                 node.observer.check_sent(&facts, &known, &end.traffic.offered, is_wanted)

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use zeroize::Zeroizing;
 
 use super::{CallerError, Device, Error, Identity, Settings};
-use crate::fact::{Fact, FormatError, Key, MembersSecret, Signer, file};
+use crate::fact::{Fact, FormatError, Key, MembersSecret, Role, Signer, file};
 use crate::ingest::Intake;
 use crate::platform::{MemoryDisk, Platform};
 use crate::trust::Standing;
@@ -46,6 +46,10 @@ impl Device {
         let is_due = *key == self.key() || self.is_due_secret(key)?;
         let members_secret = self.members_secret().filter(|_| is_due).cloned();
         let (mut chain, given) = (self.chain(key)?, self.given_chain());
+        // A subkey's chain earns it no hearing, so it would hand over no revocation.
+        if *key == self.key() && is_subkeys(&chain) {
+            chain = self.own_chain_as_member()?.unwrap_or(chain);
+        }
         let root = |chain: &[Fact]| chain.first().map(Fact::author);
         // The next start takes these for the device's own, and would then no longer doubt their root.
         let may_be_thiefs = (!self.store().is_confirmed() && !self.store().is_made_with(key))
@@ -60,6 +64,16 @@ impl Device {
             chain = given.to_vec();
         }
         Ok(Credentials { charter: self.charter().clone(), chain, members_secret })
+    }
+
+    /// Its best chain as an admin or a device, even if that is cut off.
+    pub(super) fn own_chain_as_member(&self) -> Result<Option<Vec<Fact>>, Error> {
+        let (trust, key) = (self.trust()?, self.key());
+        let grants = [trust.live_grant(&key)?, trust.all_grants(&key)?.next().transpose()?];
+        Ok(match grants.into_iter().flatten().find(|grant| grant.role != Role::Subkey) {
+            Some(grant) => Some(trust.ancestry(&grant.id)?),
+            None => Some(self.given_chain().to_vec()).filter(|given| !given.is_empty() && !is_subkeys(given)),
+        })
     }
 
     /// The chain that it was opened with, unless that is an earlier key's, as it is after a rescue.
@@ -84,6 +98,10 @@ impl Device {
         let grant = self.trust()?.member_grant(key)?;
         Ok(grant.is_some_and(|grant| !self.0.ledger.declined().bars(&grant.subtree())))
     }
+}
+
+fn is_subkeys(chain: &[Fact]) -> bool {
+    chain.last().and_then(Fact::as_enrollment).is_some_and(|own| own.role == Role::Subkey)
 }
 
 impl Credentials {

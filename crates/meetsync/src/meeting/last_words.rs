@@ -12,7 +12,7 @@ use super::codec::{List, ShortId};
 use super::limits::{FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED};
 use super::message::{LastWords, Message};
 use super::transfer::prefix;
-use super::{Host, Result, admission, eager};
+use super::{Host, Result, admission, eager, unstored};
 use crate::fact::{Fact, Key, file};
 use crate::store::address::{self, Tier};
 use crate::store::{Position, Subtree, in_fair_order};
@@ -35,8 +35,10 @@ impl Handing {
     /// Also returns the message that follows the final revocations. It names those too, since a refuser may skip some.
     pub fn begin(host: &Host, salt: [u8; 32]) -> Result<(Self, Message)> {
         let (view, mut told) = (host.view()?, BTreeSet::new());
-        let latest = view.revoked_keys(0..view.end(), FURTHER_NAMED)?.into_iter();
-        let names = latest.map(|(_, key)| prefix(&key.0)).filter(|key| told.insert(*key)).collect_vec();
+        let latest = view.revoked_keys(0..view.end(), FURTHER_NAMED)?.into_iter().map(|(_, key)| key);
+        let unstored = unstored::in_turns(host, &salt);
+        let keys = latest.interleave(unstored.iter().filter_map(Fact::revoked_key)).take(FURTHER_NAMED);
+        let names = keys.map(|key| prefix(&key.0)).filter(|key| told.insert(*key)).collect_vec();
         let handing = Self { salt, told, unserved: names.iter().copied().collect(), unnamed: None };
         Ok((handing, Message::LastWords(LastWords::Names(List(names)))))
     }
@@ -60,10 +62,14 @@ impl Handing {
     /// Each key that was named is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, wanted: &[ShortId]) -> Result<Vec<Fact>> {
         let (view, mut facts, mut bytes) = (host.view()?, Vec::new(), 0);
+        let unstored = host.ledger.unstored_revocations().into_iter();
+        let mut unstored: BTreeMap<ShortId, Fact> =
+            unstored.filter_map(|(_, fact)| Some((prefix(&fact.revoked_key()?.0), fact))).collect();
         for key in wanted.iter().take(FURTHER_WANTED) {
             if bytes < FURTHER_BYTES && self.unserved.remove(key) {
                 let record = view.revoking_any(key)?.next().transpose()?;
                 let revocation = record.and_then(|record| record.fact.revocation().cloned());
+                let revocation = revocation.or_else(|| unstored.remove(key));
                 bytes += revocation.as_ref().map_or(0, file::entry_bytes);
                 facts.extend(revocation);
             }

@@ -1,13 +1,14 @@
 //! A meeting in which one side cannot read its store, and so can judge nobody and compare nothing.
 //!
-//! That side says so in its offer, and then only listens. The other hands it the revocations that it would hand to
+//! That side says so in its offer, and then only passes on what waits in its spare.
+//! The other hands it the revocations that it would hand to
 //! a peer that refuses it, and its own chain. The spare shares its room by that chain, so that a thief's junk
 //! crowds out only what the thief's own subtree brings.
 
 use super::limits::{ANNOUNCED_REVOCATIONS_BYTES, MAX_FINAL_REVOCATIONS};
 use super::message::Message;
 use super::stages::Stage;
-use super::{Failure, Host, Meeting, Result, admission};
+use super::{Failure, Host, Meeting, Result, admission, unstored};
 use crate::fact::Fact;
 use crate::ingest::Packing;
 use crate::store::Subtree;
@@ -28,9 +29,9 @@ impl Meeting {
         );
         self.has_shown_chain = true;
         self.outgoing.push_back(admission::own_chain(host)?);
-        self.outgoing.extend(admission::final_revocations(host)?);
+        self.outgoing.extend(admission::final_revocations(host, &self.channel.salt())?);
         self.outgoing.push_back(Message::Bye);
-        self.stage = Stage::Refusing(0);
+        self.stage = Stage::Refusing(MAX_FINAL_REVOCATIONS);
         Ok(())
     }
 
@@ -56,11 +57,17 @@ impl Meeting {
                 _ => self.stage = Stage::Over,
             }
         }
-        host.ledger.note_carried(&revocations, listening.carrier.clone().flatten());
-        // Otherwise a peer of an earlier release would wait for its questions.
-        if peer.is_some() && !std::mem::replace(&mut listening.has_said_bye, true) {
-            self.outgoing.push_back(Message::Bye);
+        if peer.is_some() && !listening.has_said_bye {
+            let unstored = admission::that_fit(unstored::in_turns(host, &self.channel.salt()).iter());
+            // They do not fit a listener's first flight, and the meeting could be over before its next.
+            if unstored.is_empty() || self.channel.is_live() {
+                listening.has_said_bye = true;
+                self.outgoing.extend(unstored);
+                // Otherwise a peer of an earlier release would wait for its questions.
+                self.outgoing.push_back(Message::Bye);
+            }
         }
+        host.ledger.note_carried(&revocations, listening.carrier.clone().flatten());
         Ok(())
     }
 }

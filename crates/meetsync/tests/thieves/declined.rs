@@ -7,7 +7,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
 use meetsync::{CallerError, Device, Error, Outcome, Provenance, Side, Staleness, Standing};
 use meetsync_admin::DeviceExt;
-use meetsync_testkit::link::{both_ways, meet};
+use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked, maintain};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
@@ -298,10 +298,10 @@ fn the_operators_declined_revocation_is_remembered_although_its_key_is_enrolled_
     let net = Network::new();
     let admin = &net.teams[1][0];
     let stolen = net.enroll(admin, Role::Device);
-    let (victim, disk, bystander) = up_to_date(&net, &[]);
+    let (victim, disk, _) = up_to_date(&net, &[]);
     decline_and_make_room(&victim, &disk, &[net.revoke(admin, &stolen)]);
-    give(&bystander, &[stolen.enrollment()]);
-    meet(&bystander, &victim);
+    // An honest peer would take the revocation from the spare, and hand it back.
+    tell(&net.teams[22][4], &victim, vec![vec![raw(&[stolen.enrollment()])]]);
     assert_refuses(&victim, &stolen);
     assert!(says_yes(&victim, admin));
     maintain(&victim);

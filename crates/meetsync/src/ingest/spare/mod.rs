@@ -205,7 +205,27 @@ impl Ledger {
         })
     }
 
-    fn is_proved(&self, fact: &Fact) -> bool {
+    /// The revocations that wait here whole and that the store is not known to have, each with the subtree that pays for it.
+    pub(crate) fn unstored_revocations(&self) -> Vec<(Subtree, Fact)> {
+        // This reads the file, if that is still to do. What is in memory goes in any case.
+        _ = self.spare_contents();
+        let whole = |entry: &Entry| match &entry.content {
+            Content::Revocation(_, fact) => Some((
+                entry.subtree.clone().or_else(|| entry.carrier.clone()).unwrap_or_default(),
+                fact.clone(),
+            )),
+            Content::Packed(..) => None,
+        };
+        let mut waiting = self.spare.entries.lock().list.iter().filter_map(whole).collect_vec();
+        if let Ok(view) = self.store().view() {
+            waiting.retain(|(_, fact)| {
+                !fact.revoked_key().is_some_and(|key| view.is_revoked(&key).unwrap_or(false))
+            });
+        }
+        waiting
+    }
+
+    pub(crate) fn is_proved(&self, fact: &Fact) -> bool {
         self.charter.as_charter().is_some_and(|charter| validity::is_proved(charter, fact))
     }
 

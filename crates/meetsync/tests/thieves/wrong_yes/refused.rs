@@ -200,3 +200,85 @@ fn a_declined_revocation_ends_a_meeting_that_is_under_way() {
         assert_eq!((called.finish().outcome, count_held(&thief, &secrets)), (Outcome::Refused, 0));
     }
 }
+
+#[test]
+fn a_carrier_hands_over_its_revocations_although_the_refusal_fells_the_refusers_known_chain() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (stolen, revocations) = thefts(&net);
+        let carrier = device(&net, &net.teams[0][5], &revocations);
+        let tablet = device(&net, &net.teams[0][4], &[sponsored_by(&net, 1, Role::Device), net.depose(0)]);
+        // So that it does not announce the admin's.
+        for team in &net.teams[2..10] {
+            give(&tablet, &[net.revoke(&team[0], &team[5]), net.revoke(&team[0], &team[4])]);
+        }
+        refuse(order([&tablet, &carrier]));
+        assert!(stolen.iter().all(|key| is_revoked(&tablet, key)));
+    });
+}
+
+#[test]
+fn a_peer_that_has_shown_two_chains_outlasts_the_fall_of_either() {
+    for team in [0, 1] {
+        let net = Network::new();
+        let first = net.enroll(&net.teams[0][0], Role::Device);
+        let second = net.enroll_again(&net.teams[1][0], &first, Role::Device);
+        let depot = device(&net, &net.teams[23][4], &[]);
+        let mut call = Call::new(&first, Side::Listener, &depot);
+        let ancestry = [0, 1].map(|team| depot.chain(&net.teams[team][0].key()).unwrap()).concat();
+        let shown = [ancestry, vec![first.enrollment(), second.enrollment()]].concat();
+        call.say([Message::Chain(file::encode(&shown).into())]).listen();
+        give(&depot, &[net.depose(team)]);
+        assert!(call.listen().session.is_admitted());
+    }
+}
+
+#[test]
+fn a_cut_off_carrier_that_is_a_subkey_keeps_its_chain_as_a_member() {
+    let net = Network::new();
+    let member = &net.teams[0][4];
+    let subkey = net.enroll_again(&net.teams[1][0], member, Role::Subkey);
+    for opened_as in [member, &subkey] {
+        let history = [subkey.enrollment(), net.depose(0)];
+        let (stolen, revocations) = thefts(&net);
+        let carrier = device(&net, opened_as, &[&history[..], &revocations].concat());
+        carrier.compact(&mut |_, _| {}).unwrap();
+        assert_eq!(carrier.credentials(&member.key()).unwrap().chain.last(), Some(&member.enrollment()));
+        let depot = device(&net, &net.teams[23][4], &history);
+        refuse([&carrier, &depot]);
+        assert!(stolen.iter().all(|tablet| is_revoked(&depot, tablet)));
+    }
+}
+
+/// A stranger's link on which `tablet` has shown its chains.
+fn held_link(net: &Network, tablet: &Device) -> Call {
+    let mut call = Call::new(&net.enroll(&net.teams[3][0], Role::Device), Side::Listener, tablet);
+    call.say([Message::ShowChain]).listen();
+    call
+}
+
+#[test]
+fn a_refusal_without_a_valid_revocation_ends_nothing_although_a_chain_has_fallen_meanwhile() {
+    let net = Network::new();
+    let mut forged = net.depose(1).bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    for revocation in [Vec::new(), forged, net.revoke(&net.teams[3][0], &net.teams[1][0]).bytes().to_vec()] {
+        let tablet = fresh_tablet(&net, &[sponsored_by(&net, 1, Role::Device)]);
+        let mut call = held_link(&net, &tablet);
+        give(&tablet, &[net.depose(1)]);
+        call.say([Message::Refuse { revocation: revocation.into(), listening: false }]).listen();
+        assert!(says_yes(&tablet, &net.teams[5][4]));
+    }
+}
+
+#[test]
+fn a_link_that_was_held_open_ends_no_later_agreement() {
+    let net = Network::new();
+    let tablet = fresh_tablet(&net, &[sponsored_by(&net, 1, Role::Device)]);
+    let mut call = held_link(&net, &tablet);
+    net.clock.advance(std::time::Duration::from_secs(1));
+    complete(&tablet, &device(&net, &net.teams[22][4], &[net.depose(1)]));
+    call.say([Message::Refuse { revocation: net.depose(1).bytes().to_vec().into(), listening: false }])
+        .listen();
+    assert!(says_yes(&tablet, &net.teams[5][4]));
+}

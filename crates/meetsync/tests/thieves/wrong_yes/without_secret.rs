@@ -85,3 +85,12 @@ fn a_recording_of_that_call_does_not_tell_the_carrier_from_another_device() {
     };
     assert_eq!(replay(&carrier), replay(&device(&net, &net.teams[22][4], &[])));
 }
+
+#[test]
+#[should_panic(expected = "it was not told")] // Known issue: bug 497.
+fn a_trusted_one_gets_the_revocations_of_a_carrier_that_has_never_heard_of_it() {
+    let net = Network::new();
+    let tablet = without_secret(&net, &net.enroll(&net.teams[0][0], Role::Device), &[]);
+    dock(&tablet, &device(&net, &net.teams[23][4], &[net.depose(1)]));
+    assert!(is_revoked(&tablet, &net.teams[1][0]), "it was not told");
+}

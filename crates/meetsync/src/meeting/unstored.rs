@@ -1,0 +1,39 @@
+//! Passes on the revocations that wait in the spare. They are in no sum, so reconciling would never find them.
+
+use itertools::Itertools;
+
+use super::limits::{EAGER_BYTES_EACH, MAX_EAGER_REVOCATIONS, UNSTORED_MESSAGES};
+use super::message::Message;
+use super::transfer::Packer;
+use super::{Host, Result};
+use crate::fact::Fact;
+use crate::store::{View, in_fair_order};
+
+/// Those that wait whole, shared down the tree so that a thief's cannot push out the others, and drawn anew by `salt`.
+pub fn in_turns(host: &Host, salt: &[u8; 32]) -> Vec<Fact> {
+    let mut waiting = host.ledger.unstored_revocations();
+    waiting.sort_by_cached_key(|(_, fact)| *blake3::keyed_hash(salt, &fact.id().0).as_bytes());
+    in_fair_order(waiting, 1, |(subtree, _)| (subtree, 1)).into_iter().map(|(_, fact)| fact).collect()
+}
+
+/// The same for an admitted peer. The first message has them whole, since that peer may know a key by another sponsor.
+pub fn pushed(host: &Host, view: &View, salt: &[u8; 32]) -> Result<Vec<Message>> {
+    const ROOM: usize = MAX_EAGER_REVOCATIONS * EAGER_BYTES_EACH;
+    let (mut waiting, mut messages) = (in_turns(host, salt).into_iter().peekable(), Vec::new());
+    while waiting.peek().is_some() && messages.len() < UNSTORED_MESSAGES {
+        let mut packer = Packer::new(view);
+        while let Some(revocation) = waiting.peek() {
+            let before = packer.bytes.len();
+            match messages.is_empty() {
+                true => packer.whole_within(revocation, ROOM)?,
+                false => packer.revocation_within(revocation, ROOM)?,
+            }
+            if packer.bytes.len() == before {
+                break;
+            }
+            waiting.next();
+        }
+        messages.push(packer.bytes);
+    }
+    Ok(messages.into_iter().map(|packed| Message::Latest(packed.into())).collect_vec())
+}

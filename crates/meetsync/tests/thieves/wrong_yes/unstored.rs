@@ -1,0 +1,87 @@
+//! A revocation that waits in a carrier's spare is passed on like a stored one.
+
+use meetsync::fact::{Fact, Role};
+use meetsync::{Device, Outcome};
+use meetsync_testkit::link::{both_ways, meet};
+use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{Member, Network};
+
+use super::support::{Disks, device, dock};
+use crate::spare::Tablet;
+
+/// A carrier that holds `history`, and whose full disk has then declined `revocations`.
+fn full_carrier(net: &Network, history: &[Fact], revocations: &[Fact]) -> Device {
+    let disks = Disks::default();
+    let carrier = disks.set_up(net, &net.teams[23][4], history);
+    disks.store.fill_up();
+    _ = carrier.add_facts(revocations);
+    assert_eq!(count_held(&carrier, revocations), 0);
+    carrier
+}
+
+/// The enrollments and the revocations of as many tablets as a spare holds.
+fn crowd(net: &Network) -> (Vec<Fact>, Vec<Fact>) {
+    let admin = &net.teams[1][0];
+    let stolen = Vec::from_iter((0..256).map(|_| net.enroll(admin, Role::Device)));
+    (
+        stolen.iter().map(Member::enrollment).collect(),
+        stolen.iter().map(|key| net.revoke(admin, key)).collect(),
+    )
+}
+
+#[test]
+fn a_full_carrier_passes_them_to_a_peer_that_has_the_same_store() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (enrollments, revocations) = crowd(&net);
+        for revocations in [&revocations[..1], &revocations] {
+            let tablet = device(&net, &net.teams[0][4], &enrollments);
+            let carrier = full_carrier(&net, &enrollments, revocations);
+            let [dialer, listener] = order([&tablet, &carrier]);
+            dock(dialer, listener);
+            assert_eq!(count_held(&tablet, revocations), revocations.len());
+        }
+    });
+}
+
+#[test]
+fn also_to_one_that_knows_the_key_only_by_another_sponsor() {
+    both_ways(|order| {
+        let net = Network::new();
+        let stolen = net.enroll(&net.teams[1][0], Role::Device);
+        let again = net.enroll_again(&net.teams[2][0], &stolen, Role::Device);
+        let tablet = device(&net, &net.teams[0][4], &[again.enrollment()]);
+        let carrier = full_carrier(&net, &[stolen.enrollment()], &[net.revoke(&net.teams[1][0], &stolen)]);
+        let [dialer, listener] = order([&tablet, &carrier]);
+        dock(dialer, listener);
+        assert!(is_revoked(&tablet, &stolen));
+    });
+}
+
+#[test]
+fn also_to_one_that_refuses_it() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (mut history, revocations) = crowd(&net);
+        history.push(net.depose(23));
+        let tablet = device(&net, &net.teams[0][4], &history);
+        let carrier = full_carrier(&net, &history, &revocations);
+        let [dialer, listener] = order([&tablet, &carrier]);
+        assert_eq!(dock(dialer, listener)[0].outcome, Outcome::Refused);
+        assert_eq!(count_held(&tablet, &revocations), revocations.len());
+    });
+}
+
+#[test]
+fn so_does_a_carrier_that_cannot_read_its_store() {
+    both_ways(|order| {
+        let scene = Tablet::new();
+        let (net, carrier) = (&scene.net, scene.damaged("index-"));
+        let revocations = Vec::from_iter(net.teams[10..22].iter().map(|team| net.revoke(&team[0], &team[5])));
+        give(&carrier, &revocations);
+        let tablet = device(net, &net.teams[22][4], &[]);
+        let [dialer, listener] = order([&tablet, &carrier]);
+        meet(dialer, listener);
+        assert_eq!(count_held(&tablet, &revocations), revocations.len());
+    });
+}
