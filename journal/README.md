@@ -397,7 +397,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [515](bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
 | [520](bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
 | [521](bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
-| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | fixed |
+| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | partly fixed |
 | [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
 | [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
 | [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |

@@ -14,10 +14,12 @@ An app was promoted by a root, and enrolled someone. It asked its first sponsor,
 
 It takes the open `device`, and asks the library's `may_have_been_admin`, which is the rule by which an old key does not revoke itself. Without a device, or if that cannot tell, the key is marked, so leaving it out ends no team. The program still goes by its own note of the keys that were an admin's.
 
+An independent check found that a wiped app, which had caught up from that same sponsor alone, still left the mark off. So a store that was not made with the key must also have heard two peers or a root since its start, as in [bug 28](bug-28-a-revoked-tablet-holds-a-trusted-key.md).
+
 ## Test
 
-`test_a_promotion_that_the_sponsor_has_not_heard_of_…` in the bindings' `test_guards.py`.
+`test_a_promotion_that_the_sponsor_has_not_heard_of_…` in the bindings' `test_guards.py`, and the test after it. That check also found that a changed test in `test_with_the_program.py` had become weaker, and it is as strict as before again.
 
 ## What it cost
 
-If an app gives no device, or one that has not caught up after a wipe, its earlier key is only named, and a person must revoke it.
+If an app gives no device, or one that has not heard enough after a wipe, its earlier key is only named, and a person must revoke it.

@@ -17,10 +17,14 @@ A member with no live enrollment is spelt out. Within one key's tier, short retr
 
 An independent check found two new stalls in the first fix, and both are mended. It looked only at a member's first enrollment, so a team that had been handed over was spelt out, and a roster of 800 never crossed. And it put long retries first too, so three huge rosters kept all their signer's others back.
 
+## What is left
+
+A second check found that three rosters of 780 members, whose first attempts fail, still keep some of their signer's short ones back on the poor link, as they did before the fix. By reading, each meeting repeats their first attempts and begins their retries of 25 KB, which never fit. One longer meeting ends it. No fix was tried: a retry could spell only the members that the receiver lacks, which changes the wire.
+
 ## Cost
 
 28 more bytes for each such member, and a look at the chain of each member that is added. Neither the wire's format nor the turns between keys have changed.
 
 ## Test
 
-Each of the four tests in `meetings/stalls/failed_guesses.rs` fails without its part of the fix.
+Four tests in `meetings/stalls/failed_guesses.rs` each fail without their part of the fix. `nor_does_it_keep_the_last_of_them_back_…` is expected to fail.

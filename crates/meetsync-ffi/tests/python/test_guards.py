@@ -43,6 +43,19 @@ class OtherKeys(Guards):
             earlier = alma.earlier_keys(self.move(alma, old, device).key())
             self.assertEqual(earlier, [EarlierKey(key=old.key(), was_admin=True)])
 
+    def test_also_by_a_wiped_device_that_has_heard_only_that_sponsor(self):
+        alma, _ = self.member(self.root, Role.ADMIN)
+        (promoted, old), (_, other) = self.member(alma), self.member(alma)
+        consent = promoted.consent(Invitation.read(self.root.invite()), Person(lambda: True), even_if_stale=True)
+        self.root.enroll(consent, Role.ADMIN, even_if_stale=True, even_if_known=True)
+        for signer, peers, was_admin in (old, [alma], True), (other, [alma, self.root], False):
+            wiped = self.keep(Device.open(self.folder(f"wiped-{signer.key()}"), signer, alma.credentials(signer.key())))
+            for peer in peers:
+                self.meet(wiped, peer)
+            self.assertTrue(wiped.status().caught_up)
+            earlier = alma.earlier_keys(self.move(alma, signer, wiped).key())
+            self.assertEqual(earlier, [EarlierKey(key=signer.key(), was_admin=was_admin)])
+
     def test_the_later_keys_of_a_tablet_that_has_moved_twice_are_named(self):
         (alma, _), (bea, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
         tablet, old = self.member(alma)

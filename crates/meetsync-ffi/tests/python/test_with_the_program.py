@@ -7,7 +7,7 @@ from pathlib import Path
 
 from example import join_by_invitation, meet_over_tcp
 from meetsync import (
-    Denial, Device, Guardians, Invitation, MeetsyncError, Need, Outcome, Role, Standing,
+    Denial, Device, EarlierKey, Guardians, Invitation, MeetsyncError, Need, Outcome, Role, Standing,
     read_bundle, read_cosignature, read_paper,
 )
 from support import GIVE_UP_SECONDS, NetworkTest, new_signer
@@ -121,14 +121,15 @@ class FoundedByTheProgram(NetworkTest):
     def test_an_app_and_the_program_tell_each_other_of_earlier_keys(self):
         admin, _, _ = self.app("admin", "--role", "admin")
         for is_by_app in False, True:
-            old, new = self.app(f"phone-{is_by_app:d}")[1], new_signer()
+            (phone, old, _), new = self.app(f"phone-{is_by_app:d}"), new_signer()
             if is_by_app:
-                admin.enroll_request(new.request(Invitation.read(admin.invite()), old=old), Role.DEVICE, even_if_stale=True)
+                admin.enroll_request(new.request(Invitation.read(admin.invite()), old=old, device=phone), Role.DEVICE, even_if_stale=True)
             else:
-                self.hq("enroll", new.request(Invitation.read(self.invitation), old=old), "--even-if-stale", "--yes")
+                self.hq("enroll", new.request(Invitation.read(self.invitation), old=old, device=phone), "--even-if-stale", "--yes")
             self.hq.meet(admin)
-            self.assertEqual([earlier.key for earlier in admin.earlier_keys(new.key())], [old.key()])
-            self.assertEqual(self.hq("revoke", new.key(), "--yes")["earlier_keys"], [old.key()])
+            self.assertEqual(admin.earlier_keys(new.key()), [EarlierKey(key=old.key(), was_admin=False)])
+            revoked = self.hq("revoke", new.key(), "--yes")
+            self.assertEqual((revoked["earlier_keys"], revoked["not_revoked"]), ([old.key()], []))
 
     def test_an_app_gives_a_rescued_admin_no_scope_unasked(self):
         admin, _, _ = self.app("admin", "--role", "admin")

@@ -183,7 +183,16 @@ impl Device {
     /// all about it. A request to replace such a key must [say so](crate::ticket::WholeRequest::mark_as_admins).
     pub fn may_have_been_admin(&self, key: &Key) -> Result<bool, Error> {
         let trust = self.trust()?;
-        Ok(trust.view().roots().contains(key) || !self.was_no_admin(&trust, key)?)
+        let may_have_forgotten = !self.store().is_made_with(key) && !self.has_heard_two_or_a_root(&trust);
+        Ok(may_have_forgotten || trust.view().roots().contains(key) || !self.was_no_admin(&trust, key)?)
+    }
+
+    /// As [`Self::release_held_back`] wants, but since the start.
+    fn has_heard_two_or_a_root(&self, trust: &Trust) -> bool {
+        let (view, kept) = (trust.view(), self.0.agreements.lock().kept.clone());
+        let whole = kept.iter().filter(|one| one.is_exhaustive && one.generation == view.generation());
+        let witnesses: Vec<_> = whole.filter_map(|one| one.witness.last()).collect();
+        witnesses.iter().any(|witness| view.roots().contains(witness) || *witness != witnesses[0])
     }
 
     /// Enrollments that are cut off count too, since a handover's copies may be on their way.

@@ -3,6 +3,7 @@
 use meetsync::fact::{Fact, Role};
 use meetsync::{Allowances, Device, Settings};
 use meetsync_testkit::network::{count_held, give, settings};
+use meetsync_testkit::radio::Speed;
 use meetsync_testkit::{Member, Network};
 
 use super::links::{POOR, WEAK, progress};
@@ -50,8 +51,8 @@ fn a_second_attempt_does_not_wait_for_all_first_ones() {
     assert!(held[0] > 0 && held.is_sorted_by(|before, after| before < after), "{held:?}");
 }
 
-#[test]
-fn but_a_huge_one_does_not_keep_its_signers_short_facts_back() {
+/// How many of 300 short rosters have crossed after each meeting, beside three of their signer's that never do.
+fn beside_huge_retries(link: (Speed, f64), meetings: usize) -> Vec<usize> {
     let net = Network::new();
     let ([carrier, taker], declined) = with_a_declined_key(&net);
     let signer = &net.coordinators[0];
@@ -62,8 +63,20 @@ fn but_a_huge_one_does_not_keep_its_signers_short_facts_back() {
     let huge = ["a", "b", "c"].map(|team| signer.roster(&format!("{}/{team}", signer.scope), 1, &members));
     let news = rosters_with(&net, &crowd[0]);
     give(&carrier, &[&huge[..], &news].concat());
-    let held = progress(&net, [&carrier, &taker], &news, (WEAK, 1.5), 25);
-    assert!(held.last() > Some(&150), "{held:?}");
+    progress(&net, [&carrier, &taker], &news, link, meetings)
+}
+
+#[test]
+fn but_a_huge_one_does_not_go_ahead_of_its_signers_short_facts() {
+    let held = beside_huge_retries((WEAK, 1.5), 130);
+    assert!(held[held.len().min(25) - 1] > 150 && held.last() == Some(&300), "{held:?}");
+}
+
+#[test]
+#[should_panic(expected = "some short rosters never cross")] // Known issue: bug 522.
+fn nor_does_it_keep_the_last_of_them_back_on_the_poor_link() {
+    let held = beside_huge_retries((POOR, 3.0), 130);
+    assert!(held.last() == Some(&300), "some short rosters never cross: {held:?}");
 }
 
 #[test]
