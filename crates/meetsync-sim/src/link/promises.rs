@@ -10,7 +10,7 @@ use meetsync_testkit::Model;
 
 use super::{Link, wire};
 use crate::checks::Items;
-use crate::checks::{Checked, Item, Question, Says, ensure};
+use crate::checks::{Checked, Item, Question, Says, ensure, with_crowds};
 use crate::node::Node;
 use crate::world::genesis::GENESIS;
 
@@ -85,6 +85,10 @@ impl Link {
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
         let full = node.observer.full_since(end.at_start.calls);
+        if end.traffic.is_unaccounted {
+            let full = with_crowds(full.clone(), node.observer.caps.left_out);
+            node.observer.told_revoked.extend(full.into_iter().map(|subtree| (subtree, None)));
+        }
         self.contact(1 - index).full_at_peer.replace(full);
         self.contact(1 - index).peer_holds.replace(node.observer.model.clone());
         if was_unreadable || node.observer.is_unreadable {

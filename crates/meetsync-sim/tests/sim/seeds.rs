@@ -97,6 +97,14 @@ fn meeting_a_teams_admin_does_not_end_the_answers_about_that_team() {
     assert_eq!(run(112_000_602, false).verdict, Ok(()));
 }
 
+/// A liar sends facts that fill a subtree, before it has said that it accounts for revoked keys.
+#[test]
+fn later_keys_may_wait_after_a_peer_that_gave_no_account() {
+    for seed in [49_101_309, 57_000_672, 57_001_971] {
+        assert_eq!(run(seed, false).verdict, Ok(()), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     (100..130).into_par_iter().for_each(|seed| assert_eq!(run(seed, false), run(seed, false), "seed {seed}"));
