@@ -382,8 +382,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [493](bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: no proof is left to send |
-| [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | **open**: not tried |
+| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: no proof is left to send, and a thief can say the same |
+| [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | fixed if the carrier has the secret and knows the device; otherwise **open** |
 | [500](bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
 | [502](bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
@@ -424,6 +424,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | **open**: not tried |
 | [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | **open**: not tried |
 | [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: not tried |
+| [570](bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
 | [580](bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
 | [581](bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
 | [582](bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |

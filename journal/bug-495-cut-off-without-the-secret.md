@@ -19,4 +19,4 @@ The revocation itself would not do as the answer: one with a cosigner does not f
 
 ## What it cost
 One more signature at each start, and a round trip in such a call. A revoked key that never had the secret can now hear an announcement and ask for a chain, like one that has it.
-Each side must hold an enrollment of the other: [bug 497](bug-497-strangers-without-the-secret.md). With an earlier release on either side, nothing changes.
+The carrier must hold an enrollment of the device: [bug 497](bug-497-strangers-without-the-secret.md). With an earlier release on either side, nothing changes.

@@ -6,9 +6,18 @@
 A full disk has declined more than 256 revocations, and keeps only the key of the one that shuts a peer out. It refuses that peer, which goes on answering on its earlier agreements.
 
 ## Why it stays open
-The refuser has nothing but its word, so the peer cannot tell it from a thief. To believe it would let any thief stop all answers, as in [bug 78](bug-78-a-cut-meeting.md). To meet the peer would be to meet a revoked key.
-Ending only the refuser's own agreement leaves the yes on any other witness's. Sending it the stored revocations was not tried: that would help with other keys, but not with the dropped one.
+The refuser cannot keep every proof. A signature cannot be made again or made shorter, its room is fixed, and revocations keep coming. A larger spare only moves the bound.
+Without the proof, it sends nothing that a stolen tablet which is not yet revoked could not send as well, signed or not. So the peer must treat the two alike, as in [bug 78](bug-78-a-cut-meeting.md).
+
+**Tried:** every refusal ends the peer's agreements. The marked test then gets no yes, but one message from a stolen tablet of another team stops the peer's answers about everyone, as often as the thief likes. It was undone.
+
+By argument, the other ways fail too:
+- Refusing only about its own chain, or only if the refuser has a live chain, still lets any thief stop answers outside its subtree.
+- Believing only a refuser that could revoke the peer anyway gives a thief nothing new, but does not cover a depot, or any other carrier.
+- Ending only the refuser's own agreement leaves the yes on any other witness's.
+- A meeting, or the stored revocations, would give facts to a revoked key, and still not the dropped one.
+
 The spare drops the deepest keys of the busiest subtree first, so an admin's revocation is among the last to go.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_peer_whose_revocation_the_spare_has_dropped_…`, expected to fail.
+`thieves/wrong_yes/refused.rs`: `a_peer_whose_revocation_the_spare_has_dropped_…`, expected to fail. `a_thiefs_refusal_without_proof_…` shows the answers that believing would cost.

@@ -2,12 +2,30 @@
 
 **Found by:** reading the code, during the fix of bug 495.
 
-## How it shows
+**Fixed if the carrier has the secret and knows the device. Otherwise open.**
+
+## How it showed
 As [bug 495](bug-495-cut-off-without-the-secret.md), if either side holds no enrollment of the other: the carrier joined after the tablet's snapshot, or has never had the tablet's, or has compacted it away.
 
 ## Cause
-Before a handshake, a key alone must show that its holder is a member. Otherwise whoever has an invitation could learn a device's team. The request and its answer have a fixed size, and no room for a chain.
-A cure needs a further step in which chains are shown, and which an outsider cannot use to tell devices apart.
+Whoever has an invitation can answer a knock with a secret of its own making. A meeting begins with an announcement, and shows a chain to whoever asks. So the tablet took such a secret only from a key that it knew.
+
+## Fix
+It takes a parting secret from any key, and is then **wary** (`Meeting::be_wary`): it announces nothing, and sends no chain and no revocation until the peer has shown a member's chain. An outsider gets a handshake, which names the key that it has read in the knock already, a request for its chain, and a refusal.
+
+## What it cost
+No new message. Such a meeting takes a round trip more, and the tablet's latest revocations do not cross in its first flight. An outsider with an invitation can read the tablet's offer of versions, and have a chain checked, within the limits for any stranger.
+
+## What stays open
+A carrier that holds no enrollment of the knocker sees the same as in a knock by an outsider with an invitation: a key, signed by itself. The knocker has seen nothing of the carrier. They share no secret that the outsider lacks, so one must go first.
+- If the carrier does, it gives any such outsider a revocation, or a signature by which to follow it about.
+- If the knocker does, it gives any such outsider its chain, and so its team. It cannot seal that to a peer that it does not know.
+
+A proof of membership that names nobody would do, but the signatures of today's enrollments would have to be proved in zero knowledge, which was not tried. Any simpler credential must be handed out beforehand, and the welcome is that.
+
+**A carrier that lacks the secret too** must still be known to the tablet. The same wariness for a stand-in was tried, and told a tablet that dialed. But it also lets a new device meet a sponsor that has no secret, against the program's advice and two tests (`two_devices_without_the_secret_meet_only_if_…`, `an_admin_that_its_new_devices_cannot_meet_…`).
+It was undone, since there was no time to check that way of enrolling. No flaw in it is known, so it is left to try.
 
 ## Test
-`thieves/wrong_yes/without_secret.rs`: `also_by_a_carrier_that_joined_later`, expected to fail.
+`thieves/wrong_yes/without_secret.rs`: `also_by_a_carrier_that_joined_later`, which was an expected failure and now demands more, and `one_with_a_second_sponsor_…`. `a_stranger_that_answers_so_…` fails if the tablet is not wary.
+`also_by_a_carrier_that_has_never_heard_of_it` and `and_by_one_that_lacks_the_secret_too` are expected to fail.

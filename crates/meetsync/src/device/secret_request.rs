@@ -13,6 +13,8 @@
 //! secret answers it with a **parting** secret, which is a stand-in too. The holder has begun its meeting under the real
 //! one, so the two begin again, once the asker has sent a token that shows that it could open the answer.
 //!
+//! Whoever has an invitation can make up a parting secret. So an asker that does not know the giver lets it show its chain first.
+//!
 //! Any other request gets an answer of the same size that nobody can open, and no answer names its sender. So
 //! an outsider learns nothing by making or replaying a request.
 
@@ -99,6 +101,8 @@ pub(super) struct Prelude {
     pub bytes_sent: u64,
     /// The secret that either side gave in answer to the request. The meeting is keyed with it.
     pub secret: Option<MembersSecret>,
+    /// That secret is a parting one by a key that this device does not know as a member's.
+    pub is_giver_unknown: bool,
     /// After an answer: the bytes that would begin the meeting again.
     awaited_token: Option<blake3::Hash>,
     /// Why a request failed.
@@ -128,6 +132,7 @@ impl Prelude {
             unsent: None,
             bytes_sent: 0,
             secret: None,
+            is_giver_unknown: false,
             awaited_token: None,
             refusal: None,
         };
@@ -229,7 +234,8 @@ impl Prelude {
         self.awaited_token = Some(blake3::derive_key("meetsync 3 no token", &seed).into());
         let asker = network_key(device)
             .open(request)
-            .and_then(|request| by_member(device, Purpose::SecretRequest, &request));
+            .and_then(|request| signer_of(device, Purpose::SecretRequest, &request))
+            .filter(|(key, _)| is_known_member(device, key) == Some(true));
         let given = asker.and_then(|(key, reply_to)| {
             let (gift, secret, plaintext) = secret_to_give(device, &key)?;
             Some((gift, secret, Recipient(reply_to).seal(&plaintext, seed)?))
@@ -251,7 +257,10 @@ impl Prelude {
     fn read_answer(&mut self, device: &Device) -> Option<PreludeStage> {
         let Some(start) = self.find_marker()? else { return Some(self.turned_away()) };
         let answer = self.take_after_marker(start, ANSWER_BYTES)?;
-        let Some((gift, secret)) = take_answer(device, &answer) else { return Some(self.turned_away()) };
+        let Some((gift, secret, is_known)) = take_answer(device, &answer) else {
+            return Some(self.turned_away());
+        };
+        self.is_giver_unknown = !is_known;
         let is_parting = gift == Gift::ToBeginAgain;
         if is_parting {
             self.unsent = Some(token(&secret, &answer).as_bytes().to_vec());
@@ -323,22 +332,24 @@ fn secret_to_give(device: &Device, asker: &Key) -> Option<(Gift, MembersSecret, 
     Some((gift, stand_in.secret.clone(), stand_in.answer.clone().into()))
 }
 
-/// The secret in an answer. The device keeps it only if it is the members'.
-fn take_answer(device: &Device, answer: &[u8]) -> Option<(Gift, MembersSecret)> {
+/// The secret in an answer, and whether that surely comes from a member. The device keeps it only if it is the members'.
+fn take_answer(device: &Device, answer: &[u8]) -> Option<(Gift, MembersSecret, bool)> {
     let plaintext = device.0.secret_requester.as_ref()?.reply_key.open(answer)?;
     if let Some(secret) = MembersSecret::checked(plaintext.get(32..64)?, device.charter()) {
-        return Some((Gift::ToGoOn, device.0.members_secret.get_or_init(|| secret).clone()));
+        return Some((Gift::ToGoOn, device.0.members_secret.get_or_init(|| secret).clone(), true));
     }
     [(Gift::ToGoOn, Purpose::StandIn), (Gift::ToBeginAgain, Purpose::Parting)].into_iter().find_map(
         |(gift, purpose)| {
-            by_member(device, purpose, &plaintext)
-                .map(|(_, secret)| (gift, MembersSecret::from_bytes(secret)))
+            let (giver, secret) = signer_of(device, purpose, &plaintext)?;
+            let is_known = is_known_member(device, &giver)?;
+            (is_known || gift == Gift::ToBeginAgain)
+                .then(|| (gift, MembersSecret::from_bytes(secret), is_known))
         },
     )
 }
 
-/// The key and the 32 bytes in `signed`, if a root, an admin or a device has signed them, whether or not it is still trusted.
-fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<(Key, [u8; 32])> {
+/// The key and the 32 bytes in `signed`, if that key has signed them.
+fn signer_of(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<(Key, [u8; 32])> {
     let (key, rest) = signed.split_first_chunk()?;
     let (payload, signature) = rest.split_first_chunk()?;
     let claim = Claim {
@@ -346,6 +357,11 @@ fn by_member(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<(Key, [
         message: purpose.message(device.network(), payload),
         signature: Signature(signature.try_into().ok()?),
     };
-    let highest_role = || Some(device.trust().ok()?.all_grants(&claim.key).ok()?.next()?.ok()?.role);
-    (claim.holds() && highest_role()? != Role::Subkey).then_some((claim.key, *payload))
+    claim.holds().then_some((claim.key, *payload))
+}
+
+/// Whether `key` is a root's, an admin's or a device's, trusted or not. `None` if the store cannot be read.
+fn is_known_member(device: &Device, key: &Key) -> Option<bool> {
+    let highest = device.trust().ok()?.all_grants(key).ok()?.next().transpose().ok()?;
+    Some(highest.is_some_and(|grant| grant.role != Role::Subkey))
 }

@@ -169,6 +169,16 @@ fn a_peer_whose_revocation_the_spare_has_dropped_gives_no_yes() {
     assert_no_yes(&tablet, &net.teams[0][4]);
 }
 
+/// The answers that a cure of bug 496 would cost: a thief can say all that the full depot says.
+#[test]
+fn a_thiefs_refusal_without_proof_ends_no_agreement() {
+    let net = Network::new();
+    let tablet = fresh_tablet(&net, &[]);
+    let refusal = Message::Refuse { revocation: Default::default(), listening: true };
+    Call::new(&net.teams[3][4], Side::Listener, &tablet).say([refusal]).listen();
+    assert!(says_yes(&tablet, &net.teams[5][4]));
+}
+
 #[test]
 fn a_declined_revocation_leaves_a_peer_its_second_sponsor() {
     let net = Network::new();

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Identity, Outcome, Settings, Side, Staleness};
 use meetsync_testkit::link::{both_ways, sessions};
-use meetsync_testkit::network::{give, is_revoked, open_caught_up};
+use meetsync_testkit::network::{count_held, give, is_revoked, open_caught_up};
 use meetsync_testkit::{Member, Network};
 
 use super::support::{device, dock};
@@ -22,8 +22,7 @@ fn a_cut_off_device_without_the_secret_is_told_and_hands_over_its_revocations() 
     for open in [device, without_secret] {
         both_ways(|order| {
             let net = Network::new();
-            let thefts = net.teams[10..22].iter().map(|team| net.revoke(&team[0], &team[5])).collect_vec();
-            let tablet = without_secret(&net, &net.teams[0][4], &thefts);
+            let tablet = without_secret(&net, &net.teams[0][4], &thefts(&net));
             let carrier = open(&net, &net.teams[23][4], &[net.depose(0)]);
             let [dialer, listener] = order([&tablet, &carrier]);
             assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
@@ -52,13 +51,80 @@ fn also_if_the_bytes_come_one_by_one() {
     });
 }
 
+/// More than an announcement names.
+fn thefts(net: &Network) -> Vec<Fact> {
+    net.teams[10..22].iter().map(|team| net.revoke(&team[0], &team[5])).collect()
+}
+
+#[test]
+fn also_by_a_carrier_that_joined_later() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (own, newcomer) = (&net.teams[0], net.enroll(&net.teams[23][0], Role::Device));
+        let later = net.teams[2..9].iter().map(|team| net.revoke(&team[0], &team[5])).collect_vec();
+        for revocation in [net.depose(0), net.revoke(&own[0], &own[4])] {
+            let tablet = without_secret(&net, &own[4], &thefts(&net));
+            let carrier = device(&net, &newcomer, &[revocation]);
+            give(&carrier, &later);
+            let [dialer, listener] = order([&tablet, &carrier]);
+            assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
+            assert_eq!(tablet.status().unwrap().stale, Some(Staleness::Excluded), "it was not told");
+            assert!(net.teams[10..22].iter().all(|team| is_revoked(&carrier, &team[5])));
+            assert_eq!(tablet.members_secret(), None);
+        }
+    });
+}
+
 #[test]
 #[should_panic(expected = "it was not told")] // Known issue: bug 497.
-fn also_by_a_carrier_that_joined_later() {
+fn and_by_one_that_lacks_the_secret_too() {
     let net = Network::new();
     let (tablet, newcomer) =
         (without_secret(&net, &net.teams[0][4], &[]), net.enroll(&net.teams[23][0], Role::Device));
-    dock(&tablet, &device(&net, &newcomer, &[net.depose(0)]));
+    dock(&tablet, &without_secret(&net, &newcomer, &[net.depose(0)]));
+    assert!(is_revoked(&tablet, &net.teams[0][0]), "it was not told");
+}
+
+#[test]
+fn one_with_a_second_sponsor_gets_a_whole_meeting_with_such_a_carrier() {
+    both_ways(|order| {
+        let net = Network::new();
+        let second = net.enroll_again(&net.teams[1][0], &net.teams[0][4], Role::Device).enrollment();
+        let tablet = without_secret(&net, &net.teams[0][4], &[&thefts(&net)[..], &[second]].concat());
+        let carrier = device(&net, &net.enroll(&net.teams[23][0], Role::Device), &[net.depose(0)]);
+        let [dialer, listener] = order([&tablet, &carrier]);
+        assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Complete; 2]);
+        assert!(is_revoked(&tablet, &net.teams[0][0]));
+        assert!(net.teams[10..22].iter().all(|team| is_revoked(&carrier, &team[5])));
+    });
+}
+
+/// The stranger takes the tablet for cut off, and so asks for its chains. It would store the second.
+#[test]
+fn a_stranger_that_answers_so_gets_no_revocation_and_no_chain() {
+    for is_subkey in [false, true] {
+        both_ways(|order| {
+            let net = Network::new();
+            let second = net.enroll_again(&net.teams[1][0], &net.teams[0][4], Role::Device).enrollment();
+            let private = [&thefts(&net)[..], &[second]].concat();
+            let tablet = without_secret(&net, &net.teams[0][4], &private);
+            let mut identity = net.enroll(&net.teams[23][4], Role::Subkey).identity();
+            identity.chain.retain(|_| is_subkey);
+            let stranger = open_caught_up(net.platform(), &net.root, identity, Settings::default());
+            give(&stranger, &[&net.enrollments()[..], &[net.depose(0)]].concat());
+            let [dialer, listener] = order([&tablet, &stranger]);
+            assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
+            assert_eq!(count_held(&stranger, &private), 0);
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "it was not told")] // Known issue: bug 497.
+fn also_by_a_carrier_that_has_never_heard_of_it() {
+    let net = Network::new();
+    let tablet = without_secret(&net, &net.enroll(&net.teams[0][0], Role::Device), &[]);
+    dock(&tablet, &device(&net, &net.teams[23][4], &[net.depose(0)]));
     assert!(is_revoked(&tablet, &net.teams[0][0]), "it was not told");
 }
 
