@@ -429,3 +429,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [581](bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
 | [582](bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
 | [583](bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
+| [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed |
+| [591](bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
+| [592](bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
+| [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed |

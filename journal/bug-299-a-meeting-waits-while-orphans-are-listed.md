@@ -28,12 +28,14 @@ After a start or a large fall that goes through every revoked key and every mark
 
 Nobody is shown a list that is behind, so no outcome rests on one.
 
+This caused bugs [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) and [591](bug-591-maintenance-spins-beside-a-failing-copy.md). Since the first, the pieces of one pass share one view.
+
 ## Test
 
 In `thieves/carried/listing.rs`, `honest_facts_are_agreed_on_…` took 48,955 reads without the fix, and `maintenance_lists_them_…` 95,970. The other two pass without it, and guard the pieces.
 
 **`the_meeting_after_the_fall_takes_no_longer_…` was wrong, and was replaced.** Its meeting listed no orphan, since no other fact differed. Of its 18,590 reads, about 15,000 were the maintenance after the meeting, and about 3,000 the announcement, which looks at the 256 latest revoked keys.
-It now counts the meeting alone, with the same margin, and also with five honest facts: 78,542 reads without the fix, and 3,679 with it. The small case has 300 revoked keys instead of ten, so **it is looser** by what the announcement takes.
+It now counts the meeting alone, with the same margin, and also with five honest facts: 78,542 reads without the fix, and 3,679 with it. That form was looser, since its small case had 300 revoked keys instead of ten. An independent check wrote the present one, which has ten again, allows 12 reads for each announced key, and has a margin of 100.
 
 On one busy machine, `buried`, `dead-floods` and `docked-device` were played without their audits. They had 1, 2 and 3 violations before, and none with the first form of the fix. The 99 honest facts crossed in 270 ms.
 That form also began the list at every start, which `a_start_reads_none_of_them` forbids. With that mended, none had a violation: `buried` and `dead-floods` as written, `docked-device`, and `floods` without its audits and with 300,000 junk revocations. Its slowest revocation took 5.8 round trips.

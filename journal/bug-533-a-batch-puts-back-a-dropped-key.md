@@ -14,6 +14,8 @@ Every key that was not enrolled counted as new.
 
 A row is left out if one of this device's own rosters of that team has listed its key, and the one in force does not. `GET /v1/team` names those keys. Other signers' rosters are not read, so a thief cannot make a key look dropped but by dropping it.
 
+Bug [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) widened that to every live signer, and moved the question to `POST /v1/summaries`.
+
 ## Test
 
 `Batch` in `processes/test_last_steps.py`, which also follows the cure.

@@ -118,9 +118,9 @@ impl<'a> Inspector<'a> {
         Ok(self.trust.roster_to_edit(team)?)
     }
 
-    /// The keys that are not enrolled, and that `signer` has listed in any of its rosters of the team.
-    pub fn unenrolled_listed_by(&self, signer: &Key, team: &Scope) -> Result<Vec<Key>, Error> {
-        Ok(self.trust.unenrolled_listed_by(signer, team)?)
+    /// Those of `keys` that the roster in force does not list, though a live roster of the team does, or any by `own`.
+    pub fn dropped_from(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<Vec<Key>, Error> {
+        Ok(self.trust.dropped_from(team, keys, own)?)
     }
 
     /// A team's highest live version, in conflict or not.

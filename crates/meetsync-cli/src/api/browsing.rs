@@ -62,9 +62,6 @@ pub struct TeamView {
     pub conflicts: Vec<Conflict>,
     /// Names the roster and the conflicts above it. Give it back with an edit.
     pub basis: Basis,
-    /// The keys that are not enrolled, and that an earlier roster of this device's listed, but `roster` does not.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub dropped_unenrolled: Vec<Key>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

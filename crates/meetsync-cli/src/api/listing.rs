@@ -21,11 +21,23 @@ pub struct ListQuery {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SummariesRequest {
+    pub keys: Vec<Key>,
+    /// Asks which of them have been dropped from this team.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub team: Option<Scope>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeySummaries {
     pub keys: Vec<KeySummary>,
     /// Those of them of which a compaction has dropped an enrollment. They are not new, though they may be unknown.
     #[serde(default)]
     pub dropped: Vec<Key>,
+    /// Those that a live roster of `team` lists, or any by this device, and the one in force does not.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dropped_from_team: Vec<Key>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

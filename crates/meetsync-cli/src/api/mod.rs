@@ -31,7 +31,8 @@ pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use fleet::{BatchEnrolled, BatchRequest, SuccessorConsentRequest, TakeoverRequest};
 pub use listing::{
-    DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList, TeamList,
+    DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList,
+    SummariesRequest, TeamList,
 };
 pub use outlook::{Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
 pub use signing::{

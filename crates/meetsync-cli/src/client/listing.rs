@@ -1,6 +1,6 @@
 //! The requests for labels and for whole lists.
 
-use meetsync::fact::Key;
+use meetsync::fact::{Key, Scope};
 
 use super::{Client, Result};
 use crate::api;
@@ -10,7 +10,7 @@ impl Client {
     pub fn summaries(&mut self, keys: &[Key]) -> Result<Vec<api::KeySummary>> {
         let mut summaries = Vec::new();
         for keys in keys.chunks(api::MAX_FACTS) {
-            let keys = api::KeysRequest { keys: keys.to_vec() };
+            let keys = api::SummariesRequest { keys: keys.to_vec(), team: None };
             summaries.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.keys);
         }
         Ok(summaries)
@@ -20,8 +20,18 @@ impl Client {
     pub fn dropped_by_compaction(&mut self, keys: &[Key]) -> Result<Vec<Key>> {
         let mut dropped = Vec::new();
         for keys in keys.chunks(api::MAX_FACTS) {
-            let keys = api::KeysRequest { keys: keys.to_vec() };
+            let keys = api::SummariesRequest { keys: keys.to_vec(), team: None };
             dropped.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.dropped);
+        }
+        Ok(dropped)
+    }
+
+    /// Those of `keys` that a roster of `team` has listed, and the one in force does not.
+    pub fn dropped_from(&mut self, team: &Scope, keys: &[Key]) -> Result<Vec<Key>> {
+        let mut dropped = Vec::new();
+        for keys in keys.chunks(api::MAX_FACTS) {
+            let keys = api::SummariesRequest { keys: keys.to_vec(), team: Some(team.clone()) };
+            dropped.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.dropped_from_team);
         }
         Ok(dropped)
     }

@@ -27,6 +27,13 @@ class NestedArguments(ProcessTest):
         self.assert_unknown("/v1/enrollments", body | LABELS, "labels")
         self.assertEqual(self.root.api("POST", "/v1/enrollments", body)[0], 200)
 
+    def test_a_field_that_is_given_twice_beside_labels(self):
+        body = json.dumps({"consent": LABELS | self.consent, "even_if_stale": True, "role": "device"})
+        for name, twice in ("role", body[:-1] + ', "role": "admin"}'), ("key", body.replace('"key":', '"key": "", "key":')):
+            status, answer = self.root.api("POST", "/v1/enrollments", twice.encode())
+            self.assertEqual(status, 400, answer)
+            self.assertIn(f"duplicate field `{name}`", answer["error"]["message"])
+
     def test_in_a_bundles_start(self):
         body = {"start": self.root.api("GET", "/v1/bundles/start")[1] | LABELS, "contents": "00" * 32}
         self.assert_unknown("/v1/bundles/vouch", body | {"start": body["start"] | {"x": 1}}, "x")

@@ -47,6 +47,24 @@ class Batch(ProcessTest):
         root.ok(*batch)
         self.assertEqual(root.standing(dropped), "trusted")
 
+    def test_a_key_that_another_admin_listed_and_dropped_stays_out(self):
+        (sheet := self.home / "sheet.csv").write_text(f"request,team\none,{TEAM}\ntwo,{TEAM}\n")
+        (folder := self.home / "requests").mkdir()
+        root, keys = self.founder(), []
+        other = root.sponsor("other", "--role", "admin")
+        for name in "one", "two":
+            device, request = root.request(name)
+            (folder / name).write_text(request)
+            keys.append(device.key)
+        kept, dropped = keys
+        other.ok("roster", "sign", TEAM, *keys, "--even-if-stale", "--yes")
+        other.ok("roster", "remove", TEAM, dropped, "--even-if-stale")
+        other.serve().meet(root.serve())
+
+        done = root.run("--json", "enroll-all", folder, sheet, "--even-if-stale", "--yes")
+        self.assertEqual(root.ok("list", "teams")["teams"][0]["roster"]["members"], [kept])
+        self.assertEqual((done.returncode, root.standing(kept), root.standing(dropped)), (NO, "trusted", "unknown"))
+
 
 class Provision(ProcessTest):
     def assert_it_changes_the_store_only_if_it_succeeds(self, call):

@@ -13,13 +13,17 @@ use crate::store::{Result, StoreError};
 
 impl Ledger {
     /// Stores the valid ones among some revocations of keys of which an enrollment is held, if they have room.
-    pub(crate) fn take_revocations_of_cut_off(&self, facts: &[Fact]) -> Result<OrphansTaken> {
+    pub(crate) fn take_revocations_of_cut_off(
+        &self,
+        facts: &[Fact],
+        pause: &dyn Fn(),
+    ) -> Result<OrphansTaken> {
         let verified: Vec<_> = self.verify(facts).into_iter().flatten().collect();
         if verified.is_empty() {
             return Ok(OrphansTaken::default());
         }
         let keys = verified.iter().filter_map(|fact| fact.revoked_key()).collect_vec();
-        let taken = self.with_fallen_room(&keys, |fitting| {
+        let taken = self.with_fallen_room(&keys, pause, |fitting| {
             let fits = |fact: &&Verified| fact.revoked_key().is_some_and(|key| fitting.contains(&key));
             self.commit_revocations(&verified.iter().filter(fits).cloned().collect_vec())
         });

@@ -49,18 +49,17 @@ impl Host<'_> {
         self.ledger.deliver(groups, || _ = self.share.yield_turn())
     }
 
-    /// Brings the list of orphans up to date, which can take seconds. Other meetings go on meanwhile.
-    pub(super) fn list_orphans(&self) -> store::Result<()> {
-        self.ledger.list_orphans(&|| _ = self.share.yield_turn())
+    /// For work on the orphans, which can take seconds, so that other meetings go on meanwhile.
+    pub(super) fn pause(&self) -> impl Fn() {
+        || _ = self.share.yield_turn()
     }
 
     pub(super) fn offered_orphans(&self) -> store::Result<Arc<OrphanOffer>> {
-        self.list_orphans()?;
-        self.ledger.offered_orphans()
+        self.ledger.offered_orphans(&self.pause())
     }
 
     pub(super) fn dead_keys(&self) -> store::Result<Arc<DeadKeys>> {
-        self.ledger.dead_keys(&|| _ = self.share.yield_turn())
+        self.ledger.dead_keys(&self.pause())
     }
 
     pub(super) fn view(&self) -> store::Result<View> {

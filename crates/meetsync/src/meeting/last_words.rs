@@ -258,7 +258,7 @@ impl Hearing {
         let fitting = with_room(host, &keys)?;
         keys.retain(|key| fitting.contains(key));
         needed.retain(|fact| fact.revoked_key().is_some_and(|key| fitting.contains(&key)));
-        let taken = host.ledger.take_revocations_of_cut_off(&needed)?;
+        let taken = host.ledger.take_revocations_of_cut_off(&needed, &host.pause())?;
         self.has_declined |= taken.is_disk_full;
         for key in keys {
             self.has_failed |= !taken.is_disk_full && !host.view()?.is_revoked(&key)?;
@@ -272,8 +272,7 @@ fn with_room(host: &Host, keys: &[Key]) -> Result<HashSet<Key>> {
     if keys.is_empty() {
         return Ok(HashSet::new());
     }
-    host.list_orphans()?;
-    Ok(host.ledger.with_fallen_room(keys, Ok)?)
+    Ok(host.ledger.with_fallen_room(keys, &host.pause(), Ok)?)
 }
 
 /// The standing of the enrolled key that begins so. Unknown if there is none.

@@ -85,7 +85,7 @@ impl Inquiry {
         let strangers: BTreeSet<&ShortId> = self.more.strangers.0.iter().collect();
         let skipped: BTreeSet<ShortId> =
             unheard.iter().filter(|tag| strangers.contains(tag)).copied().collect();
-        if skipped.is_empty() || host.ledger.has_room_for_strangers()? {
+        if skipped.is_empty() || host.ledger.has_room_for_strangers(&host.pause())? {
             return Ok(());
         }
         let dead = host.dead_keys()?;

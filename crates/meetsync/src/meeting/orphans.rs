@@ -476,8 +476,7 @@ impl OrphanSwap {
 
     fn store(&mut self, host: &Host, facts: &[Fact]) -> Result<OrphansTaken> {
         let is_as_expected = self.expected.is_some() && self.expected == Some(self.fingerprint(host)?);
-        host.list_orphans()?;
-        let taken = host.ledger.take_orphans(facts)?;
+        let taken = host.ledger.take_orphans(facts, &host.pause())?;
         self.expected = is_as_expected.then(|| self.fingerprint(host)).transpose()?;
         Ok(taken)
     }
@@ -507,9 +506,8 @@ impl OrphanSwap {
             let new = new.unique_by(|name| name.key).copied().collect_vec();
             if !new.is_empty() {
                 let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid);
-                host.list_orphans()?;
                 // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
-                for orphan in host.ledger.wanted_orphans(&new)? {
+                for orphan in host.ledger.wanted_orphans(&new, &host.pause())? {
                     if orphan.is_paid || self.unpaid < most {
                         round.wanted.push_back(orphan.key);
                         round.reserve.note_paid(usize::from(orphan.is_paid));

@@ -41,9 +41,7 @@ impl View {
 }
 
 /// Finds the revoked keys that have no live mark: those with no live enrollment, and any that the backlog has yet to mark.
-///
-/// It goes on in any later view of the same generation. It then finds at least the keys that were revoked when it
-/// began, and had no live mark in any of those views.
+/// It works in pieces, all in one view.
 pub struct UnmarkedSearch {
     /// In ascending order, each with whether its mark has been seen.
     keys: Vec<(Key, bool)>,

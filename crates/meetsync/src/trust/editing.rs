@@ -1,11 +1,13 @@
 //! What an edit of a roster starts from.
 
+use std::collections::HashSet;
+
 use itertools::Itertools;
 
 use super::signers::LiveSigners;
 use super::{InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
-use crate::store::Result;
+use crate::store::{Result, RosterScan};
 
 /// No admin is shown more versions in conflict than this.
 const MAX_VERSIONS: usize = 8;
@@ -75,21 +77,32 @@ impl Trust<'_> {
         Ok(false)
     }
 
-    /// The keys that are not enrolled, and that `signer` has listed in any of its rosters of the team.
-    pub fn unenrolled_listed_by(&self, signer: &Key, team: &Scope) -> Result<Vec<Key>> {
-        let mut listed = std::collections::BTreeSet::new();
-        for grant in self.all_grants(signer)?.take(MAX_GRANTS) {
-            let mut scan = self.view.rosters_by(team, &grant?.subtree())?;
-            while let Some(listing) = scan.next_listing()? {
+    /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any
+    /// by `own`. It reads them all.
+    pub fn dropped_from(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<Vec<Key>> {
+        let in_force = self.apparent_roster(team)?;
+        let is_out = |key: &&Key| !in_force.as_ref().is_some_and(|roster| roster.lists(key));
+        let (mut unseen, mut dropped) = (keys.iter().filter(is_out).collect::<HashSet<_>>(), Vec::new());
+        let mut read_all = |scan: &mut RosterScan| -> Result<()> {
+            while !unseen.is_empty()
+                && let Some(listing) = scan.next_listing()?
+            {
                 let fact = self.view.read(listing.at)?.fact;
-                listed.extend(fact.as_roster().iter().flat_map(|roster| roster.members.iter().copied()));
+                let members = fact.as_roster().into_iter().flat_map(|roster| &roster.members);
+                dropped.extend(members.filter_map(|key| unseen.take(key)).copied());
+            }
+            Ok(())
+        };
+        for grant in self.all_grants(own)?.take(MAX_GRANTS) {
+            read_all(&mut self.view.rosters_by(team, &grant?.subtree())?)?;
+        }
+        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
+        while let Some(is_live) = signers.advance()? {
+            if is_live {
+                read_all(&mut signers.rosters)?;
             }
         }
-        let mut keys = Vec::new();
-        for key in listed {
-            keys.extend(self.all_grants(&key)?.next().transpose()?.is_none().then_some(key));
-        }
-        Ok(keys)
+        Ok(dropped)
     }
 
     /// Whether `key` has itself signed a live roster of that version, and none higher.

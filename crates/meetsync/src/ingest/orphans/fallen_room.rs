@@ -53,9 +53,10 @@ impl Ledger {
     pub(crate) fn with_fallen_room<T>(
         &self,
         keys: &[Key],
+        pause: &dyn Fn(),
         mut work: impl FnMut(HashSet<Key>) -> Result<T>,
     ) -> Result<T> {
-        self.with_orphans(|view, orphans| {
+        self.with_orphans(pause, |view, orphans| {
             let (mut rooms, mut placed) = (HashMap::new(), Vec::new());
             for key in keys.iter().unique() {
                 let fallen = fallen_above(view, key)?;
@@ -66,7 +67,9 @@ impl Ledger {
                 }
                 placed.push((*key, fallen));
             }
-            for (key, orphan) in orphans.by_key.iter() {
+            // Other meetings may have used some room while this one waited.
+            let later = orphans.revoked_since(view)?;
+            for (key, orphan) in orphans.by_key.iter().chain(&later) {
                 for above in orphan.enrolled.iter().flat_map(|enrolled| enrolled.sponsor.iter()) {
                     if let Some(room) = rooms.get_mut(above).filter(|room| room.fell_at < orphan.revoked_at) {
                         room.take(key);

@@ -1,7 +1,8 @@
 //! The list of a device's orphans, and the work that brings it up to date.
 //!
-//! A thief decides how much work that is. So it is done in pieces, each in the latest view, and whoever comes next goes
-//! on with it. What changes meanwhile is in the log behind the two cursors, and is read last.
+//! A thief decides how much work that is, and can add to it at any time. So it is done in **passes**. Each takes the list
+//! to one view, whatever arrives meanwhile, with at most one search. A pass is done in pieces, and whoever comes next goes
+//! on with it. The list changes only when a pass ends, so it is always the whole list of some view.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -20,21 +21,30 @@ pub(super) const WHOLE_PIECE: u64 = (2 * READS_PER_ENROLLMENT * MOST_READ) as u6
 
 pub(super) struct Orphans {
     pub generation: Generation,
-    /// These three mean nothing unless [`Self::catch_up`] has just said yes.
+    /// The end of the view whose list this is. `None` before the first pass has ended.
+    as_of: Option<Position>,
     pub by_key: Arc<BTreeMap<Key, Orphan>>,
     /// Each is made when it is first needed.
     pub offer: Option<Arc<OrphanOffer>>,
     pub digest: Option<[u8; 32]>,
     /// Grows with each change that may alter the offer.
     pub edition: u64,
-    /// The cursors: how far the log has been taken in, for late enrollments and for revocations.
+    /// The signers of the unpaid orphans that meetings have taken since, each with the end of the log before that.
+    pub taken_since: Vec<(Position, Key)>,
+    pass: Option<Pass>,
+}
+
+struct Pass {
+    view: View,
+    /// The work that is left: late enrollments from here on, revocations, and what follows from those.
     enrolled_to: Position,
-    revoked_to: Position,
-    /// The work that is left. Each part leaves here only once it is done, so a failed read loses none.
     unread: Range<Position>,
     fallen: Vec<Key>,
     search: Option<UnmarkedSearch>,
     unchecked: Vec<Key>,
+    /// What it has found. `None` takes a key off the list.
+    changes: BTreeMap<Key, Option<Orphan>>,
+    has_seen_fall: bool,
 }
 
 #[derive(Clone)]
@@ -52,42 +62,64 @@ pub(super) struct Enrolled {
     pub is_member: bool,
 }
 
+impl Orphan {
+    /// `None` unless `key` is revoked, and has no live enrollment.
+    pub fn find(view: &View, key: &Key) -> Result<Option<Self>> {
+        if view.is_enrolled(key)? {
+            return Ok(None);
+        }
+        let Some(record) = view.revoking(key)? else { return Ok(None) };
+        let Some(signer) = record.fact.revocation().map(Fact::author) else { return Ok(None) };
+        let enrolled = view.first_enrollment(key)?.map(|link| Enrolled {
+            sponsor: link.chain.clone(),
+            at: link.at,
+            is_member: link.enrollment().role != Role::Subkey,
+        });
+        Ok(Some(Self { signer, revoked_at: record.at, enrolled }))
+    }
+}
+
 impl Orphans {
     /// All the work is still to be done.
     pub fn new(view: &View) -> Self {
         Self {
             generation: view.generation(),
+            as_of: None,
             by_key: Arc::default(),
             offer: None,
             digest: None,
             edition: 0,
-            enrolled_to: view.end(),
-            revoked_to: view.end(),
-            unread: 0..0,
-            fallen: Vec::new(),
-            search: Some(UnmarkedSearch::default()),
-            unchecked: Vec::new(),
+            taken_since: Vec::new(),
+            pass: None,
         }
     }
 
-    /// Works for about so many `reads`, and returns whether the list is then that of `view`. No earlier view may follow.
-    pub fn catch_up(&mut self, view: &View, reads: u64) -> Result<bool> {
+    /// Works for about so many `reads`, and returns whether the list is then that of a view which ends at `wanted` or
+    /// later. That takes the rest of the pass that is under way, and at most one more, which is to `latest`.
+    pub fn catch_up(&mut self, latest: &View, wanted: Position, reads: u64) -> Result<bool> {
         let until = work::so_far().reads + reads;
-        while self.has_work_left() || self.enrolled_to.min(self.revoked_to) < view.end() {
-            let left = until.saturating_sub(work::so_far().reads) as usize;
-            if left == 0 || !self.step(view, left)? {
-                return Ok(false);
+        while self.as_of < Some(wanted) {
+            // One that fails is dropped, since a later view may no longer have the file that cannot be read.
+            let mut pass = self.pass.take().unwrap_or_else(|| Pass::new(latest, self.as_of));
+            while pass.has_work_left() {
+                let left = until.saturating_sub(work::so_far().reads) as usize;
+                if left == 0 || !pass.step(&self.by_key, left)? {
+                    self.pass = Some(pass);
+                    return Ok(false);
+                }
             }
+            self.take_in(pass);
         }
         Ok(true)
     }
 
     /// Whether catching up may be more than a meeting does by the way. That allows for `few` new revocations.
     pub fn is_behind(&self, view: &View, few: usize) -> Result<bool> {
-        if self.has_work_left() || view.late_enrollments(self.enrolled_to)?.next().is_some() {
+        let (Some(as_of), None) = (self.as_of, &self.pass) else { return Ok(true) };
+        if view.late_enrollments(as_of)?.next().is_some() {
             return Ok(true);
         }
-        let new = view.revoked_keys(self.revoked_to..view.end(), few + 1)?;
+        let new = view.revoked_keys(as_of..view.end(), few + 1)?;
         for (_, key) in &new {
             if view.enrollments_by(key)?.next().is_some() {
                 return Ok(true);
@@ -96,63 +128,111 @@ impl Orphans {
         Ok(new.len() > few)
     }
 
+    /// The orphans of `view` that were revoked after the list was made.
+    pub fn revoked_since(&self, view: &View) -> Result<BTreeMap<Key, Orphan>> {
+        let mut found = BTreeMap::new();
+        for (_, key) in view.revoked_keys(self.as_of.unwrap_or(0)..view.end(), usize::MAX)? {
+            if !self.by_key.contains_key(&key) {
+                found.extend(Orphan::find(view, &key)?.map(|orphan| (key, orphan)));
+            }
+        }
+        Ok(found)
+    }
+
+    fn take_in(&mut self, pass: Pass) {
+        if pass.has_seen_fall || !pass.changes.is_empty() {
+            (self.offer, self.digest, self.edition) = (None, None, self.edition + 1);
+        }
+        for (key, change) in pass.changes {
+            let by_key = Arc::make_mut(&mut self.by_key);
+            match change {
+                Some(orphan) => by_key.insert(key, orphan),
+                None => by_key.remove(&key),
+            };
+        }
+        self.taken_since.retain(|(after, _)| *after >= pass.view.end());
+        self.as_of = Some(pass.view.end());
+    }
+}
+
+impl Pass {
+    fn new(view: &View, from: Option<Position>) -> Self {
+        let start = from.unwrap_or(view.end());
+        Self {
+            view: view.clone(),
+            enrolled_to: start,
+            unread: start..view.end(),
+            fallen: Vec::new(),
+            search: from.is_none().then(UnmarkedSearch::default),
+            unchecked: Vec::new(),
+            changes: BTreeMap::new(),
+            has_seen_fall: false,
+        }
+    }
+
     fn has_work_left(&self) -> bool {
         !(self.unchecked.is_empty()
+            && self.enrolled_to >= self.view.end()
             && self.unread.is_empty()
             && self.fallen.is_empty()
             && self.search.is_none())
     }
 
     /// Returns whether so many reads were enough to get further.
-    fn step(&mut self, view: &View, reads: usize) -> Result<bool> {
-        if let Some(key) = self.unchecked.last() {
-            self.check(view, *key)?;
-            self.unchecked.pop();
+    fn step(&mut self, listed: &BTreeMap<Key, Orphan>, reads: usize) -> Result<bool> {
+        if let Some(key) = self.unchecked.pop() {
+            if self.get(listed, &key).is_none()
+                && let Some(orphan) = Orphan::find(&self.view, &key)?
+            {
+                self.changes.insert(key, Some(orphan));
+            }
         } else if let Some(search) = &mut self.search {
-            if let Some(unmarked) = search.go_on(view, reads)? {
+            if let Some(unmarked) = search.go_on(&self.view, reads)? {
                 (self.unchecked, self.search) = (unmarked, None);
             }
+        } else if self.enrolled_to < self.view.end() {
+            self.read_late_enrollment(listed)?;
         } else if !self.unread.is_empty() {
-            self.read_revocations(view)?;
-        } else if !self.fallen.is_empty() {
+            self.read_revocations(listed)?;
+        } else {
             let most = MOST_READ.min(reads / READS_PER_ENROLLMENT);
-            match revoked_below(view, self.fallen.clone(), most)? {
+            match revoked_below(&self.view, self.fallen.clone(), most)? {
                 Some(below) => self.unchecked = below,
                 None if most < MOST_READ => return Ok(false),
                 None => self.search = Some(UnmarkedSearch::default()),
             }
             self.fallen.clear();
-        } else if self.enrolled_to < view.end() {
-            self.read_late_enrollment(view)?;
-        } else {
-            self.unread = std::mem::replace(&mut self.revoked_to, view.end())..view.end();
         }
         Ok(true)
     }
 
-    fn read_late_enrollment(&mut self, view: &View) -> Result<()> {
-        let late = view.late_enrollments(self.enrolled_to)?.next().transpose()?;
-        self.enrolled_to = late.as_ref().map_or(view.end(), |record| record.at + 1);
+    fn get<'a>(&'a self, listed: &'a BTreeMap<Key, Orphan>, key: &Key) -> Option<&'a Orphan> {
+        self.changes.get(key).map_or_else(|| listed.get(key), Option::as_ref)
+    }
+
+    fn read_late_enrollment(&mut self, listed: &BTreeMap<Key, Orphan>) -> Result<()> {
+        let late = self.view.late_enrollments(self.enrolled_to)?.next().transpose()?;
+        self.enrolled_to = late.as_ref().map_or(self.view.end(), |record| record.at + 1);
         if let Some(key) =
-            late.and_then(|record| record.fact.subject()).filter(|key| self.by_key.contains_key(key))
+            late.and_then(|record| record.fact.subject()).filter(|key| listed.contains_key(key))
         {
-            self.remove(&key);
+            self.changes.insert(key, None);
             // That enrollment may have been cut off since.
             self.unchecked.push(key);
         }
         Ok(())
     }
 
-    fn read_revocations(&mut self, view: &View) -> Result<()> {
-        let new = view.revoked_keys(self.unread.clone(), NEWS_AT_ONCE)?;
+    fn read_revocations(&mut self, listed: &BTreeMap<Key, Orphan>) -> Result<()> {
+        let new = self.view.revoked_keys(self.unread.clone(), NEWS_AT_ONCE)?;
         for (at, key) in &new {
-            if may_sponsor(view, key)? && view.is_enrolled(key)? {
+            if may_sponsor(&self.view, key)? && self.view.is_enrolled(key)? {
                 self.fallen.push(*key);
-                self.note_change();
+                self.has_seen_fall = true;
             }
             // A key comes again with an enrollment as a member, which pays for it even if it is cut off.
-            if self.by_key.get(key).is_some_and(|orphan| orphan.enrolled.is_none()) {
-                self.remove(key);
+            if self.get(listed, key).is_some_and(|orphan| orphan.enrolled.is_none()) {
+                self.changes.insert(*key, None);
             }
             self.unchecked.push(*key);
             self.unread.end = *at;
@@ -161,32 +241,6 @@ impl Orphans {
             self.unread = 0..0;
         }
         Ok(())
-    }
-
-    /// Adds a revoked key if it has no live enrollment.
-    fn check(&mut self, view: &View, key: Key) -> Result<()> {
-        if self.by_key.contains_key(&key) || view.is_enrolled(&key)? {
-            return Ok(());
-        }
-        let Some(record) = view.revoking(&key)? else { return Ok(()) };
-        let Some(signer) = record.fact.revocation().map(Fact::author) else { return Ok(()) };
-        let enrolled = view.first_enrollment(&key)?.map(|link| Enrolled {
-            sponsor: link.chain.clone(),
-            at: link.at,
-            is_member: link.enrollment().role != Role::Subkey,
-        });
-        Arc::make_mut(&mut self.by_key).insert(key, Orphan { signer, revoked_at: record.at, enrolled });
-        self.note_change();
-        Ok(())
-    }
-
-    fn remove(&mut self, key: &Key) {
-        Arc::make_mut(&mut self.by_key).remove(key);
-        self.note_change();
-    }
-
-    fn note_change(&mut self) {
-        (self.offer, self.digest, self.edition) = (None, None, self.edition + 1);
     }
 }
 

@@ -99,8 +99,8 @@ impl Ledger {
     }
 
     /// Whether an orphan would be taken of which neither the key nor the signer is known.
-    pub(crate) fn has_room_for_strangers(&self) -> Result<bool> {
-        self.with_orphans(|view, orphans| Room::new(view, &orphans.by_key).take(None))
+    pub(crate) fn has_room_for_strangers(&self, pause: &dyn Fn()) -> Result<bool> {
+        self.with_orphans(pause, |view, orphans| Room::new(view, orphans).take(None))
     }
 
     /// Whether no enrollment is held of any of these keys, or of their signers.
@@ -120,7 +120,7 @@ impl Ledger {
 
     /// The revocations that a meeting offers, in that order, for a bundle. They end at about `max_bytes`.
     pub fn orphans_to_carry(&self, max_bytes: usize) -> Result<Vec<Fact>> {
-        let (offer, view) = (self.offered_orphans()?, self.store().view()?);
+        let (offer, view) = (self.offered_orphans(&|| {})?, self.store().view()?);
         let names = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
         let (mut facts, mut bytes) = (Vec::new(), 0);
         for key in names.map(|name| name.key).unique() {
@@ -138,9 +138,9 @@ impl Ledger {
     }
 
     /// Of the keys that a peer offers, those that are not revoked here, and are paid for or would have room.
-    pub(crate) fn wanted_orphans(&self, offered: &[Offered]) -> Result<Vec<WantedOrphan>> {
-        self.with_orphans(|view, orphans| {
-            let (mut room, mut wanted) = (Room::new(view, &orphans.by_key), Vec::new());
+    pub(crate) fn wanted_orphans(&self, offered: &[Offered], pause: &dyn Fn()) -> Result<Vec<WantedOrphan>> {
+        self.with_orphans(pause, |view, orphans| {
+            let (mut room, mut wanted) = (Room::new(view, orphans), Vec::new());
             // Remembered pages cost a peer no bytes, so what they say of one signer is looked up only once.
             let (mut signers, mut without_room) = (HashMap::new(), HashSet::new());
             for &Offered { key, signer } in offered {
@@ -168,23 +168,27 @@ impl Ledger {
     }
 
     /// Stores the valid revocations among `facts` that revoke a key anew, and are paid for or have room.
-    pub(crate) fn take_orphans(&self, facts: &[Fact]) -> Result<OrphansTaken> {
+    pub(crate) fn take_orphans(&self, facts: &[Fact], pause: &dyn Fn()) -> Result<OrphansTaken> {
         let verified: Vec<_> = self.verify(facts).into_iter().flatten().collect();
         // The lock keeps other meetings from counting on the same room.
-        let taken = self.with_orphans(|view, orphans| {
-            let (mut room, mut taken) = (Room::new(view, &orphans.by_key), OrphansTaken::default());
+        let taken = self.with_orphans(pause, |view, orphans| {
+            let (mut room, mut taken) = (Room::new(view, orphans), OrphansTaken::default());
             // Counted before the commit begins, so that no other waits for that.
             room.count()?;
             let mut commit_builder = CommitBuilder::begin(self, verified.iter(), None)?;
+            let mut unpaid = Vec::new();
             for fact in &verified {
                 let Some(key) = fact.as_revocation().map(|revocation| revocation.key) else { continue };
-                if commit_builder.transaction.is_revoked(&key)?
-                    || (view.first_subtree(&key)?.is_none() && !room.take(Some(fact.author()))?)
-                {
+                if commit_builder.transaction.is_revoked(&key)? {
+                    continue;
+                }
+                let is_unpaid = view.first_subtree(&key)?.is_none();
+                if is_unpaid && !room.take(Some(fact.author()))? {
                     continue;
                 }
                 match commit_builder.admit(fact, FactSource::Peer)? {
                     AddOutcome::New => {
+                        unpaid.extend(is_unpaid.then(|| (view.end(), fact.author())));
                         (taken.new, taken.new_bytes) =
                             (taken.new + 1, taken.new_bytes + fact.bytes().len() as u64)
                     }
@@ -192,7 +196,10 @@ impl Ledger {
                     _ => {}
                 }
             }
-            commit_builder.commit().map(|()| taken)
+            commit_builder.commit()?;
+            // A meeting that is waiting already may get a list from before this.
+            orphans.taken_since.extend(unpaid);
+            Ok(taken)
         });
         if !taken.as_ref().is_ok_and(|taken| !taken.is_disk_full) {
             self.note_declined_orphans(&verified);

@@ -3,12 +3,12 @@
 //! A signature cannot be forged, so each counts against its signer and the keys above that. A subtree has half the
 //! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 
-use super::Orphan;
+use super::Orphans;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View};
 
@@ -20,7 +20,7 @@ pub(super) const UNKNOWN_SIGNERS: usize = 1024;
 pub(super) struct Room<'a> {
     view: &'a View,
     /// They are counted only once some room is needed.
-    uncounted: Option<&'a BTreeMap<Key, Orphan>>,
+    uncounted: Option<&'a Orphans>,
     /// The first subtree of each signer that has been looked up.
     subtrees: HashMap<Key, Option<Subtree>>,
     by_signer: HashMap<Key, usize>,
@@ -29,7 +29,7 @@ pub(super) struct Room<'a> {
 }
 
 impl<'a> Room<'a> {
-    pub fn new(view: &'a View, held: &'a BTreeMap<Key, Orphan>) -> Self {
+    pub fn new(view: &'a View, held: &'a Orphans) -> Self {
         Self {
             view,
             uncounted: Some(held),
@@ -41,8 +41,10 @@ impl<'a> Room<'a> {
     }
 
     pub fn count(&mut self) -> Result<()> {
-        let unpaid = self.uncounted.take().into_iter().flat_map(BTreeMap::values);
-        let signers = unpaid.filter(|orphan| orphan.enrolled.is_none()).map(|orphan| orphan.signer);
+        let Some(held) = self.uncounted.take() else { return Ok(()) };
+        let unpaid = held.by_key.values().filter(|orphan| orphan.enrolled.is_none());
+        let signers =
+            unpaid.map(|orphan| orphan.signer).chain(held.taken_since.iter().map(|(_, signer)| *signer));
         for (count, signer) in signers.sorted().dedup_with_count() {
             let subtree = self.subtree_of(signer)?;
             self.charge(subtree, count);

@@ -1,15 +1,17 @@
 //! Who works on the list of orphans, and when.
 //!
 //! Maintenance keeps it up to date. A meeting does only a little of that while it has anything else to do, and the rest
-//! once it has not. Nobody sees a list that is behind, and nobody holds its lock for more than one piece.
+//! once it has not. Nobody holds the list's lock for more than one piece. Whoever waits for the list gets one that is at
+//! least as late as the start of the wait, and does not wait for what arrives later: a thief can keep that up for ever.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::list::{Orphans, WHOLE_PIECE};
+use super::list::{Orphan, Orphans, WHOLE_PIECE};
 use super::{OrphanOffer, digest_of, offer};
+use crate::fact::Key;
 use crate::ingest::Ledger;
-use crate::store::{Result, View};
+use crate::store::{Position, Result, View};
 
 /// An offer from up to so many orphans is made in a few milliseconds.
 const QUICKLY_OFFERED: usize = 1024;
@@ -29,18 +31,18 @@ impl Ledger {
         Ok(self.if_soon_listed(reads, |orphans| !lacks_slow_offer(orphans))? == Some(true))
     }
 
-    /// Does all the work that is left on the list, and calls `pause` between the pieces.
-    pub(crate) fn list_orphans(&self, pause: &dyn Fn()) -> Result<()> {
-        while self.after_piece(WHOLE_PIECE, |_, _| Ok(()))?.is_none() {
-            pause();
-        }
-        Ok(())
-    }
-
-    pub(crate) fn offered_orphans(&self) -> Result<Arc<OrphanOffer>> {
-        let (view, edition, by_key, offer) = self.with_orphans(|view, orphans| {
+    /// An offer from at least the orphans that are held now. It calls `pause` between the pieces of the work.
+    pub(crate) fn offered_orphans(&self, pause: &dyn Fn()) -> Result<Arc<OrphanOffer>> {
+        let at_start = self.store().view()?;
+        let (view, edition, mut by_key, offer) = self.with_orphans(pause, |view, orphans| {
             Ok((view.clone(), orphans.edition, orphans.by_key.clone(), orphans.offer.clone()))
         })?;
+        let mut missing = enrolled_since(&at_start, &view)?;
+        missing.retain(|(key, _)| !by_key.contains_key(key));
+        if !missing.is_empty() {
+            Arc::make_mut(&mut by_key).extend(missing);
+            return Ok(Arc::new(offer::choose(&view, &by_key)?));
+        }
         if let Some(offer) = offer {
             return Ok(offer);
         }
@@ -92,26 +94,31 @@ impl Ledger {
     }
 
     fn keep_up(&self, view: &View, is_idle: bool) -> Result<bool> {
-        let Some(lacks_offer) = self.after_piece(WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
+        let Some(lacks_offer) =
+            self.after_piece(None, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
         else {
             return Ok(true);
         };
         self.revoked_digest(view)?;
         if lacks_offer && is_idle {
-            self.offered_orphans()?;
+            self.offered_orphans(&|| {})?;
         }
         Ok(lacks_offer)
     }
 
-    /// Calls `work` with the list as it is now, however long that takes.
+    /// Calls `work` with the list as it is now or later, which takes two passes at most. It calls `pause` between the
+    /// pieces, with no lock held.
     pub(super) fn with_orphans<T>(
         &self,
+        pause: &dyn Fn(),
         mut work: impl FnMut(&View, &mut Orphans) -> Result<T>,
     ) -> Result<T> {
+        let at_start = self.store().view()?;
         loop {
-            if let Some(result) = self.after_piece(WHOLE_PIECE, &mut work)? {
+            if let Some(result) = self.after_piece(Some(&at_start), WHOLE_PIECE, &mut work)? {
                 return Ok(result);
             }
+            pause();
         }
     }
 
@@ -120,12 +127,14 @@ impl Ledger {
         if self.orphans.is_far_behind.load(Relaxed) {
             return Ok(None);
         }
-        self.after_piece(reads.min(WHOLE_PIECE), |_, orphans| Ok(work(orphans)))
+        self.after_piece(None, reads.min(WHOLE_PIECE), |_, orphans| Ok(work(orphans)))
     }
 
-    /// Works on the list for about so many `reads`, and calls `work` if that has brought it up to date.
+    /// Works on the list for about so many `reads`, and calls `work` if that has made it as late as `wanted`, or else
+    /// as the latest view. It is given the latest view.
     fn after_piece<T>(
         &self,
+        wanted: Option<&View>,
         reads: u64,
         work: impl FnOnce(&View, &mut Orphans) -> Result<T>,
     ) -> Result<Option<T>> {
@@ -133,10 +142,28 @@ impl Ledger {
         let view = self.store().view()?;
         kept.take_if(|kept| kept.generation != view.generation());
         let orphans = kept.get_or_insert_with(|| Orphans::new(&view));
-        let is_listed = orphans.catch_up(&view, reads);
+        let is_listed =
+            orphans.catch_up(&view, wanted.map_or(view.end(), |wanted| end_in(wanted, &view)), reads);
         self.orphans.is_far_behind.store(reads == WHOLE_PIECE && matches!(is_listed, Ok(false)), Relaxed);
         is_listed?.then(|| work(&view, orphans)).transpose()
     }
+}
+
+/// Where `earlier` ends in the log of `view`. Any view of a later generation is later than it.
+fn end_in(earlier: &View, view: &View) -> Position {
+    if earlier.generation() == view.generation() { earlier.end() } else { 0 }
+}
+
+/// The orphans of `earlier` that have been enrolled since, and so may be missing from a later list.
+fn enrolled_since(earlier: &View, view: &View) -> Result<Vec<(Key, Orphan)>> {
+    let mut found = Vec::new();
+    if earlier.generation() == view.generation() && earlier.end() < view.end() {
+        for record in view.late_enrollments(earlier.end())? {
+            let Some(key) = record?.fact.subject() else { continue };
+            found.extend(Orphan::find(earlier, &key)?.map(|orphan| (key, orphan)));
+        }
+    }
+    Ok(found)
 }
 
 fn lacks_slow_offer(orphans: &Orphans) -> bool {

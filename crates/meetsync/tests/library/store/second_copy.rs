@@ -509,3 +509,20 @@ fn two_repairs_of_one_old_store_are_not_taken_for_the_same() {
     backup.remove(&segment).unwrap();
     assert!(!fixture.thief_gets_back_in(&fixture.open(backup, copy)));
 }
+
+#[test]
+fn maintenance_rests_while_the_copy_cannot_be_written() {
+    let (root, copy) = (roots()[0].clone(), FaultyDisk::default());
+    let facts = root.subkeys(2);
+    let phone = Phone::with_copy(empty(), Arc::new(copy.clone()), &root, Settings::default());
+    let phone = phone.holding(&facts[..1]);
+    copy.list().unwrap().iter().for_each(|name| copy.remove(name).unwrap());
+    copy.fail_writes_after(0, std::io::ErrorKind::StorageFull);
+    let phone = phone.restart();
+    assert!((0..100).any(|_| phone.maintain().is_err()), "the copy does not fail");
+    // The first new fact since the start makes the list of orphans due.
+    let phone = phone.holding(&facts[1..]);
+    let calls = (0..100).take_while(|_| phone.needs_maintenance()).map(|_| phone.maintain()).collect_vec();
+    assert!(calls.len() < 100, "it spins");
+    assert!(calls.iter().any(Result::is_err), "the copy no longer fails");
+}

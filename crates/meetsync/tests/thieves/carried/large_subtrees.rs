@@ -159,8 +159,10 @@ fn reads_after_the_fall(tablets: usize, honest_facts: usize) -> usize {
 #[test]
 fn the_meeting_after_the_fall_takes_no_longer_for_many_revoked_keys() {
     for honest_facts in [0, 5] {
-        // An announcement looks at the 256 latest, so both have that many.
-        let [few, many] = [300, 3000].map(|tablets| reads_after_the_fall(tablets, honest_facts));
-        assert!(many < few + 1000, "it goes through them all: {few} reads, and {many}");
+        let [few, announced, many] =
+            [10, 256, 3000].map(|tablets| reads_after_the_fall(tablets, honest_facts));
+        // An announcement looks at the 256 latest, with 12 reads for each. No other key may cost anything.
+        assert!(many < few + 12 * (256 - 10) + 100, "the latest cost too much: {few} reads, and {many}");
+        assert!(many < announced + 100, "it goes through them all: {announced} reads, and {many}");
     }
 }

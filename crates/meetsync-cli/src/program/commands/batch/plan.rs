@@ -63,11 +63,12 @@ impl Plan {
         let known = context.client()?.summaries(&keys)?;
         let dropped = BTreeSet::from_iter(context.client()?.dropped_by_compaction(&keys)?);
         let teams = teams_of(context, &entries)?;
+        let taken_off = dropped_from_their_teams(context, &entries)?;
         for (entry, mut known) in entries.into_iter().zip(known) {
             known.standing = known.standing.before_compaction(dropped.contains(&known.key));
             if known.standing == Standing::Unknown {
-                // A run that was cut short has listed it, and had not enrolled it yet.
-                match entry.row.team.as_ref().filter(|team| teams[*team].dropped_unenrolled.contains(&known.key)) {
+                // It was listed before its enrollment, by an admin or by a run that was cut short.
+                match entry.row.team.as_ref().filter(|_| taken_off.contains(&known.key)) {
                     Some(team) => plan.leave_out(
                         &entry.row,
                         format!("it was listed in {team}, and is no longer; if it should be, use `meetsync roster add`, and run this again"),
@@ -183,6 +184,15 @@ fn teams_of(context: &Context, entries: &[PlannedEnrollment]) -> Result<HashMap<
     let mut client = context.client()?;
     let teams = entries.iter().filter_map(|entry| entry.row.team.as_ref()).unique();
     teams.map(|team| Ok((team.clone(), client.team(team)?))).collect()
+}
+
+fn dropped_from_their_teams(context: &Context, entries: &[PlannedEnrollment]) -> Result<BTreeSet<Key>> {
+    let (mut client, mut dropped) = (context.client()?, BTreeSet::new());
+    let joining = entries.iter().filter_map(|entry| Some((entry.row.team.as_ref()?, entry.consent.key)));
+    for (team, keys) in joining.into_group_map() {
+        dropped.extend(client.dropped_from(team, &keys)?);
+    }
+    Ok(dropped)
 }
 
 /// How a key that is known already differs from its row. A batch never changes such a key, so running it again

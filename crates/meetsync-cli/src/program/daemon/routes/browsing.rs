@@ -66,9 +66,7 @@ pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuer
         let members =
             directory::summaries(&inspector, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = inspector.conflicts(&team, CONFLICTS_IN_TEAM)?;
-        let mut dropped_unenrolled = inspector.unenrolled_listed_by(&node.device.key(), &team)?;
-        dropped_unenrolled.retain(|key| !roster.as_ref().is_some_and(|roster| roster.lists(key)));
-        Ok(TeamView { team, stale, agreed, roster, members, conflicts, basis, dropped_unenrolled })
+        Ok(TeamView { team, stale, agreed, roster, members, conflicts, basis })
     })
     .await
 }

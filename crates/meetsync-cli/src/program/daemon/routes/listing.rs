@@ -5,8 +5,8 @@ use meetsync::fact::{Label, Scope};
 use meetsync::{Device, Error};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
-    DeviceList, KeySummaries, KeysRequest, ListQuery, ListedRevocation, ListedTeam, MAX_FACTS, MAX_LISTED,
-    RevocationList, TeamList,
+    DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_FACTS, MAX_LISTED, RevocationList,
+    SummariesRequest, TeamList,
 };
 use meetsync_cli::labels::LabelSearch;
 
@@ -15,15 +15,26 @@ use super::plumbing::{Json, Query, Reply, answer, too_large};
 use crate::daemon::directory;
 
 /// The standing, scope and label of each of some keys.
-#[utoipa::path(post, path = "/v1/summaries", request_body = KeysRequest, responses((status = OK, body = KeySummaries)))]
-pub async fn summaries(State(node): Shared, Json(KeysRequest { keys }): Json<KeysRequest>) -> Reply {
+#[utoipa::path(post, path = "/v1/summaries", request_body = SummariesRequest, responses((status = OK, body = KeySummaries)))]
+pub async fn summaries(
+    State(node): Shared,
+    Json(SummariesRequest { keys, team }): Json<SummariesRequest>,
+) -> Reply {
     if keys.len() > MAX_FACTS {
         return Err(too_large().into());
     }
     answer(node, move |node| {
         // In this order, since a compaction notes a key before it makes it unknown.
         let summaries = directory::summaries(&node.device.inspect()?, &keys)?;
-        Ok(KeySummaries { keys: summaries, dropped: node.device.dropped_by_compaction(&keys)? })
+        let dropped_from_team = match team {
+            Some(team) => node.device.inspect()?.dropped_from(&team, &keys, &node.device.key())?,
+            None => Vec::new(),
+        };
+        Ok(KeySummaries {
+            keys: summaries,
+            dropped: node.device.dropped_by_compaction(&keys)?,
+            dropped_from_team,
+        })
     })
     .await
 }

@@ -5,6 +5,7 @@ mod admin;
 mod arguments;
 mod browsing;
 mod datagrams;
+mod duplicates;
 mod earlier_keys;
 mod facts;
 mod fleet;

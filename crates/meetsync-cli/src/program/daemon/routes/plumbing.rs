@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use super::duplicates::WithoutDuplicates;
 use crate::daemon::{Node, maintenance};
 
 /// An echo of bad input in an error is cut to this many characters.
@@ -120,6 +121,8 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
 
 /// Some arguments are whole responses that are handed back, and `Prefer: labels` has added a field to each.
 fn without_labels<T: DeserializeOwned>(body: &[u8]) -> serde_json::Result<T> {
+    // A `Value` would keep the last of two fields that have one name.
+    serde_json::from_slice::<WithoutDuplicates>(body)?;
     let mut body: Value = serde_json::from_slice(body)?;
     remove_labels(&mut body, false);
     serde_json::from_value(body)

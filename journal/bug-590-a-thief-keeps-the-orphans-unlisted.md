@@ -1,0 +1,27 @@
+# Bug 590: a thief that stayed linked kept honest meetings waiting for the list of orphans
+
+**Found by:** an independent check of the fix of bug [299](bug-299-a-meeting-waits-while-orphans-are-listed.md), which caused it.
+
+## How it showed
+
+A device held 40,000 revoked keys. Every 30 ms a thief enrolled an admin, had it enroll one with 1,100 keys, and revoked it. Eight of eight honest meetings were cut after 5 s. In seven an orphan stayed behind, and its key was trusted once it was enrolled there.
+
+## Cause
+
+Each such fall began a new search of all revoked keys, and a meeting waited until the list was that of the *latest* view.
+
+## Fix
+
+The list is brought up to date in passes (`ingest/orphans/list.rs`). A pass keeps one view, makes at most one search, and changes the list only when it ends. A caller waits for a list that is at least as late as the start of its wait: the rest of the pass under way, and at most one more.
+
+- An orphan that is enrolled during the wait is put back into that caller's offer, so the offer is from every orphan that was held at the start.
+- Orphans that other meetings have taken since the list was made count against the room too.
+- `Held` still rests only on the list of the latest view.
+
+## Test
+
+`meeting/listing_tests.rs`. The thief acts each time that the waiting meeting gives up its turn.
+
+## What it cost
+
+A pass keeps its view's files open until it ends, and one that fails begins again. While such a thief goes on, each step of a round that needs the list (the offer, each lot of names, each message of revocations) can take two searches. Before bug 299's fix it could take one.

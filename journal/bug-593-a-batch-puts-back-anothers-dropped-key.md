@@ -1,0 +1,23 @@
+# Bug 593: `enroll-all` put back a key that another admin had listed and dropped
+
+**Found by:** an independent check of the fix of bug [533](bug-533-a-batch-puts-back-a-dropped-key.md).
+
+## How it showed
+
+Another admin listed a key that was not enrolled yet, and removed it again. `enroll-all` enrolled it and listed it, without a word.
+
+## Cause
+
+Only this device's own rosters were read.
+
+## Fix
+
+Those of every live signer are read too (`Trust::dropped_from`). The batch asks about its own keys, with `team` in `POST /v1/summaries`, so a thief's rosters cannot make the answer long. `GET /v1/team` has lost the unreleased field `dropped_unenrolled`.
+
+## Test
+
+`test_a_key_that_another_admin_listed_and_dropped_stays_out` in `processes/test_last_steps.py`.
+
+## What it cost
+
+A batch reads all live rosters of its teams. A thief with a team in its scope can make that slow, or make a key that it knows look dropped, until it is revoked. The rosters of another admin who is revoked or cut off say nothing, so a key that only those have listed counts as new.
