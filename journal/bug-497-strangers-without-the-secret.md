@@ -29,3 +29,4 @@ It was undone, since there was no time to check that way of enrolling. No flaw i
 ## Test
 `thieves/wrong_yes/without_secret.rs`: `also_by_a_carrier_that_joined_later`, which was an expected failure and now demands more, and `one_with_a_second_sponsor_…`. `a_stranger_that_answers_so_…` fails if the tablet is not wary.
 `also_by_a_carrier_that_has_never_heard_of_it` and `and_by_one_that_lacks_the_secret_too` are expected to fail.
+An independent check found that a trusted device is affected too, if the carrier holds no enrollment of it: `a_trusted_one_gets_…`, expected to fail.

@@ -3,7 +3,7 @@
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::{both_ways, meet};
-use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::network::{count_held, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::support::{Disks, device, dock};
@@ -78,10 +78,10 @@ fn so_does_a_carrier_that_cannot_read_its_store() {
         let scene = Tablet::new();
         let (net, carrier) = (&scene.net, scene.damaged("index-"));
         let revocations = Vec::from_iter(net.teams[10..22].iter().map(|team| net.revoke(&team[0], &team[5])));
-        give(&carrier, &revocations);
+        carrier.add_facts(&revocations).unwrap();
         let tablet = device(net, &net.teams[22][4], &[]);
         let [dialer, listener] = order([&tablet, &carrier]);
-        meet(dialer, listener);
+        assert_eq!(meet(dialer, listener)[0].outcome, Outcome::Cut);
         assert_eq!(count_held(&tablet, &revocations), revocations.len());
     });
 }
