@@ -414,15 +414,15 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
 | [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | fixed |
 | [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: not tried |
-| [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | **open**: not tried |
+| [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
 | [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | **open**: not tried |
 | [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | **open**: not tried |
 | [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | **open**: not tried |
-| [564](bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | **open**: not tried |
-| [565](bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | **open**: not tried |
-| [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | **open**: not tried |
-| [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | **open**: not tried |
-| [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | **open**: not tried |
+| [564](bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
+| [565](bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
+| [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
+| [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
+| [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
 | [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: not tried |
 | [570](bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
 | [580](bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |

@@ -14,7 +14,7 @@ Those facts were only searched from the new key to the old.
 
 `Device::later_keys` reads them for every admin, cut off or not, and follows the old key's signatures forward. Sibling subtrees take turns, so a flood gets only its share of the 65,536 reads, and the answer says if it was cut short. `revoke`, its paper, the console and the bindings name those keys. None is revoked unasked, since the old key's thief can sign for anyone's.
 
-It cannot name a key of which this device has not heard. It does not read what a mere device says of its subkeys, and `import` and `datagram` do not search.
+It cannot name a key of which this device has not heard. Bugs [566](bug-566-a-paper-from-before-a-move.md) and [567](bug-567-the-new-key-of-a-tablets-subkey.md) widened the search.
 
 ## Test
 

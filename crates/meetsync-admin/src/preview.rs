@@ -90,6 +90,7 @@ pub struct HandoverProgress {
     /// What revoking the leaver would change now.
     pub preview: Preview,
     /// The admins and devices directly below it that no successor has taken over, or not with all their allowance.
+    /// Also the leaver itself, if its last roster of a team lies below the one in force and has not been copied.
     pub to_take_over: BTreeSet<Key>,
     /// The keys that would outlive it, but of which some enrollment or roster would not.
     pub to_sign_again: BTreeSet<Key>,
@@ -212,11 +213,17 @@ impl Look<'_> {
             signed.take(MAX_TEAMS_READ + 1).process_results(|signed| teams.extend(signed))?;
         }
         self.found.preview.exact &= teams.len() <= MAX_TEAMS_READ;
+        let chains =
+            grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree).collect_vec();
         for team in teams.into_iter().take(MAX_TEAMS_READ) {
             let (before, after) = (self.before.apparent_roster(&team)?, self.after.apparent_roster(&team)?);
             if before.as_ref().map(|r| (r.version, &r.members))
                 == after.as_ref().map(|r| (r.version, &r.members))
             {
+                // A late conflict can still put it in force.
+                if self.after.lacks_copy_of_latest(&team, &chains)? {
+                    self.found.to_take_over.insert(self.found.preview.key);
+                }
                 continue;
             }
             self.found.preview.teams += 1;

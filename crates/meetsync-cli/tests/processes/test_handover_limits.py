@@ -106,7 +106,6 @@ class EarlierRosters(Region):
         self.revoke_the_leaver()
         self.assert_denied(self.dropped)
 
-    @known_issue(560, "a dropped member is allowed")
     def test_a_removal_that_the_leaver_signs_after_the_accept(self):
         self.assert_a_late_removal_lasts(accepts_again=False)
 
@@ -235,7 +234,6 @@ class ThiefOfTheLeaver(Region):
         self.root.ok("revoke", self.dana.key, "--yes")
         self.assert_denied(self.dropped)
 
-    @known_issue(564, "a dropped member is allowed")
     def test_a_low_version_beneath_conflicts_of_its_own_making(self):
         self.assert_its_member_is_not_copied_unseen(version=1)
 
@@ -265,7 +263,6 @@ class ThiefOfTheLeaver(Region):
         self.assertEqual(self.root.run("check", self.dropped, "--team", TEAM).returncode, YES)
         self.assertIn(self.dropped, brought_back(self.root), "the removal is undone with no flag")
 
-    @known_issue(568, "the removal is undone with no flag")
     def test_a_word_that_clears_the_flag_on_the_successors_roster(self):
         self.assert_the_successors_slip_stays_flagged(plants_a_word=True)
 
@@ -300,12 +297,10 @@ class MovedTablet(Region):
         meet_all(self.root, self.omar, alma)
         return keys
 
-    @known_issue(565, "it is trusted and was not named")
     def test_the_new_key_after_a_handover_and_a_compaction(self):
         old, new = self.move_and_hand_over(compacts=True)
         self.assert_ended_or_named(new, self.root, "revoke", old)
 
-    @known_issue(565, "it is trusted and was not named")
     def test_the_old_key_after_a_handover_and_a_compaction(self):
         old, new = self.move_and_hand_over(compacts=True)
         self.assert_ended_or_named(old, self.root, "revoke", new)
@@ -326,7 +321,6 @@ class MovedTablet(Region):
         self.gather()
         self.assert_ended_or_named(new, self.root, *(("import", paper) if by_paper else ("revoke", old)))
 
-    @known_issue(566, "it is trusted and was not named")
     def test_a_paper_from_before_the_move(self):
         self.assert_the_new_key_is_named(by_paper=True)
 
@@ -340,7 +334,6 @@ class MovedTablet(Region):
         self.gather(owner)
         self.assert_ended_or_named(new, self.root, "revoke", old)
 
-    @known_issue(567, "it is trusted and was not named")
     def test_the_new_key_of_a_tablets_subkey(self):
         self.assert_a_subkeys_new_key_is_named(running(self.root, "tablet"))
 

@@ -133,6 +133,13 @@ pub(super) fn successions(fact: &Fact) -> Vec<(Key, RescueProof)> {
     parse(fact, new).into_iter().flatten().map(|(proof, _)| (new, proof)).collect()
 }
 
+/// The new key of which `body` speaks, if it is such a word, and no longer than an honest one.
+pub(super) fn new_key_in(body: &Body) -> Option<Key> {
+    let Body::Unknown { kind: KIND, bytes } = body else { return None };
+    let (new, named) = bytes.split_first_chunk()?;
+    (named.len() <= MAX_NAMED * NAMED_BYTES && named.len().is_multiple_of(NAMED_BYTES)).then_some(Key(*new))
+}
+
 /// The first to have come, whatever the sponsor's thief has added. It stands when the sponsor is cut off.
 fn first_word(trust: &Trust, sponsor: &Subtree, new: Key) -> Result<Vec<(RescueProof, bool)>, Error> {
     let positions = trust.view().positions_ever_in(&notices_and_unknown(sponsor), readmission::MAX_READ)?;

@@ -1,7 +1,7 @@
 //! The keys that a device took after a given one. A device that is stolen just after it has moved is still known by its
 //! old key, and revoking that leaves the new one trusted.
 //!
-//! No index leads from the old key to the [sponsor's word](super::earlier_keys), so this reads what every admin has said.
+//! No index leads from the old key to the [sponsor's word](super::earlier_keys), so this reads what every sponsor has said.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
@@ -15,8 +15,9 @@ use crate::store::address::{Tier, notices_and_unknown};
 use crate::store::{Position, Subtree, View};
 use crate::trust::readmission;
 
-/// A stolen admin can sign any number of facts, and claim any number of keys.
-const MAX_READ: usize = 65_536;
+/// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
+/// each device, notice and move.
+const MAX_READ: usize = 131_072;
 const MAX_VERIFIED: usize = 256;
 
 /// The keys that a device is said to have taken after another.
@@ -31,7 +32,7 @@ pub struct LaterKeys {
 }
 
 impl Device {
-    /// The keys that the device with `key` has taken since, as far as admins have said. If that device is stolen, revoke
+    /// The keys that the device with `key` has taken since, as far as sponsors have said. If that device is stolen, revoke
     /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
     pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
         let trust = self.trust()?;
@@ -56,7 +57,7 @@ impl Device {
     }
 }
 
-/// What is left to read of an admin's facts, and below that admin.
+/// What is left to read of a sponsor's facts, and below that sponsor.
 enum Unread {
     Enrollment {
         sponsor: Subtree,
@@ -88,19 +89,23 @@ impl<'a> Search<'a> {
         Ok(Self { is_complete: false, ..search })
     }
 
-    /// Cut-off admins count too, since a handover leaves their word behind.
-    fn open(&mut self, admin: Subtree) -> Result<Unread, Error> {
+    /// Cut-off sponsors count too, since their word may not have been copied. So do devices, which enroll subkeys.
+    fn open(&mut self, sponsor: Subtree) -> Result<Unread, Error> {
         let mut parts = VecDeque::new();
-        if self.opened.insert(admin.clone()) {
-            let [facts, below] = [notices_and_unknown(&admin), Tier::Members.slots(&admin, Role::Admin)]
+        if self.opened.insert(sponsor.clone()) {
+            let [facts, admins] = [notices_and_unknown(&sponsor), Tier::Members.slots(&sponsor, Role::Admin)]
                 .map(|span| self.view.positions_ever_in(&span, readmission::MAX_READ));
-            let (facts, below) = (facts?, below?);
-            self.is_complete &= facts.len().max(below.len()) < readmission::MAX_READ;
+            let (facts, admins) = (facts?, admins?);
+            self.is_complete &= facts.len().max(admins.len()) < readmission::MAX_READ;
+            let devices =
+                self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Device), MAX_READ)?;
+            self.is_complete &= devices.len() < MAX_READ;
             // The oldest is read first, which is from before any theft.
             parts.push_back(Unread::Facts(facts.into_iter().sorted().rev().dedup().collect()));
-            parts.extend(
-                below.into_iter().sorted().map(|at| Unread::Enrollment { sponsor: admin.clone(), at }),
-            );
+            let unread = |at| Unread::Enrollment { sponsor: sponsor.clone(), at };
+            parts.extend(admins.into_iter().sorted().map(unread));
+            // All of them get one turn, lest they crowd out the admins.
+            parts.push_back(Unread::InTurn(devices.into_iter().sorted().map(unread).collect()));
         }
         Ok(Unread::InTurn(parts))
     }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::signers::LiveSigners;
 use super::{InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
-use crate::store::{Result, RosterScan};
+use crate::store::{Result, RosterScan, Subtree};
 
 /// No admin is shown more versions in conflict than this.
 const MAX_VERSIONS: usize = 8;
@@ -58,23 +58,59 @@ impl Trust<'_> {
         Ok(highest)
     }
 
-    /// Whether `roster` lists a key that the last live roster of another key than `signer` lacks, unless that has a
-    /// higher version. Every signer counts, since a thief can have an admin of its own making sign one in between.
+    /// Whether `roster` lists a key that the last live roster of another key than `signer` lacks, unless that key has
+    /// outdone it. Every signer counts, since a thief can have an admin of its own making sign one in between.
     pub(crate) fn adds_to_anothers_roster(&self, roster: &Roster, signer: &Key) -> Result<bool> {
         let mut signers = LiveSigners::new(self, self.view.rosters(&roster.team)?);
         while let Some(is_live) = signers.advance()? {
             if is_live
                 && signers.chain().last() != Some(signer)
                 && let Some(last) = signers.rosters.next_listing()?
-                && last.version <= roster.version
             {
                 let (theirs, _) = self.view.roster_at(last.at)?;
-                if roster.members.iter().any(|key| theirs.members.binary_search(key).is_err()) {
+                if roster.members.iter().any(|key| theirs.members.binary_search(key).is_err())
+                    && !self.has_outdone(signers.chain(), roster)?
+                {
                     return Ok(true);
                 }
             }
         }
         Ok(false)
+    }
+
+    /// Whether one of the last rosters under `chain` is higher than `roster`, and not in conflict.
+    fn has_outdone(&self, chain: &Subtree, roster: &Roster) -> Result<bool> {
+        let mut scan = self.view.rosters_by(&roster.team, chain)?;
+        for _ in 0..MAX_VERSIONS {
+            let Some(higher) = scan.next_listing()?.filter(|one| one.version > roster.version) else { break };
+            if !self.is_in_conflict(&roster.team, higher.version)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the highest roster under `chains` has no live copy. Ask it [supposing](Trust::supposing_revoked) that
+    /// their key is revoked.
+    #[doc(hidden)]
+    pub fn lacks_copy_of_latest(&self, team: &Scope, chains: &[Subtree]) -> Result<bool> {
+        let mut latest = Vec::new();
+        for chain in chains {
+            latest.extend(self.view.rosters_by(team, chain)?.next_listing()?);
+        }
+        let Some(latest) = latest.into_iter().max_by_key(|one| one.version) else { return Ok(false) };
+        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
+        while let Some(is_live) = signers.advance()? {
+            signers.rosters.skip_down_to(latest.version)?;
+            while is_live
+                && let Some(one) = signers.rosters.next_listing()?.filter(|one| one.version == latest.version)
+            {
+                if one.members == latest.members {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any

@@ -45,8 +45,13 @@ pub fn visit(
 }
 
 fn parse(fact: &Fact, team: &Scope) -> Option<(u64, Vec<Key>)> {
-    let Body::Unknown { kind: KIND, bytes } = fact.body() else { return None };
-    decode(bytes).filter(|(named, ..)| named == team).map(|(_, edited, keys)| (edited, keys))
+    contents(fact.body()).filter(|(named, ..)| named == team).map(|(_, edited, keys)| (edited, keys))
+}
+
+/// What [`body`] was given, if it is of this kind.
+pub fn contents(body: &Body) -> Option<(Scope, u64, Vec<Key>)> {
+    let Body::Unknown { kind: KIND, bytes } = body else { return None };
+    decode(bytes)
 }
 
 pub fn decode(bytes: &[u8]) -> Option<(Scope, u64, Vec<Key>)> {

@@ -172,7 +172,7 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
     }
     context.output.result(&summary, &text)?;
     for key in summary.revoked.iter().take(MAX_SHOWN) {
-        super::revoking::name_earlier_keys(context, &mut client, *key);
+        super::revoking::name_keys_left(context, &mut client, *key);
     }
     if vouchers.contains(&AttestationOutcome::NotCounted) {
         context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");

@@ -29,7 +29,7 @@ fn name_other_keys(context: &Context, key: Key) -> Result<()> {
             "Its device had an EARLIER KEY, which needs a datagram of its own: `meetsync datagram make {old}`"
         ));
     }
-    revoking::name_earlier_keys(context, &mut client, key);
+    revoking::name_keys_left(context, &mut client, key);
     Ok(())
 }
 
@@ -51,7 +51,7 @@ fn hear(context: &Context, digits: &str) -> Result<Exit> {
     };
     context.output.result(&heard, &text)?;
     if let Heard::Revoked { key } = heard {
-        revoking::name_earlier_keys(context, &mut context.client()?, key);
+        revoking::name_keys_left(context, &mut context.client()?, key);
     }
     Ok(Exit::of(matches!(heard, Heard::Revoked { .. } | Heard::AlreadyRevoked { .. })))
 }

@@ -240,6 +240,13 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
         names.look_up(&Vec::from_iter(keys.iter().copied()));
         lines.extend(keys.iter().map(|key| format!("  {}", names.label(key))));
     }
+    if to_take_over.contains(&leaver) {
+        lines.push(
+            "The leaver's last roster of a team is not copied, and a late conflict could undo it. Run \
+             `meetsync handover accept` again, as an admin of all its teams."
+                .into(),
+        );
+    }
     lines.push(match (is_done, own_subkeys) {
         (true, 0) => "The handover is complete here: revoking it costs nothing.".into(),
         (true, _) => "The handover is complete here: revoking it costs nothing but its own subkeys.".into(),

@@ -152,10 +152,14 @@ fn not_revoked(names: &KeyNames, old: &Key) -> String {
 }
 
 /// For a revocation that was not signed just now.
-pub fn name_earlier_keys(context: &Context, client: &mut Client, revoked: Key) {
+pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
     let (EarlierKeys { to_end, left }, names) = (earlier_keys(client, revoked), context.names());
     for old in to_end.iter().chain(&left) {
         context.output.advise(&format!("{} is revoked. {}", names.label(&revoked), not_revoked(&names, old)));
+    }
+    let later = describe_later(&names, &later_keys(client, revoked));
+    if !later.is_empty() {
+        context.output.advise(&format!("{} is revoked. {}", names.label(&revoked), later.join("\n")));
     }
 }
 

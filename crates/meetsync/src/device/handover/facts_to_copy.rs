@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Bound;
 
 use itertools::Itertools;
 
+use crate::device::earlier_keys;
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, Roster, Scope};
 use crate::store::address::notices_and_unknown;
 use crate::store::{Position, Subtree};
@@ -41,6 +43,10 @@ pub struct FactsToCopy {
     words: Vec<(Body, Date)>,
     /// The kind and the bytes of each, by the live chain under which it is signed.
     said: HashSet<(Subtree, u8, Vec<u8>)>,
+    /// Its first word on the [earlier keys](earlier_keys) of each key that it has enrolled.
+    moves: HashMap<Key, (Position, Fact)>,
+    /// The keys that have such a word, by the chain of each.
+    moved: HashSet<(Subtree, Key)>,
     /// The revocations that it has signed notices of, and those of the admins and devices that it has enrolled or
     /// that those rosters list. A revoked key stays behind, so its revocation would stop travelling once the old
     /// chain is cut. A thief could then have the key enrolled again, while a copied roster still lists it.
@@ -114,6 +120,7 @@ impl FactsToCopy {
                 let fact = trust.view().read(item.at)?.fact;
                 to_copy.noticed.extend(fact.revoked_key().map(|key| (chain.clone(), key)));
                 to_copy.said.extend(note_if_word(&fact).map(|(kind, bytes)| (chain.clone(), kind, bytes)));
+                to_copy.note_if_move(&chain, item.at, fact);
             }
         }
         for chain in &cut_off_chains {
@@ -121,6 +128,7 @@ impl FactsToCopy {
                 let fact = trust.view().read(at)?.fact;
                 revoked.extend(fact.revoked_key());
                 note_if_word(&fact);
+                to_copy.note_if_move(chain, at, fact);
             }
         }
         revoked.extend(to_copy.noticed.iter().map(|(_, key)| key));
@@ -133,6 +141,23 @@ impl FactsToCopy {
             to_copy.add_word(bytes.len() / size_of::<Key>(), Body::Unknown { kind, bytes }, date);
         }
         Ok(to_copy)
+    }
+
+    fn note_if_move(&mut self, chain: &Subtree, at: Position, fact: Fact) {
+        if let Some(key) = earlier_keys::new_key_in(fact.body())
+            && self.enrollments.contains_key(&key)
+        {
+            self.moved.insert((chain.clone(), key));
+            if self.moves.get(&key).is_none_or(|(first, _)| at < *first) {
+                self.moves.insert(key, (at, fact));
+            }
+        }
+    }
+
+    /// The word on the earlier keys of `key`, to go with its enrollment under `grant`, unless `signer` has one there.
+    pub fn word_on_move(&self, key: Key, grant: &Grant, signer: &Self) -> Option<Draft> {
+        let (_, word) = self.moves.get(&key).filter(|_| !signer.moved.contains(&(grant.subtree(), key)))?;
+        Some(Draft { via: grant.id, date: word.date(), body: word.body().clone() })
     }
 
     /// Only if there is room for it, and for the `keys` that it names.
@@ -163,12 +188,21 @@ impl FactsToCopy {
         Ok(())
     }
 
-    /// Prepares a leaver's facts for `successor`, under whose key they will lie beside its own.
-    pub fn fit_to(&mut self, trust: &Trust, leaver: &Key, successor: &Self, own: &Key) -> Result<(), Error> {
-        let (mut flagged, mut edits) = (HashSet::new(), Edits::default());
+    /// Prepares a leaver's facts for `successor`, under whose key they will lie beside its own. It signs no
+    /// version above `highest`.
+    pub fn fit_to(
+        &mut self,
+        trust: &Trust,
+        leaver: &Key,
+        successor: &Self,
+        own: &Key,
+        highest: u64,
+    ) -> Result<(), Error> {
+        let (mut flagged, mut brought_back, mut edits) = (HashSet::new(), HashSet::new(), Edits::default());
         for team in &self.rosters.iter().map(|(roster, _)| roster.team.clone()).dedup().collect_vec() {
             for removal in trust.undone_removals_by(team, &[*leaver, *own], &mut edits)? {
                 flagged.insert((team.clone(), removal.dropped_in));
+                brought_back.extend(removal.keys.iter().map(|key| (team.clone(), *key)));
                 // One key will have signed the lists with the member and without, which looks like a choice.
                 self.add_word(
                     removal.keys.len(),
@@ -177,14 +211,37 @@ impl FactsToCopy {
                 );
             }
         }
-        // An old conflict between the two would be flagged anew, as a version that the successor has signed twice.
+        self.rosters.retain(|(one, _)| one.version <= highest);
+        self.earlier_rosters.retain(|(one, _)| one.version <= highest);
         let its_own = successor.rosters.iter().chain(&successor.earlier_rosters);
-        let signed: HashSet<_> = its_own.map(|(one, _)| (one.team.clone(), one.version)).collect();
+        let signed: BTreeSet<_> = its_own.map(|(one, _)| (one.team.clone(), one.version)).collect();
+        self.drop_stray_readmissions(&signed, &brought_back);
+        // An old conflict between the two would be flagged anew, as a version that the successor has signed twice.
         self.earlier_rosters.retain(|(one, _)| {
             let version = (one.team.clone(), one.version);
             !signed.contains(&version) || flagged.contains(&version)
         });
         Ok(())
+    }
+
+    /// A word that members were put back knowingly clears the flag on any later roster of its signer's, and the plan does
+    /// not show it. So it goes only with the roster that put them back, which is shown: the leaver's next, if the successor
+    /// has `signed` none up to that. And never for one who is flagged as `brought_back`.
+    fn drop_stray_readmissions(
+        &mut self,
+        signed: &BTreeSet<(Scope, u64)>,
+        brought_back: &HashSet<(Scope, Key)>,
+    ) {
+        let all = self.rosters.iter().chain(&self.earlier_rosters);
+        let rosters: BTreeMap<_, _> = all.map(|(one, _)| ((one.team.clone(), one.version), one)).collect();
+        self.words.retain(|(word, _)| {
+            let Some((team, edited, keys)) = readmission::contents(word) else { return true };
+            let above = (Bound::Excluded((team.clone(), edited)), Bound::Included((team.clone(), u64::MAX)));
+            rosters.range(above.clone()).next().is_some_and(|(_, next)| {
+                signed.range(above).next().is_none_or(|(_, version)| *version > next.version)
+                    && keys.iter().all(|key| next.lists(key) && !brought_back.contains(&(team.clone(), *key)))
+            })
+        });
     }
 
     /// The notices and words come first, so that no crash leaves the rest without them. For the same reason a team's

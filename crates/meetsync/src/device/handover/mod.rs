@@ -14,7 +14,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use super::answers::AnswerContext;
-use super::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale};
+use super::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale, earlier_keys};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Scope};
 use crate::ticket::Invitation;
@@ -81,7 +81,10 @@ impl Device {
             if is_same { Ok(drafts) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
         };
         let (keys, mut drafts): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
-        drafts.retain(|draft| !matches!(&draft.body, Body::Enrollment(one) if !keys.contains(&one.key)));
+        drafts.retain(|draft| match &draft.body {
+            Body::Enrollment(one) => keys.contains(&one.key),
+            body => earlier_keys::new_key_in(body).is_none_or(|key| keys.contains(&key)),
+        });
         let takeover = self.describe_takeover(leaver, &drafts)?;
         let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
         // A key store can take any time, and meetings go on meanwhile.
@@ -119,12 +122,17 @@ impl Device {
             self.renew_consent(trust, &chains, &grants)?;
             let cut_off = chains.cut_off_before(trust, &grants[0])?;
             let to_copy = FactsToCopy::own(trust, &own, &chains.live.concat(), &cut_off)?;
-            let mut drafts = Vec::new();
+            let (mut drafts, mut moved) = (Vec::new(), HashSet::new());
             for (body, date) in to_copy.bodies() {
-                if let Some(grant) = grants.iter().find(|grant| permits(grant, &body))
-                    && !to_copy.has(trust, grant, &body)?
-                    && may_follow_with(&context, grant, &body)?
+                let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
+                if let Body::Enrollment(one) = &body
+                    && let Some(word) = to_copy.word_on_move(one.key, grant, &to_copy)
+                    && moved.insert(one.key)
+                    && may_follow_with(&context, grant, &word.body)?
                 {
+                    drafts.push(word);
+                }
+                if !to_copy.has(trust, grant, &body)? && may_follow_with(&context, grant, &body)? {
                     drafts.push(Draft { via: grant.id, date, body });
                 }
             }
@@ -186,16 +194,14 @@ impl Device {
             FactsToCopy::of_leaver(trust, leaver, &leavers_grants)?,
             FactsToCopy::own(trust, &own, &grants, &[])?,
         );
-        theirs.fit_to(trust, leaver, &ours, &own)?;
+        theirs.fit_to(trust, leaver, &ours, &own, self.highest_to_follow())?;
         let (mut drafts, mut keys_with_news) = (Vec::new(), HashSet::new());
         for (mut body, date) in theirs.bodies() {
-            match &body {
-                // A subkey acts as its sponsor, so a copy would let it into every team that lists this device.
-                Body::Enrollment(enrollment) if enrollment.role == Role::Subkey => continue,
-                Body::Roster(roster) if roster.version > self.highest_to_follow() => continue,
-                _ => {}
-            }
             if let Body::Enrollment(enrollment) = &mut body {
+                // A subkey acts as its sponsor, so a copy would let it into every team that lists this device.
+                if enrollment.role == Role::Subkey {
+                    continue;
+                }
                 let key = enrollment.key;
                 let consents =
                     leavers_grants.iter().map(|grant| consent::find(trust, &grant.subtree().child(key), own));
@@ -207,7 +213,10 @@ impl Device {
             let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
             let is_new = !ours.has(trust, grant, &body)? && is_sure_of(&context, grant, &body)?;
             match &body {
-                Body::Enrollment(enrollment) => keys_with_news.extend(is_new.then_some(enrollment.key)),
+                Body::Enrollment(one) => {
+                    let is_first = is_new && keys_with_news.insert(one.key);
+                    drafts.extend(theirs.word_on_move(one.key, grant, &ours).filter(|_| is_first));
+                }
                 _ if !is_new => continue,
                 _ => {}
             }

@@ -1,7 +1,7 @@
 //! After a handover, a team's earlier rosters must still decide a conflict, and show whom an edit dropped.
 
 use meetsync::WhenStale;
-use meetsync::fact::{Fact, Guardians, Key, Role};
+use meetsync::fact::{Body, Fact, Guardians, Key, Role};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Conflict;
 use meetsync_admin::DeviceExt;
@@ -151,6 +151,24 @@ fn a_member_who_was_put_back_knowingly_is_not_flagged() {
         editor.edit_roster(team, basis, None, vec![key("a"), key("b")], WhenStale::SignAnyway).unwrap();
         let known = editor.arrivals(0, usize::MAX).unwrap().facts;
         assert_eq!(flags(&fleet.newcomer(&known, is_revoked_first)), []);
+    }
+}
+
+#[test]
+fn a_thiefs_word_clears_no_flag_on_the_successors_roster() {
+    let fleet = Fleet::new();
+    let bytes = [TEAM.as_bytes(), &[0], &2u64.to_be_bytes(), &key("a").0].concat();
+    let word = fleet.leaver.sign(Body::Unknown { kind: 6, bytes });
+    let slip = fleet.rosters(&fleet.successor, 3, &["abc"]);
+    for (thiefs_version, has_slipped) in
+        [(None, false), (Some(u64::MAX), false), (None, true), (Some(3), true), (Some(4), true)]
+    {
+        let mut known = [fleet.rosters(&fleet.sam, 1, &["ab", "b"]), vec![word.clone()]].concat();
+        let listed = Vec::from_iter(&fleet.members[..3]);
+        known.extend(thiefs_version.map(|version| fleet.leaver.roster(TEAM, version, &listed)));
+        known.extend(slip.iter().filter(|_| has_slipped).cloned());
+        let newcomer = fleet.newcomer(&known, false).holding(&slip);
+        assert_eq!(brought_back(&newcomer), [key("a")], "{thiefs_version:?} {has_slipped}");
     }
 }
 
