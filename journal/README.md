@@ -433,3 +433,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [591](bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
 | [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed |
+| [600](bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | **open**: not tried |
+| [601](bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | **open**: not tried |
+| [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | **open**: not tried |
+| [603](bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | **open**: not tried |
+| [604](bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | **open**: not tried |
