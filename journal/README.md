@@ -439,3 +439,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | **open**: not tried |
 | [603](bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | **open**: not tried |
 | [604](bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | **open**: not tried |
+| [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
+| [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | **open**: not tried |
+| [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | **open**: not tried |
+| [633](bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
+| [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | **open**: not tried |

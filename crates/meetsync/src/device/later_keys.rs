@@ -19,6 +19,8 @@ use crate::trust::readmission;
 /// each device, notice and move.
 const MAX_READ: usize = 131_072;
 const MAX_VERIFIED: usize = 256;
+/// Of those, the false signatures in one key's words. Any stolen tablet can sign such words, about anyone's key.
+const MAX_FALSE_EACH: usize = 8;
 
 /// The keys that a device is said to have taken after another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,14 +40,16 @@ impl Device {
         let trust = self.trust()?;
         let Search { said, mut is_complete, .. } = Search::run(trust.view())?;
         let (mut found, mut searched, mut verified) = (vec![key], 0, 0);
+        let mut false_by = HashMap::<Key, usize>::new();
         while let Some(&old) = found.get(searched) {
             searched += 1;
-            for (new, proof) in said.get(&old).into_iter().flatten() {
-                if verified == MAX_VERIFIED {
+            for (signer, new, proof) in said.get(&old).into_iter().flatten() {
+                let false_so_far = false_by.entry(*signer).or_default();
+                if verified == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
                     is_complete = false;
                 } else if !found.contains(new) {
                     verified += 1;
-                    found.extend(proof.is_to(self.network(), *new).then_some(*new));
+                    if proof.is_to(self.network(), *new) { found.push(*new) } else { *false_so_far += 1 }
                 }
             }
         }
@@ -71,8 +75,8 @@ enum Unread {
 struct Search<'a> {
     view: &'a View,
     opened: HashSet<Subtree>,
-    /// By the old key, and not verified.
-    said: HashMap<Key, Vec<(Key, RescueProof)>>,
+    /// By the old key: who has said so, and the new key. They are not verified.
+    said: HashMap<Key, Vec<(Key, Key, RescueProof)>>,
     is_complete: bool,
 }
 
@@ -120,8 +124,9 @@ impl<'a> Search<'a> {
             }
             Unread::Facts(positions) => {
                 let Some(at) = positions.pop() else { return Ok(false) };
-                for (new, proof) in successions(&self.view.read(at)?.fact) {
-                    self.said.entry(proof.old).or_default().push((new, proof));
+                let fact = self.view.read(at)?.fact;
+                for (new, proof) in successions(&fact) {
+                    self.said.entry(proof.old).or_default().push((fact.author(), new, proof));
                 }
                 Ok(true)
             }

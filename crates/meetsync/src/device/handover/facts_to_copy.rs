@@ -234,12 +234,17 @@ impl FactsToCopy {
     ) {
         let all = self.rosters.iter().chain(&self.earlier_rosters);
         let rosters: BTreeMap<_, _> = all.map(|(one, _)| ((one.team.clone(), one.version), one)).collect();
-        self.words.retain(|(word, _)| {
-            let Some((team, edited, keys)) = readmission::contents(word) else { return true };
+        self.words.retain_mut(|(word, _)| {
+            let Some((team, edited, mut keys)) = readmission::contents(word) else { return true };
+            keys.retain(|key| !brought_back.contains(&(team.clone(), *key)));
+            if keys.is_empty() {
+                return false;
+            }
+            *word = readmission::body(&team, edited, &keys);
             let above = (Bound::Excluded((team.clone(), edited)), Bound::Included((team.clone(), u64::MAX)));
             rosters.range(above.clone()).next().is_some_and(|(_, next)| {
                 signed.range(above).next().is_none_or(|(_, version)| *version > next.version)
-                    && keys.iter().all(|key| next.lists(key) && !brought_back.contains(&(team.clone(), *key)))
+                    && keys.iter().all(|key| next.lists(key))
             })
         });
     }

@@ -1,0 +1,19 @@
+# Bug 631: `handover status` does not wait for the earlier rosters of an admin below the leaver
+
+**Found by:** an independent check of the fix of [bug 560](bug-560-a-removal-after-the-accept.md).
+
+## How it showed
+
+An admin below the leaver had removed a member in version 2, and the successor had made version 3 of that. She consented, and then met nobody. After the accept, `handover status` said that revoking the leaver cost nothing. Then another version 3 came, so version 1 was in force, and the member was allowed. With her copies signed first, it was denied. That happened before the fix too.
+
+## Cause
+
+The check for a last roster without a copy covers only the leaver's own chains. An admin below is waited for only if she has enrolled a key, or her roster is in force.
+
+## Fix
+
+None has been tried.
+
+## Test
+
+`test_a_removal_by_an_admin_below…` in `test_handover_gaps.py`.
