@@ -413,7 +413,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [552](bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
 | [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
 | [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
-| [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | fixed |
+| [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
 | [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: not tried |
 | [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
 | [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | **open**: not tried |
@@ -434,11 +434,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [591](bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
 | [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed |
-| [600](bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | **open**: not tried |
-| [601](bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | **open**: not tried |
-| [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | **open**: not tried |
-| [603](bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | **open**: not tried |
-| [604](bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | **open**: not tried |
+| [600](bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | fixed |
+| [601](bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | fixed |
+| [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
+| [603](bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | fixed |
+| [604](bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | fixed |
 | [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
 | [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | **open**: not tried |
 | [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | **open**: not tried |

@@ -12,7 +12,7 @@ An earlier release's file has no line that names the later keys. `first_note` ta
 
 ## Fix
 
-Every release writes `secret.key` after the file that it puts aside, and the guide's restore keeps the files' times. So a file with no line that is newer than `secret.key` may hold a later key. If the store has not caught up, as after a restore, that key is noted as in use, with no successor. It ends once it is revoked or a new request is granted, and that request names it.
+Every release writes `secret.key` after the file that it puts aside, and the guide's restore keeps the files' times. So a file with no line that is newer than `secret.key` may hold a later key. Since [bug 601](bug-601-a-restore-that-has-caught-up.md), whether or not the store has caught up, that key is noted as in use, with no successor. It ends once it is revoked or a new request is granted, and that request names it.
 
 ## Test
 

@@ -17,6 +17,7 @@ use super::{DeviceFolder, FolderError, Result, SECRET_KEY, STAGED};
 use crate::keys::KeyFile;
 
 const ADMIN: &str = "admin-";
+const DOUBTED: &str = "doubted-";
 const ENDED: &str = "ended-";
 
 /// What the folder says of its keys, beside their own files. Any of it may be from a backup.
@@ -119,6 +120,34 @@ impl DeviceFolder {
         self.path.join(format!("{ADMIN}{key}")).exists()
     }
 
+    /// Notes that the store has lost what it knew of this device's keys. Catching up from one peer would hide that, and
+    /// that peer may not have heard of a promotion.
+    pub(super) fn doubt_forgotten_keys(&self, device: &Device) -> Result<()> {
+        if !device.may_have_forgotten(&device.key())? || device.status()?.caught_up {
+            return Ok(());
+        }
+        let mut keys =
+            self.retired_keys()?.into_iter().chain([device.key()]).filter(|key| !self.is_doubted(key));
+        keys.try_for_each(|key| self.replace(&format!("{DOUBTED}{key}"), b""))
+    }
+
+    /// Whether `key` may have been an admin's though the store does not say so.
+    pub fn is_doubted(&self, key: &Key) -> bool {
+        self.path.join(format!("{DOUBTED}{key}")).exists()
+    }
+
+    /// Call it after a meeting.
+    pub fn settle_doubts(&self, device: &Device) -> Result<()> {
+        for name in self.file_names()? {
+            if let Some(key) = name.strip_prefix(DOUBTED).and_then(|key| key.parse().ok())
+                && !device.may_have_forgotten(&key)?
+            {
+                self.remove(&name)?;
+            }
+        }
+        Ok(())
+    }
+
     /// [Ends](Device::retire) the keys that were put aside, and erases them. Call it once the credentials are up
     /// to date. Each step is durable before the next, so after a kill it is enough to call it again.
     pub fn end_retired_keys(&self, device: &Device) -> Result<()> {
@@ -154,18 +183,21 @@ impl DeviceFolder {
     fn end_if_replaced(&self, device: &Device, key: Key, around: &Surroundings) -> Result<()> {
         let (present, written) = (around.present, self.note(&retired_name(&key))?);
         let standing = device.inspect()?.standing(&key)?;
-        // Times can be wrong, so they count only after a restore.
-        let may_be_later =
-            written.is_none() && self.was_put_aside_since_secret(&key) && !device.status()?.caught_up;
+        // Times can be wrong, but they only ever keep a secret.
+        let may_be_later = written.is_none() && self.was_put_aside_since_secret(&key);
         let note = written.clone().unwrap_or_else(|| around.first_note(key, may_be_later));
         let is_older = note.leads_to(&key, &present, &around.notes)
             || (around.is_request_of_present && around.voucher == Some(key))
             || device.earlier_keys(present)?.iter().any(|said| said.key == key);
-        // A key that the device had given up, and that has come back, takes another's place only if it is of use.
-        let is_present_void = (around.is_present_back || note.outlasted(&present))
-            && device.inspect()?.standing(&present)? != Standing::Trusted;
+        // A key that the device had given up may have been revoked as superfluous, and no peer can show that it was not.
+        let is_present_void = note.outlasted(&present)
+            || (around.is_present_back
+                && !(around.has_present_ended_one
+                    && device.inspect()?.standing(&present)? == Standing::Trusted));
+        // It may be of another network, and a root's there.
+        let is_stranger = standing == Standing::Unknown && self.was_admin(&key);
         let is_replaced = !note.was_in_use || standing == Standing::Revoked || (is_older && !is_present_void);
-        let is_over = is_replaced && {
+        let is_over = is_replaced && !is_stranger && {
             let signer = (!self.was_admin(&key)).then(|| self.retired_signer_without_asking(&key)).flatten();
             match is_spare_during_request(key, &note, around) {
                 true => device.retire_unused(&key, signer.as_deref())?,

@@ -4,7 +4,6 @@ import shutil
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 from test_earlier_keys import ask, enroll
 from test_restoring import BACK_UP, RESTORE
@@ -51,7 +50,6 @@ class RestoredKeys(ProcessTest):
             self.depot.run("meet", admin.address)
         self.assertTrue(self.holds(in_use), "the key in use is erased")
 
-    @known_issue(600, "the key in use is erased")
     def test_a_superfluous_key_comes_back_and_its_first_peer_has_not_heard_of_its_revocation(self):
         self.assert_a_superfluous_key_does_not_end_the_one_in_use(hears_the_revocation_first=False)
 
@@ -76,7 +74,6 @@ class RestoredKeys(ProcessTest):
         self.depot.ok("import", self.home / "stick")
         self.assertTrue(self.holds(in_use), "the key in use is erased")
 
-    @known_issue(601, "the key in use is erased")
     def test_an_earlier_releases_folder_that_is_restored_and_provisioned(self):
         def restore():
             self.shell(RESTORE)
@@ -85,20 +82,22 @@ class RestoredKeys(ProcessTest):
 
         self.assert_an_earlier_releases_key_is_kept(restore)
 
-    @known_issue(601, "the key in use is erased")
     def test_an_earlier_releases_folder_that_gets_back_only_its_secret(self):
         self.assert_an_earlier_releases_key_is_kept(lambda: self.shell("cp -a depot-backup/secret.key depot"))
 
     def test_control_an_earlier_releases_folder_that_is_restored_as_the_guide_says(self):
         self.assert_an_earlier_releases_key_is_kept(lambda: self.shell(RESTORE))
 
-    def assert_her_team_outlasts_her_next_key(self, alma, *lost):
+    def assert_her_team_outlasts_her_next_key(self, alma, *lost, catches_up=False):
         """The depot is an admin, and alma has not heard of that."""
         member = self.depot.sponsor("member")
         self.depot.meet(self.root)
         self.assertEqual(self.root.standing(member.key), "trusted")
         self.lose(*lost)
         self.shell(RESTORE)
+        if catches_up:
+            self.depot.meet(alma.serve())
+            self.assertTrue(self.depot.ok("status")["caught_up"])
         enroll(alma, ask(self.depot, alma), "--role", "device")
         alma.ok("revoke", self.depot.key, "--yes")
         alma.meet(self.root)
@@ -115,9 +114,21 @@ class RestoredKeys(ProcessTest):
             self.depot.meet(self.root)
         return alma
 
-    @known_issue(602, "her team has fallen")
     def test_a_backup_from_before_a_promotion_on_a_new_disk(self):
         self.assert_her_team_outlasts_her_next_key(self.back_up_and_promote(), "*")
+
+    def test_that_backup_once_it_has_caught_up_from_her_sponsor(self):
+        self.assert_her_team_outlasts_her_next_key(self.back_up_and_promote(), "*", catches_up=True)
+
+    def test_a_wiped_device_that_has_met_a_root_vouches_for_its_key_again(self):
+        self.root.sponsor("depot").meet(self.root)
+        old = self.depot.key
+        self.lose("store*")
+        for _ in range(2):
+            self.depot.meet(self.root)
+        enroll(self.root, ask(self.depot, self.root))
+        self.root.ok("revoke", self.depot.key, "--yes")
+        self.assertEqual(self.root.standing(old), "revoked")
 
     def test_control_that_backup_in_her_old_folder(self):
         self.assert_her_team_outlasts_her_next_key(self.back_up_and_promote())
@@ -129,7 +140,6 @@ class RestoredKeys(ProcessTest):
         self.depot.meet(self.root)
         return alma
 
-    @known_issue(603, "her team has fallen")
     def test_a_backup_from_before_her_welcome(self):
         self.assert_her_team_outlasts_her_next_key(self.back_up_before_the_welcome(), "*")
 
@@ -149,7 +159,6 @@ class RestoredKeys(ProcessTest):
         ask(self.depot, alma)
         self.assertNotEqual(self.depot.key, key, "a key in use has consented to another sponsor")
 
-    @known_issue(603, "a key in use has consented")
     def test_a_backup_from_before_her_first_request(self):
         self.assert_a_used_key_makes_no_other_request()
 
@@ -165,7 +174,6 @@ class RestoredKeys(ProcessTest):
                 self.depot.meet(self.root)
         self.assertTrue(self.holds(key), "a root's secret is erased unasked")
 
-    @known_issue(604, "a root's secret is erased unasked")
     def test_a_root_that_has_only_its_key_and_joins_another_network(self):
         self.assert_another_networks_root_keeps_its_secret("credentials", "store*")
 

@@ -183,8 +183,15 @@ impl Device {
     /// all about it. A request to replace such a key must [say so](crate::ticket::WholeRequest::mark_as_admins).
     pub fn may_have_been_admin(&self, key: &Key) -> Result<bool, Error> {
         let trust = self.trust()?;
-        let may_have_forgotten = !self.store().is_made_with(key) && !self.has_heard_two_or_a_root(&trust);
-        Ok(may_have_forgotten || trust.view().roots().contains(key) || !self.was_no_admin(&trust, key)?)
+        Ok(self.may_have_forgotten(key)?
+            || trust.view().roots().contains(key)
+            || !self.was_no_admin(&trust, key)?)
+    }
+
+    /// Whether `key` may have had another store, and this one has not heard enough since its start to make up for that.
+    #[doc(hidden)]
+    pub fn may_have_forgotten(&self, key: &Key) -> Result<bool, Error> {
+        Ok(!self.store().is_made_with(key) && !self.has_heard_two_or_a_root(&self.trust()?))
     }
 
     /// As [`Self::release_held_back`] wants, but since the start.

@@ -91,6 +91,7 @@ fn first_request(
     let (folder, guardians) = (&context.folder, choose_guardians(context, args, invitation)?);
     own_key::made_if_missing(folder)?;
     let _lock = folder.lock()?;
+    folder.drop_copied_fresh_mark()?;
     let current = folder.signer()?;
     let request = |secret: &dyn Signer| request(secret, charter.id(), invitation, guardians.clone(), args);
     // `meetsync key` may have made it, so that others could name it as a guardian.
@@ -196,7 +197,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         }
         (None, Some(old)) => {
             made.sign_rescue(&*old, &*signer)?;
-            if was_admin(context, old.key())? {
+            if may_have_been_admin(context, old.key())? {
                 made.mark_as_admins();
             } else if may_entrust(context, old.key(), invitation.sponsor)? {
                 made.entrust_revocation(&*old, SystemClock.date())?;
@@ -223,7 +224,7 @@ fn other_signers(context: &Context, made: &WholeRequest) -> Result<Vec<Arc<dyn S
 fn entrust_others(context: &Context, made: &mut WholeRequest) -> Result<()> {
     let mut others = Vec::new();
     for signer in other_signers(context, made)? {
-        made.name_other(&*signer, was_admin(context, signer.key())?)?;
+        made.name_other(&*signer, may_have_been_admin(context, signer.key())?)?;
         if may_entrust(context, signer.key(), made.request.sponsor)? {
             others.push(signer);
         }
@@ -238,7 +239,11 @@ fn may_entrust(context: &Context, old: Key, sponsor: Key) -> Result<bool> {
     let mut roles = sponsor.chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
     Ok(sponsor.standing == Standing::Trusted
         && roles.any(|link| link.role == Role::Admin)
-        && !was_admin(context, old)?)
+        && !may_have_been_admin(context, old)?)
+}
+
+fn may_have_been_admin(context: &Context, key: Key) -> Result<bool> {
+    Ok(context.folder.is_doubted(&key) || was_admin(context, key)?)
 }
 
 fn was_admin(context: &Context, key: Key) -> Result<bool> {

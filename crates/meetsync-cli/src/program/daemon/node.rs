@@ -112,7 +112,15 @@ impl Node {
         if let Err(error) = self.try_keep_credentials() {
             tracing::warn!(%error, "could not bring the credentials up to date");
         }
+        self.settle_doubts();
         self.end_earlier_keys();
+    }
+
+    /// Call it after any meeting, since one that brings no fact counts too.
+    pub fn settle_doubts(&self) {
+        if let Err(error) = self.folder.settle_doubts(&self.device) {
+            tracing::warn!(%error, "could not note that the store knows this device's keys again");
+        }
     }
 
     /// Those of other devices, which this one has enrolled.

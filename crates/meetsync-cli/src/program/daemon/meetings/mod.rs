@@ -224,6 +224,7 @@ fn run_meeting(
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
     } else if report.peer.is_some() {
+        node.settle_doubts();
         // The device may have been stale, or have revoked a key itself.
         node.end_earlier_keys();
     }
