@@ -1,12 +1,14 @@
 """What a device acknowledged it keeps. Only a wipe, an old copy or damage loses it, and damage is never silent."""
 import math
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, pairwise
 
 from . import unread
 from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Run
 
 DURABLE, PENDING, REPAIR, RUNNING = "acknowledged is durable", "pending facts", "self-repair", "keeps running"
+# A commit that has put so much in force may leave other pending facts to the next.
+RELEASED_BYTES = 512 << 10
 
 
 @dataclass
@@ -15,6 +17,7 @@ class Debt:
 
     facts: int = 0
     pending: set = field(default_factory=set)
+    overdue: set = field(default_factory=set)  # the pending ones that a large commit has left, with no question since
     notices: set = field(default_factory=set)  # acknowledged as pending, with no loss or damage since
     damage: list = field(default_factory=list)
     may_have_mended: bool = False
@@ -46,9 +49,9 @@ def check(history, findings):
                 if item["kind"] in ("wipe", "new disk"):
                     debt = Debt()
                 elif item["kind"] == "backup":
-                    copies[item["copy"]] = Debt(debt.facts, set(debt.pending))
+                    copies[item["copy"]] = Debt(debt.facts, set(debt.pending), set(debt.overdue))
                 elif item["kind"] == "restore":  # the power may go first, so only what is on both disks is owed
-                    debt = Debt(debt.facts & copies[item["copy"]].facts, debt.pending & copies[item["copy"]].pending)
+                    debt = Debt(debt.facts & copies[item["copy"]].facts, debt.pending & copies[item["copy"]].pending, set(copies[item["copy"]].overdue))
                 elif item["kind"] in DAMAGE:
                     debt.damage.append(item["kind"])
                     debt.notices = set()
@@ -136,7 +139,7 @@ def check_start(history, findings, run, debt):
     if not run.on_damage:
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} facts that it acknowledged after its repair, such as {sorted(lost)[:3]}")
-        vars(debt).update(vars(Debt(pending=debt.pending, notices=debt.notices, signed=set() if debt.damage else debt.signed)))
+        vars(debt).update(vars(Debt(pending=debt.pending, overdue=debt.overdue, notices=debt.notices, signed=set() if debt.damage else debt.signed)))
 
 
 def flips_needed(catalog, lost, signed_here=frozenset()):
@@ -197,13 +200,32 @@ def check_pending(history, findings, run, debt):
             waits = history.numbering.mask(history.catalog.names(id)) & ~run.acknowledged_before(call.start).mask
             findings.require(waits, PENDING, call, f"{id} is pending, though all that it names is held")
     debt.pending = set(since) - run.place.keys()
+    was_overdue, debt.overdue = debt.overdue, debt.overdue & debt.pending
     for id, time in since.items():
         places = [run.place.get(name) for name in history.catalog.names(id)]
         if None not in places:
             due = next((each for each in run.listings if each.time > time and each.length > max(places, default=-1)), None)
+            if due and run.place.get(id, due.length) >= due.length and (id in was_overdue or is_cut_short(history, run, max(places, default=-1))):
+                findings.count("pending facts that a large commit left to the next")
+                due = listed_after_question(run, due.time)
+                if not due and id in debt.pending:
+                    debt.overdue.add(id)
             if due:
+                debt.overdue.discard(id)
                 findings.count("pending facts that came due")
                 findings.require(run.place.get(id, due.length) < due.length, PENDING, run, f"{id} did not take effect")
+
+
+def is_cut_short(history, run, place):
+    """Whether the arrival at `place` came with as much as one commit releases. The earlier release had no such bound."""
+    came = (run.arrivals[earlier.length:later.length] for earlier, later in pairwise(run.listings) if earlier.length <= place < later.length)
+    return not run.is_old and sum(history.catalog.size(id) for ids in came for id in ids if id in history.views) >= RELEASED_BYTES
+
+
+def listed_after_question(run, time):
+    """A question first finishes the release, or else fails with the disk's error."""
+    ends = [call.end for call in run.calls if call.op in ("trusted", "allowed", "roster") and call.start > time and (call.body or call.staleness)]
+    return run.listed_after(min(ends)) if ends else None
 
 
 def check_notices(history, findings, run, debt):
