@@ -439,6 +439,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
 | [603](bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | fixed |
 | [604](bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | fixed |
+| [610](bug-610-the-spare-pushes-out-stored-revocations.md) | A thief's junk in the spare pushes stored revocations out of a handover | fixed |
+| [611](bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
+| [615](bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
 | [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
 | [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | **open**: not tried |
 | [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | **open**: not tried |

@@ -10,7 +10,7 @@ Meetings read only the store. Only a refused peer got anything from the spare.
 
 ## Fix
 `meeting/unstored.rs` shares what waits whole down the tree. An admitted peer gets it in `Latest`, which earlier releases read too. The leader then leaves out `Everything`, or a follower with the same store would hang up first.
-It also goes among the final revocations and the last words, and a device that cannot read its store sends it before its `Bye`.
+It also goes among the final revocations and the last words, and a device that cannot read its store sends it before its `Bye`. Bugs [610](bug-610-the-spare-pushes-out-stored-revocations.md) and [611](bug-611-junk-shares-the-operators-turn.md) have mended the order.
 
 ## Test
 `thieves/wrong_yes/unstored.rs`. The simulator now lets those messages carry a revocation that may have been declined.

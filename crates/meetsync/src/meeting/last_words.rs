@@ -37,7 +37,7 @@ impl Handing {
         let (view, mut told) = (host.view()?, BTreeSet::new());
         let latest = view.revoked_keys(0..view.end(), FURTHER_NAMED)?.into_iter().map(|(_, key)| key);
         let unstored = unstored::in_turns(host, &salt);
-        let keys = latest.interleave(unstored.iter().filter_map(Fact::revoked_key)).take(FURTHER_NAMED);
+        let keys = latest.chain(unstored.iter().filter_map(Fact::revoked_key)).take(FURTHER_NAMED);
         let names = keys.map(|key| prefix(&key.0)).filter(|key| told.insert(*key)).collect_vec();
         let handing = Self { salt, told, unserved: names.iter().copied().collect(), unnamed: None };
         Ok((handing, Message::LastWords(LastWords::Names(List(names)))))
@@ -64,7 +64,7 @@ impl Handing {
         let (view, mut facts, mut bytes) = (host.view()?, Vec::new(), 0);
         let unstored = host.ledger.unstored_revocations().into_iter();
         let mut unstored: BTreeMap<ShortId, Fact> =
-            unstored.filter_map(|(_, fact)| Some((prefix(&fact.revoked_key()?.0), fact))).collect();
+            unstored.filter_map(|one| Some((prefix(&one.fact.revoked_key()?.0), one.fact))).collect();
         for key in wanted.iter().take(FURTHER_WANTED) {
             if bytes < FURTHER_BYTES && self.unserved.remove(key) {
                 let record = view.revoking_any(key)?.next().transpose()?;
@@ -93,6 +93,9 @@ impl Handing {
         let marked = marked.map(|at| Ok(view.read(at)?.fact.subject().map(|key| prefix(&key.0))));
         let most = FURTHER_IN_ALL.saturating_sub(self.told.len());
         let all = marked.flatten_ok().interleave(orphans.map(|name| Ok(name.key)));
+        // Those of the spare that had no place behind the latest. A thief's stored ones could take all other places.
+        let unstored = unstored::in_turns(host, &self.salt);
+        let all = unstored.iter().filter_map(Fact::revoked_key).map(|key| Ok(prefix(&key.0))).chain(all);
         all.filter_ok(|key| self.told.insert(*key)).take(most).collect()
     }
 }

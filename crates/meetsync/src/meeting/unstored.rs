@@ -10,10 +10,13 @@ use crate::fact::Fact;
 use crate::store::{View, in_fair_order};
 
 /// Those that wait whole, shared down the tree so that a thief's cannot push out the others, and drawn anew by `salt`.
+/// The operator's go first: no subtree is known for those, so they would share their turn with any stranger's.
 pub fn in_turns(host: &Host, salt: &[u8; 32]) -> Vec<Fact> {
     let mut waiting = host.ledger.unstored_revocations();
-    waiting.sort_by_cached_key(|(_, fact)| *blake3::keyed_hash(salt, &fact.id().0).as_bytes());
-    in_fair_order(waiting, 1, |(subtree, _)| (subtree, 1)).into_iter().map(|(_, fact)| fact).collect()
+    waiting.sort_by_cached_key(|one| *blake3::keyed_hash(salt, &one.fact.id().0).as_bytes());
+    let (acknowledged, others): (Vec<_>, _) = waiting.into_iter().partition(|one| one.is_acknowledged);
+    let others = in_fair_order(others, 1, |one| (&one.payer, 1));
+    acknowledged.into_iter().chain(others).map(|one| one.fact).collect()
 }
 
 /// The same for an admitted peer. The first message has them whole, since that peer may know a key by another sponsor.

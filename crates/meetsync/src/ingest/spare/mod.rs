@@ -58,6 +58,15 @@ pub(super) struct Spare {
     cap: usize,
 }
 
+/// A revocation that waits whole in the spare.
+pub(crate) struct Unstored {
+    pub fact: Fact,
+    /// The subtree that pays for it. Empty if that is not known.
+    pub payer: Subtree,
+    /// The operator was told that it is stored. No peer can make such an entry.
+    pub is_acknowledged: bool,
+}
+
 /// The revocations in a packed entry, and whether that is all of them.
 pub(crate) type Unpack<'a> = &'a dyn Fn(&View, Packing, &[u8]) -> Result<(Vec<Fact>, bool)>;
 
@@ -205,20 +214,21 @@ impl Ledger {
         })
     }
 
-    /// The revocations that wait here whole and that the store is not known to have, each with the subtree that pays for it.
-    pub(crate) fn unstored_revocations(&self) -> Vec<(Subtree, Fact)> {
+    /// The revocations that wait here whole and that the store is not known to have.
+    pub(crate) fn unstored_revocations(&self) -> Vec<Unstored> {
         // This reads the file, if that is still to do. What is in memory goes in any case.
         _ = self.spare_contents();
         let whole = |entry: &Entry| match &entry.content {
-            Content::Revocation(_, fact) => Some((
-                entry.subtree.clone().or_else(|| entry.carrier.clone()).unwrap_or_default(),
-                fact.clone(),
-            )),
+            Content::Revocation(why, fact) => Some(Unstored {
+                fact: fact.clone(),
+                payer: entry.subtree.clone().or_else(|| entry.carrier.clone()).unwrap_or_default(),
+                is_acknowledged: *why == Why::Acknowledged,
+            }),
             Content::Packed(..) => None,
         };
         let mut waiting = self.spare.entries.lock().list.iter().filter_map(whole).collect_vec();
         if let Ok(view) = self.store().view() {
-            waiting.retain(|(_, fact)| {
+            waiting.retain(|Unstored { fact, .. }| {
                 !fact.revoked_key().is_some_and(|key| view.is_revoked(&key).unwrap_or(false))
             });
         }

@@ -85,3 +85,19 @@ fn so_does_a_carrier_that_cannot_read_its_store() {
         assert_eq!(count_held(&tablet, &revocations), revocations.len());
     });
 }
+
+/// More stored ones than the first names of the last words have room for (bug 610).
+#[test]
+fn they_reach_a_refuser_also_behind_thousands_of_stored_ones() {
+    let net = Network::new();
+    let (mut history, revocations) = crowd(&net);
+    history.push(net.depose(23));
+    let tablet = device(&net, &net.teams[0][4], &history);
+    let thief = &net.teams[2][4];
+    for junk in (0..2100).map(|_| net.enroll(thief, Role::Subkey)) {
+        history.extend([junk.enrollment(), net.revoke(thief, &junk)]);
+    }
+    let carrier = full_carrier(&net, &history, &revocations);
+    assert_eq!(dock(&carrier, &tablet)[0].outcome, Outcome::Refused);
+    assert_eq!(count_held(&tablet, &revocations), revocations.len());
+}

@@ -1,0 +1,119 @@
+"""A thief's junk in the spare of a carrier, beside the revocations that it has to pass on."""
+
+import resource
+import unittest
+
+from support import ProcessTest, comes_to_hold
+from test_spare import enroll
+
+
+def post(device, path, **body):
+    status, said = device.api("POST", f"/v1/{path}", body)
+    assert status == 200, said
+    return said
+
+
+def revocations(revoker, keys):
+    return [post(revoker, "revocations-for-later", key=key)["facts"][-1] for key in keys]
+
+
+def yeses(device, keys):
+    return sum(device.api("GET", f"/v1/trusted?key={key}")[1].get("answer") == "trusted" for key in keys)
+
+
+def in_spare(device, facts):
+    spare = max(device.dir.rglob("spare-*")).read_bytes()
+    return all(bytes.fromhex(fact) in spare for fact in facts)
+
+
+class PassingOn(ProcessTest):
+    def set_up(self, lost, junk, others=0):
+        self.root = self.founder().serve()
+        self.thief = self.root.sponsor("thief", "--role", "admin").serve()
+        self.tablet, self.carrier = (self.root.sponsor(name).serve() for name in ("tablet", "carrier"))
+        self.lost = enroll(self.root, lost + others)[:lost]
+        self.made_up = enroll(self.thief, junk)
+        for device in self.thief, self.tablet, self.carrier:
+            device.meet(self.root)
+        self.assertEqual(yeses(self.tablet, self.lost), lost)
+
+    def damage(self, device):
+        """Returns what keeps the repair from ending."""
+        device.stop()
+        for file in [*(device.dir / "store").glob("index-*"), device.dir / "store/head"]:
+            file.unlink()
+        obstacle = device.dir / "store/manifest.new"
+        obstacle.mkdir()
+        device.serve(log="off")
+        return obstacle
+
+
+class ToAPeerThatCannotReadItsStore(PassingOn):
+    def assert_all_cross(self, has_junk):
+        # The others make the log longer than the spare.
+        self.set_up(lost=200, junk=120, others=3000)
+        stored = revocations(self.root, self.lost)
+        post(self.carrier, "facts", facts=stored)
+        self.carrier.stop()
+        # Python ignores the signal for a file that is too large, and so the write only fails.
+        self.carrier.serve(log="off", restore_signals=False)
+        log = max(file.stat().st_size for file in (self.carrier.dir / "store").glob("facts*"))
+        self.assertGreater(log, 600_000)
+        resource.prlimit(self.carrier.daemon.pid, resource.RLIMIT_FSIZE, (600_000, 600_000))
+        if has_junk:
+            junk = revocations(self.thief, self.made_up)
+            self.carrier.api("POST", "/v1/facts", {"facts": junk})
+            self.assertTrue(in_spare(self.carrier, junk))
+
+        obstacle = self.damage(self.tablet)
+        post(self.carrier, "meetings", address=self.tablet.address)
+        # The carrier's call can end before the tablet has read all that it said.
+        self.assertTrue(comes_to_hold(lambda: in_spare(self.tablet, stored[-1:])))
+        comes_to_hold(lambda: in_spare(self.tablet, stored), seconds=10)
+        self.tablet.stop()
+        obstacle.rmdir()
+        self.tablet.serve(log="off")
+        self.assertTrue(comes_to_hold(lambda: self.tablet.api("GET", "/v1/status")[0] == 200))
+        for _ in range(2):
+            self.tablet.run("meet", self.root.address)
+        self.assertEqual(yeses(self.tablet, [self.root.key]), 1)
+        self.assertEqual(yeses(self.tablet, self.lost), 0, "stored revocations stayed behind")
+
+    def test_control_no_junk(self):
+        self.assert_all_cross(has_junk=False)
+
+    def test_junk_in_the_spare_pushes_out_no_stored_revocation(self):
+        self.assert_all_cross(has_junk=True)
+
+
+class FromACarrierThatCannotReadItsStore(PassingOn):
+    def with_no_chain(self):
+        """A new key, to which the thief has given its secret and its facts."""
+        stranger, _ = self.thief.request("stranger")
+        credentials = stranger.dir / "credentials"
+        credentials.write_bytes((self.thief.dir / "credentials").read_bytes()[:37] + credentials.read_bytes()[5:])
+        post(stranger.serve(), "facts", facts=self.thief.api("GET", "/v1/export?after=0")[1]["facts"])
+        return stranger
+
+    def assert_all_cross(self, shows_a_chain):
+        """Of the 250 that wait, 26 stay behind. That all those are junk by luck has a chance of one in a million."""
+        self.set_up(lost=100, junk=150)
+        self.damage(self.carrier)
+        post(self.carrier, "facts", facts=revocations(self.root, self.lost))
+        caller, junk = self.thief if shows_a_chain else self.with_no_chain(), revocations(self.thief, self.made_up)
+        post(caller, "facts", facts=junk)
+        caller.run("meet", self.carrier.address)
+        self.assertTrue(comes_to_hold(lambda: in_spare(self.carrier, junk)))
+
+        self.tablet.run("meet", self.carrier.address)
+        self.assertEqual(yeses(self.tablet, self.lost), 0, "acknowledged revocations stayed behind")
+
+    def test_control_the_thief_shows_its_chain(self):
+        self.assert_all_cross(shows_a_chain=True)
+
+    def test_junk_from_a_caller_with_no_chain_pushes_out_no_acknowledged_revocation(self):
+        self.assert_all_cross(shows_a_chain=False)
+
+
+if __name__ == "__main__":
+    unittest.main()
