@@ -21,3 +21,5 @@ Those of every live signer are read too (`Trust::dropped_from`). The batch asks 
 ## What it cost
 
 A batch reads all live rosters of its teams. A thief with a team in its scope can make that slow, or make a key that it knows look dropped, until it is revoked. The rosters of another admin who is revoked or cut off say nothing, so a key that only those have listed counts as new.
+
+`test_in_summaries` in `test_guards.py` gave `team` as an unknown argument, which it no longer is. It now gives `scope`, and asserts the same.

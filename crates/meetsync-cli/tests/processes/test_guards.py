@@ -77,7 +77,7 @@ class UnknownArguments(ProcessTest):
         self.assertEqual(self.root.api("POST", path, body)[0], 400)
 
     def test_in_summaries(self):
-        self.assert_is_refused("/v1/summaries", {"keys": [self.key], "team": "north"})
+        self.assert_is_refused("/v1/summaries", {"keys": [self.key], "scope": "north"})
 
     def test_in_unenrolled(self):
         self.assert_is_refused("/v1/unenrolled", {"keys": [self.key], "team": "north"})
