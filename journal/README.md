@@ -414,11 +414,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
 | [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
 | [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
-| [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: not tried |
+| [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: narrowed |
 | [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
-| [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | **open**: not tried |
-| [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | **open**: not tried |
-| [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | **open**: not tried |
+| [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
+| [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
+| [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | **open**: narrowed |
 | [564](bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
 | [565](bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
 | [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |

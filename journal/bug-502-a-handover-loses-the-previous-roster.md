@@ -14,7 +14,7 @@ A handover copied rosters only down to the version in force. An admin who is out
 
 The earlier live rosters are copied too, highest first, in which order they also travel. A device copies all its own. A leaver may be a thief, so hers fill what is left of the 4,096 unlisted facts, by turns among the teams, and never cause a refusal. `handover accept` shows each as its difference from the one above.
 
-Two kinds are left out. Under a chain that is cut off already, nothing below a gap, which may be a fallen removal. And a version that the successor has signed too, unless it is flagged: it would then be named as a double signer. Its own list of that version stands.
+Two kinds were left out, which were bugs 562 and 561. Under a chain that is cut off already, nothing below a gap, which may be a fallen removal. And a version that the successor has signed too, unless it is flagged: it would then be named as a double signer. Its own list of that version stands.
 
 ## Test
 

@@ -21,4 +21,4 @@ The tests of flags in `library/device/handover_history.rs`.
 
 ## What it cost
 
-A few small facts, which the plan does not list: they change no verdict. They count among a leaver's 4,096, after her earlier rosters, and what does not fit is left out.
+A few small facts, which the plan does not list: they change no verdict. A leaver's have room for up to 4,096 facts (bug 563), and what does not fit is left out.

@@ -12,7 +12,7 @@ The successor accepted. The leaver then removed a member in version 3, and the s
 
 ## Fix
 
-`handover status` is not complete while the leaver's highest roster of a team has no copy that outlives her. It lists her in `to_take_over`, and says to accept again, which copies the earlier ones too. It does not check each earlier roster, since some are never copied (bugs 561 and 563), nor those of admins below her, who copy their own.
+`handover status` is not complete while the leaver's highest roster of a team has no copy that outlives her. It lists her in `to_take_over`, and says to accept again, which copies the earlier ones too. It does not check each earlier roster, since some are never copied (bug 563), nor those of admins below her, who copy their own.
 
 ## Test
 

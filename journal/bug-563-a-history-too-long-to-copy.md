@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
-**Open.** No fix was tried.
+**Open**, and narrowed: both cases that showed it are mended.
 
 ## How it showed
 
@@ -10,8 +10,20 @@ The leaver had two versions in each of 32 teams, the earlier with 1,024 members.
 
 ## Cause
 
-Earlier rosters and words share what is left of 4,096 facts. `add_earlier_rosters` stops at the first roster that does not fit, and the words come after all rosters, however old. Nothing says what was left out.
+Earlier rosters and words shared what is left of 4,096 facts, and the words came after all rosters, however old.
+
+## Fix
+
+Each team's previous roster is copied whatever its size. That gives a stolen leaver two listed rosters for each team where it had one. Notices of their revoked members must still fit. Words have room of their own, of the same size.
+
+## What is left
+
+Deeper rosters and words are still cut short, and nothing says so. A member comes back if every copied version of the team, which is two at least, comes into conflict. Without a bound a thief's flood would outlast the leaver, and a refusal would stop an honest leaver with a long history for good. `a_long_history_is_cut_short…` demands both.
 
 ## Test
 
-`test_teams_that_leave_no_room…` and `test_a_history_that_leaves_no_room…` in `test_handover_limits.py` are expected to fail.
+`test_teams_that_leave_no_room…` and `test_a_history_that_leaves_no_room…` in `test_handover_limits.py`. `test_two_late_conflicts_beside_teams…` is expected to fail.
+
+## What it cost
+
+A handover can copy more: one roster for each team, and up to 4,096 facts of words.

@@ -10,8 +10,8 @@ The leaver's last roster was in conflict with one of the successor's, who settle
 
 ## Cause
 
-`FactsToCopy::fit_to` spares the successor only the leaver's earlier rosters. Her latest is always copied, so one key has signed both lists, and its own higher version does not settle that.
+The leaver's roster is copied, since [bug 561](bug-561-the-successors-list-wins-an-old-conflict.md) also if it is not her latest. So one key has signed both lists, and its own higher version does not settle that.
 
 ## Test
 
-`test_a_conflict_with_the_leaver…` in `test_handover_limits.py` is expected to fail.
+`test_a_conflict_with_the_leaver…` in `test_handover_limits.py` and `a_settled_conflict_with_the_successor…` in `handover_history.rs` are expected to fail.

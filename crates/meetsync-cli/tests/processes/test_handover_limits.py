@@ -84,7 +84,6 @@ class EarlierRosters(Region):
         self.revoke_the_leaver()
         self.assert_denied(self.dropped)
 
-    @known_issue(561, "a dropped member is allowed")
     def test_a_list_of_the_successors_that_lost_a_conflict(self):
         self.assert_a_list_that_lost_a_conflict_stays_out(by_the_successor=True)
 
@@ -141,7 +140,6 @@ class EarlierRosters(Region):
         self.assertTrue(comes_to_hold(is_copied))
         self.assert_denied(self.dropped, alma)
 
-    @known_issue(562, "a dropped member is allowed")
     def test_a_removal_below_a_gap_under_a_chain_that_is_cut_off(self):
         self.assert_a_removal_below_a_gap_lasts(hears_of_the_revocation_first=True)
 
@@ -175,23 +173,30 @@ class LongHistory(Region):
             asked = {"team": team, "members": [os.urandom(32).hex() for _ in range(size)]}
             self.assertEqual(self.dana.api("POST", "/v1/rosters", asked)[0], 200)
 
-    def assert_the_previous_version_stays(self, large_teams):
+    def assert_the_previous_version_stays(self, large_teams, conflicts=1):
         for number in range(large_teams):
             self.sign_history(f"north/large{number}", [1024, 1])
         self.sam.ok("roster", "sign", TEAM, self.dropped, self.member)
         self.gather(self.sam)
         self.dana.ok("roster", "remove", TEAM, self.dropped)
         self.gather(self.sam)
-        self.dana.ok("roster", "add", TEAM, self.spare[0])
-        self.sam.ok("roster", "add", TEAM, self.spare[1])  # out of range
+        for late in range(conflicts):
+            self.dana.ok("roster", "add", TEAM, self.spare[late])
+            self.sam.ok("roster", "add", TEAM, self.spare[late + 1])  # out of range
         self.gather()
         self.accept()
         self.revoke_the_leaver()
         self.assert_denied(self.dropped)
 
-    @known_issue(563, "a dropped member is allowed")
     def test_teams_that_leave_no_room_for_an_earlier_roster(self):
         self.assert_the_previous_version_stays(large_teams=32)
+
+    @known_issue(563, "a dropped member is allowed")
+    def test_two_late_conflicts_beside_teams_that_leave_no_room(self):
+        self.assert_the_previous_version_stays(large_teams=32, conflicts=2)
+
+    def test_control_two_late_conflicts_beside_one_team_fewer(self):
+        self.assert_the_previous_version_stays(large_teams=31, conflicts=2)
 
     def test_control_one_team_fewer(self):
         self.assert_the_previous_version_stays(large_teams=31)
@@ -212,7 +217,6 @@ class LongHistory(Region):
         self.assertEqual(newcomer.run("check", self.dropped, "--team", TEAM).returncode, YES)
         self.assertIn(self.dropped, brought_back(newcomer), "the removal is undone with no flag")
 
-    @known_issue(563, "the removal is undone with no flag")
     def test_a_history_that_leaves_no_room_for_a_word(self):
         self.assert_the_flag_outlasts_the_leaver(large_rosters=31)
 

@@ -90,6 +90,16 @@ impl Trust<'_> {
         Ok(false)
     }
 
+    /// Whether `roster` lacks a member of the live one that would be in force if all above its version were in conflict.
+    /// Below a long run of conflicts it says yes unseen.
+    pub(crate) fn drops_from_fallback(&self, roster: &Roster) -> Result<bool> {
+        let window = self.window(self.view.rosters(&roster.team)?, roster.version, MAX_VERSIONS)?;
+        match window.values().rev().find(|listings| listings.len() == 1) {
+            Some(only) => Ok(self.view.roster_at(only[0].at)?.0.members.iter().any(|key| !roster.lists(key))),
+            None => Ok(window.len() == MAX_VERSIONS),
+        }
+    }
+
     /// Whether the highest roster under `chains` has no live copy. Ask it [supposing](Trust::supposing_revoked) that
     /// their key is revoked.
     #[doc(hidden)]

@@ -49,7 +49,6 @@ struct Undone {
 
 /// Members whom one version dropped, and one other lists again.
 pub(crate) struct UndoneRemoval {
-    pub dropped_in: u64,
     pub listed_again_in: u64,
     /// In order.
     pub keys: Vec<Key>,
@@ -83,8 +82,7 @@ impl Trust<'_> {
                 keys.entry((one.dropped_in, one.comeback.version)).or_default().push(one.key);
             }
         }
-        let removals = keys.into_iter().map(|((dropped_in, listed_again_in), keys)| UndoneRemoval {
-            dropped_in,
+        let removals = keys.into_iter().map(|((_, listed_again_in), keys)| UndoneRemoval {
             listed_again_in,
             keys: keys.into_iter().sorted().collect(),
         });

@@ -9,14 +9,14 @@ use itertools::Itertools;
 use crate::device::earlier_keys;
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, Roster, Scope};
 use crate::store::address::notices_and_unknown;
-use crate::store::{Position, Subtree};
+use crate::store::{Listing, Position, Subtree};
 use crate::trust::edited::{self, Edits};
 use crate::trust::{Grant, Trust, readmission};
 use crate::{CallerError, Error};
 
 /// Besides one fact for each key and team, a plan may have this many: notices, more enrollments of a key, more rosters
 /// of a team. Nobody would read more, and a stolen leaver could have its flood copied, and so outlast it.
-/// Words on edits and earlier rosters fill what is left, and are never a reason to refuse.
+/// Earlier rosters fill what is left, words on edits may take as much again, and neither is a reason to refuse.
 const MAX_UNLISTED: usize = 4096;
 /// This many members of a roster take as much space as a usual fact.
 const MEMBERS_PER_FACT: usize = 8;
@@ -53,7 +53,7 @@ pub struct FactsToCopy {
     revocations: Vec<Fact>,
     /// The keys that its notices revoke, by the chain of each notice.
     noticed: HashSet<(Subtree, Key)>,
-    /// What is left of [`MAX_UNLISTED`].
+    /// What is left of [`MAX_UNLISTED`] for words.
     room: usize,
 }
 
@@ -168,20 +168,25 @@ impl FactsToCopy {
         }
     }
 
-    /// As many as there is room for, with the revocations of members that have not been `looked_up` yet.
+    /// Each team's previous roster, and as many more as there is room for. With them go the revocations of members
+    /// that have not been `looked_up` yet, which must always fit.
     fn add_earlier_rosters(
         &mut self,
         trust: &Trust,
         earlier: Vec<Earlier>,
         mut looked_up: BTreeSet<Key>,
     ) -> Result<(), Error> {
-        for Earlier { at, .. } in earlier {
+        let (mut room, mut taken_by_rosters) = (self.room, 0);
+        for Earlier { depth, at } in earlier {
             let (roster, fact) = trust.view().roster_at(at)?;
             let unseen = roster.members.iter().filter(|key| looked_up.insert(**key));
             let revocations: Vec<_> = unseen.map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
-            let size = 1 + roster.members.len() / MEMBERS_PER_FACT + revocations.len();
-            let Some(left) = self.room.checked_sub(size) else { break };
-            self.room = left;
+            taken_by_rosters += 1 + roster.members.len() / MEMBERS_PER_FACT;
+            let Some(left) = room.checked_sub(revocations.len()) else { break };
+            if depth > 0 && taken_by_rosters > left {
+                break;
+            }
+            room = left;
             self.revocations.extend(revocations);
             self.earlier_rosters.push((roster, fact.date()));
         }
@@ -198,10 +203,9 @@ impl FactsToCopy {
         own: &Key,
         highest: u64,
     ) -> Result<(), Error> {
-        let (mut flagged, mut brought_back, mut edits) = (HashSet::new(), HashSet::new(), Edits::default());
+        let (mut brought_back, mut edits) = (HashSet::new(), Edits::default());
         for team in &self.rosters.iter().map(|(roster, _)| roster.team.clone()).dedup().collect_vec() {
             for removal in trust.undone_removals_by(team, &[*leaver, *own], &mut edits)? {
-                flagged.insert((team.clone(), removal.dropped_in));
                 brought_back.extend(removal.keys.iter().map(|key| (team.clone(), *key)));
                 // One key will have signed the lists with the member and without, which looks like a choice.
                 self.add_word(
@@ -216,11 +220,6 @@ impl FactsToCopy {
         let its_own = successor.rosters.iter().chain(&successor.earlier_rosters);
         let signed: BTreeSet<_> = its_own.map(|(one, _)| (one.team.clone(), one.version)).collect();
         self.drop_stray_readmissions(&signed, &brought_back);
-        // An old conflict between the two would be flagged anew, as a version that the successor has signed twice.
-        self.earlier_rosters.retain(|(one, _)| {
-            let version = (one.team.clone(), one.version);
-            !signed.contains(&version) || flagged.contains(&version)
-        });
         Ok(())
     }
 
@@ -336,10 +335,12 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
             }
         }
         below.sort_by_key(|(listing, is_live)| Reverse((listing.version, *is_live)));
-        let first = earlier.len();
+        // A gap under a cut-off chain may be a fallen roster, which dropped a member of those below it. So a copy
+        // stops there, unless that would lose a removal. Then it takes all, as it would have before the cut.
+        let (first, takes_all) =
+            (earlier.len(), copied.contains(&highest) && holds_a_removal(trust, &below)?);
         for (listing, is_live) in below {
-            // A gap under a cut-off chain may be a fallen roster, which dropped a member of those below it.
-            if (is_live || copied.contains(&(listing.version + 1)))
+            if (is_live || takes_all || copied.contains(&(listing.version + 1)))
                 && seen.insert((listing.version, listing.members))
             {
                 copied.insert(listing.version);
@@ -349,6 +350,18 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
     }
     earlier.sort_by_key(|one| one.depth);
     Ok((rosters, earlier))
+}
+
+/// Whether one of `rosters` has no live copy, and lacks a member of what would be in force in its place.
+fn holds_a_removal(trust: &Trust, rosters: &[(Listing, bool)]) -> Result<bool, Error> {
+    let live = rosters.iter().filter(|(_, is_live)| *is_live);
+    let live: HashSet<_> = live.map(|(one, _)| (one.version, one.members)).collect();
+    for (one, _) in rosters.iter().filter(|(one, _)| !live.contains(&(one.version, one.members))) {
+        if trust.drops_from_fallback(&trust.view().roster_at(one.at)?.0)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether a roster under a cut-off `chain` lists a key that a later one, which fell with it, had dropped. Whoever
