@@ -22,7 +22,7 @@ The key itself stays trusted and unnamed, which matters if a backup has its secr
 
 ## Test
 
-`test_no_secret_is_kept…` in `test_earlier_keys.py`. `test_a_granted_request_before_more_void_…` is expected to fail.
+`test_no_secret_is_kept…` in `test_earlier_keys.py`. The two `test_a_granted_request_before_more_void_…` are expected to fail.
 
 ## What it cost
 
