@@ -442,6 +442,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [610](bug-610-the-spare-pushes-out-stored-revocations.md) | A thief's junk in the spare pushes stored revocations out of a handover | fixed |
 | [611](bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
 | [615](bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
+| [620](bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
+| [621](bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | **open** |
 | [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
 | [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | **open**: not tried |
 | [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | **open**: not tried |

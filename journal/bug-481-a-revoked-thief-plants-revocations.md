@@ -17,10 +17,10 @@ The refuser took one for each cut-off enrollment that it held, and the thief had
 
 Each fallen subtree has a room (`ingest/orphans/fallen_room.rs`). It is that of the highest revoked key above a key's first enrollment, so revoking a deputy opens no other.
 
-- The 32 keys that the fallen one enrolled first always have a place, so later puppets cannot push out its team.
-- Any other is taken while fewer than 32 others there have been revoked since the fall. That is counted from the store, so no call or restart renews it, and what came from other devices counts.
+- Of the keys that the fallen one enrolled, the 32 that this device heard of first always have a place. Puppets that it hears of later cannot push those out. Ones that come with the team, or before it, can ([bug 621](bug-621-puppets-among-the-first-enrolled.md)).
+- Any other is taken while fewer than 32 others there have been revoked since the fall. That is counted from the store and the spare, so no call or restart renews it, and what came from other devices counts.
 - What has no room is not asked for, or verified. The commit checks again, under the lock of the list of orphans.
-- None goes into the reserve. One message's worth for each fallen subtree waits in the spare, while those take no more than a quarter of it. The spare stores no revocation that was passed over, and whose key is cut off, until the disk has room.
+- None goes into the reserve. All that have a place wait in the spare ([bug 620](bug-620-a-tight-disk-keeps-one-lot.md)). The spare stores no revocation that was passed over, and whose key is cut off, until the disk has room.
 
 With that alone, the rerun showed that a waiting puppet with 600 cut-off enrollments made the device no witness for anything. Those of a key with no live one now do not count (`ingest/declined.rs`).
 In the first case the thief planted 64, both peers needed two meetings on the poor link, and the tight disk stored all 50 honest revocations.

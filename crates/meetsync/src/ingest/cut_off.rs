@@ -6,9 +6,9 @@
 use itertools::Itertools;
 
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
-use super::orphans::{OrphansTaken, fallen_above};
+use super::orphans::OrphansTaken;
 use super::{Ledger, Refusal};
-use crate::fact::{Fact, Key, Verified};
+use crate::fact::{Fact, Verified};
 use crate::store::{Result, StoreError};
 
 impl Ledger {
@@ -25,25 +25,21 @@ impl Ledger {
         let keys = verified.iter().filter_map(|fact| fact.revoked_key()).collect_vec();
         let taken = self.with_fallen_room(&keys, pause, |fitting| {
             let fits = |fact: &&Verified| fact.revoked_key().is_some_and(|key| fitting.contains(&key));
-            self.commit_revocations(&verified.iter().filter(fits).cloned().collect_vec())
+            self.commit_or_keep(&verified.iter().filter(fits).cloned().collect_vec())
         });
-        if !taken.as_ref().is_ok_and(|taken| !taken.is_disk_full) {
-            self.keep_one_lot(verified)?;
-        }
-        match taken {
-            Err(StoreError::Full) => Ok(OrphansTaken { is_disk_full: true, ..OrphansTaken::default() }),
-            taken => taken,
-        }
+        taken.inspect_err(|_| self.note_declined_orphans(&verified))
     }
 
-    /// One lot of each fallen subtree waits in the spare. If a thief could overflow that, the mark would outlast its subtree.
-    fn keep_one_lot(&self, mut declined: Vec<Verified>) -> Result<()> {
-        let (view, Some(waiting)) = (self.store().view()?, self.passed_over_if_few()) else { return Ok(()) };
-        let fallen = |key: &Key| fallen_above(&view, key).ok().flatten();
-        let served = waiting.iter().map(fallen).collect_vec();
-        declined.retain(|fact| fact.revoked_key().is_some_and(|key| !served.contains(&fallen(&key))));
-        self.note_declined_orphans(&declined);
-        Ok(())
+    /// What the disk does not take waits in the spare. It holds its place in the room, so no thief overflows that.
+    fn commit_or_keep(&self, revocations: &[Verified]) -> Result<OrphansTaken> {
+        let taken = match self.commit_revocations(revocations) {
+            Err(StoreError::Full) => OrphansTaken { is_disk_full: true, ..OrphansTaken::default() },
+            taken => taken?,
+        };
+        if taken.is_disk_full {
+            self.note_declined_orphans(revocations);
+        }
+        Ok(taken)
     }
 
     fn commit_revocations(&self, revocations: &[Verified]) -> Result<OrphansTaken> {

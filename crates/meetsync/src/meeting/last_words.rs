@@ -263,7 +263,8 @@ impl Hearing {
         needed.retain(|fact| fact.revoked_key().is_some_and(|key| fitting.contains(&key)));
         let taken = host.ledger.take_revocations_of_cut_off(&needed, &host.pause())?;
         self.has_declined |= taken.is_disk_full;
-        for key in keys {
+        // One whose place another meeting has taken meanwhile was not forged.
+        for key in with_room(host, &keys)? {
             self.has_failed |= !taken.is_disk_full && !host.view()?.is_revoked(&key)?;
         }
         Ok(taken.new)

@@ -1,8 +1,8 @@
 //! The room for the revocations of cut-off keys that a refused peer hands over. That peer may be the thief.
 //!
 //! Each fallen subtree has its own: that of the highest revoked key above a key's first enrollment, so a thief gets no
-//! new one by revoking its deputies. It follows from the store, so neither a restart nor another call renews it, and
-//! what the thief has left on other devices counts too once it has come.
+//! new one by revoking its deputies. It follows from the store and the spare, so no restart or further call renews it,
+//! and what the thief has left on other devices counts too once it has come.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
@@ -13,7 +13,7 @@ use crate::fact::Key;
 use crate::ingest::Ledger;
 use crate::store::{Position, Result, View};
 
-/// So many of the keys that the fallen one enrolled first always have a place. No later puppet can take it.
+/// So many of the keys that the fallen one enrolled always have a place: the first that this device heard of.
 const OLDEST: usize = 32;
 /// So many others can be revoked after the fall. Together they cross the poorest link in about two meetings.
 const OTHERS: usize = 32;
@@ -21,7 +21,7 @@ const OTHERS: usize = 32;
 struct FallenRoom {
     fell_at: Position,
     oldest: HashSet<Key>,
-    used: usize,
+    others: HashSet<Key>,
 }
 
 impl FallenRoom {
@@ -30,20 +30,19 @@ impl FallenRoom {
         Ok(Self {
             fell_at: view.revoking(fallen)?.map_or(0, |record| record.at),
             oldest: oldest.filter_map_ok(|record| record.fact.subject()).try_collect()?,
-            used: 0,
+            others: HashSet::new(),
         })
     }
 
     fn take(&mut self, key: &Key) -> bool {
-        self.oldest.contains(key) || {
-            self.used += 1;
-            self.used <= OTHERS
-        }
+        self.oldest.contains(key)
+            || self.others.contains(key)
+            || (self.others.len() < OTHERS && self.others.insert(*key))
     }
 }
 
 /// The highest revoked key above the first enrollment of `key`.
-pub(in crate::ingest) fn fallen_above(view: &View, key: &Key) -> Result<Option<Key>> {
+fn fallen_above(view: &View, key: &Key) -> Result<Option<Key>> {
     let Some(link) = view.first_enrollment(key)? else { return Ok(None) };
     Ok(view.first_revoked(&link.chain)?.map(|depth| link.chain[depth]))
 }
@@ -74,6 +73,13 @@ impl Ledger {
                     if let Some(room) = rooms.get_mut(above).filter(|room| room.fell_at < orphan.revoked_at) {
                         room.take(key);
                     }
+                }
+            }
+            for key in self.keys_in_spare() {
+                if let Some(room) = fallen_above(view, &key)?.and_then(|fallen| rooms.get_mut(&fallen))
+                    && !view.is_revoked(&key)?
+                {
+                    room.take(&key);
                 }
             }
             placed.retain(|(key, fallen)| {

@@ -160,12 +160,13 @@ impl Ledger {
         self.keep(orphans.iter().filter(|fact| self.is_proved(fact)).filter_map(entry).collect());
     }
 
-    /// The keys that are not trusted and whose revocations wait. `None` if they take over a quarter of the slots.
-    pub(super) fn passed_over_if_few(&self) -> Option<Vec<Key>> {
+    /// The keys whose revocations wait here, whole or bare.
+    pub(super) fn keys_in_spare(&self) -> Vec<Key> {
+        // This reads the file, if that is still to do.
+        _ = self.spare_contents();
         let entries = self.spare.entries.lock();
-        let passed_over = entries.list.iter().filter(|entry| entry.content.why() == Why::PassedOver);
-        let keys = passed_over.filter_map(|entry| entry.content.key()).collect_vec();
-        (keys.len() <= self.spare.cap / 4).then_some(keys)
+        let whole = entries.list.iter().filter_map(|entry| entry.content.key());
+        whole.chain(entries.bare_keys.places.keys().map(|bare| bare.key)).collect()
     }
 
     /// Keeps revocations that cannot be unpacked, since the store cannot be read.

@@ -87,6 +87,28 @@ fn it_uses_none_of_the_reserve_and_no_other_subtrees_part_of_the_spare() {
 }
 
 #[test]
+fn a_tight_disk_keeps_each_subtrees_whole_room_across_restarts_and_no_more() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let ((enrollments, junk), depot) = (puppets(&net, 400), &net.teams[21][4]);
+    let peer = disks.set_up(&net, depot, &[]);
+    give(&peer, &enrollments);
+    give(&peer, &[net.depose(0), net.depose(1)]);
+    maintain(&peer);
+    disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
+    drop(peer);
+    junk.chunks(50).for_each(|some| plant(&net, &disks.start(&net, depot), some));
+    let (peer, lost) = (disks.start(&net, depot), [(0, 5), (0, 3), (1, 5), (1, 3)]);
+    lost.iter().for_each(|&(team, tablet)| hand_over(&net, &peer, team, &net.teams[team][tablet]));
+    assert_eq!(count_held(&peer, &junk), 0);
+    disks.store.make_room();
+    for (team, tablet) in lost {
+        enroll_again(&net, &peer, &net.teams[team][tablet]);
+        assert_no_yes(&peer, &net.teams[team][tablet]);
+    }
+    assert_eq!(count_held(&peer, &junk), 64 - net.teams[0][1..].len());
+}
+
+#[test]
 fn a_puppet_with_many_enrollments_in_the_spare_leaves_the_device_a_witness() {
     let (net, disks) = (Network::new(), Disks::default());
     let (thief, puppet) = (&net.teams[0][0], net.enroll(&net.teams[0][0], Role::Device));
