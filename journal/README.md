@@ -450,3 +450,5 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [633](bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
 | [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | **open**: not tried |
 | [640](bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
+| [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | **open** |
+| [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |

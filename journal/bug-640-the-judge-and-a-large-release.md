@@ -23,6 +23,8 @@ If 512 KB came between the same two listings as its enrollment, a pending fact i
 
 Nothing in the library. The record does not show where a commit ends, so 512 KB that peers bring between the same two listings also put the demand off until the next question.
 
+An independent check found the new judge acceptable, but weaker: if no question follows, the fact is never demanded. So the frozen D4 holds for answers, and not for listings.
+
 ## What is left
 
 A release that begins with a start, or just before a kill, has no listing on both sides, and can still raise this alarm.

@@ -3,6 +3,7 @@
 import resource
 import unittest
 
+from known_issues import known_issue
 from support import ProcessTest, comes_to_hold
 from test_spare import enroll
 
@@ -84,6 +85,39 @@ class ToAPeerThatCannotReadItsStore(PassingOn):
 
     def test_junk_in_the_spare_pushes_out_no_stored_revocation(self):
         self.assert_all_cross(has_junk=True)
+
+
+class BehindOldRevocations(PassingOn):
+    def assert_it_crosses(self, old):
+        """Nobody cheats. Everyone has long held `old` revocations, and a new one waits in the carrier's spare."""
+        self.set_up(lost=old + 1, junk=0, others=3000)
+        *known, new = revocations(self.root, self.lost)
+        for device in self.root, self.tablet, self.carrier:
+            post(device, "facts", facts=known)
+        self.carrier.stop()
+        self.carrier.serve(log="off", restore_signals=False)
+        resource.prlimit(self.carrier.daemon.pid, resource.RLIMIT_FSIZE, (600_000, 600_000))
+        self.carrier.api("POST", "/v1/facts", {"facts": [new]})
+        self.assertTrue(in_spare(self.carrier, [new]))
+
+        obstacle = self.damage(self.tablet)
+        post(self.carrier, "meetings", address=self.tablet.address)
+        comes_to_hold(lambda: in_spare(self.tablet, [new]), seconds=10)
+        self.tablet.stop()
+        obstacle.rmdir()
+        self.tablet.serve(log="off")
+        self.assertTrue(comes_to_hold(lambda: self.tablet.api("GET", "/v1/status")[0] == 200))
+        for _ in range(2):
+            self.tablet.run("meet", self.root.address)
+        self.assertEqual(yeses(self.tablet, [self.root.key]), 1)
+        self.assertEqual(yeses(self.tablet, self.lost), 0, "the new revocation stayed behind")
+
+    def test_control_behind_200_old_revocations(self):
+        self.assert_it_crosses(old=200)
+
+    @known_issue(660, "the new revocation stayed behind")
+    def test_behind_224_old_revocations(self):
+        self.assert_it_crosses(old=224)
 
 
 class FromACarrierThatCannotReadItsStore(PassingOn):

@@ -9,6 +9,9 @@ use super::{Host, Result};
 use crate::fact::Fact;
 use crate::store::{View, in_fair_order};
 
+/// Of keys that are cut off, so many are pushed in one meeting. A revoked thief can have left them, and few peers take any.
+const MAX_CUT_OFF: usize = 4;
+
 /// Those that wait whole, shared down the tree so that a thief's cannot push out the others, and drawn anew by `salt`.
 /// The operator's go first: no subtree is known for those, so they would share their turn with any stranger's.
 pub fn in_turns(host: &Host, salt: &[u8; 32]) -> Vec<Fact> {
@@ -22,7 +25,16 @@ pub fn in_turns(host: &Host, salt: &[u8; 32]) -> Vec<Fact> {
 /// The same for an admitted peer. The first message has them whole, since that peer may know a key by another sponsor.
 pub fn pushed(host: &Host, view: &View, salt: &[u8; 32]) -> Result<Vec<Message>> {
     const ROOM: usize = MAX_EAGER_REVOCATIONS * EAGER_BYTES_EACH;
-    let (mut waiting, mut messages) = (in_turns(host, salt).into_iter().peekable(), Vec::new());
+    let (mut chosen, mut cut_off) = (Vec::new(), 0);
+    for revocation in in_turns(host, salt) {
+        let is_cut_off = match revocation.revoked_key() {
+            Some(key) => view.first_enrollment(&key)?.is_some() && !view.is_enrolled(&key)?,
+            None => false,
+        };
+        cut_off += usize::from(is_cut_off);
+        chosen.extend((!is_cut_off || cut_off <= MAX_CUT_OFF).then_some(revocation));
+    }
+    let (mut waiting, mut messages) = (chosen.into_iter().peekable(), Vec::new());
     while waiting.peek().is_some() && messages.len() < UNSTORED_MESSAGES {
         let mut packer = Packer::new(view);
         while let Some(revocation) = waiting.peek() {
