@@ -414,7 +414,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
 | [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
 | [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
-| [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: narrowed |
+| [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: a fix was tried and undone |
 | [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
 | [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
 | [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
@@ -450,5 +450,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [633](bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
 | [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | **open**: not tried |
 | [640](bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
+| [650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | **open**: not tried |
+| [651](bug-651-an-erased-key-comes-back.md) | A key that `join` erased comes back from a backup, and ends the one in use | fixed, by undoing the fix of bug 556 |
+| [652](bug-652-copied-false-words-hide-a-new-key.md) | False words that a successor has copied hide the keys that he enrolls | **open**: not tried |
+| [653](bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |
 | [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | **open** |
 | [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |

@@ -2,7 +2,7 @@
 
 **Found by:** rerunning the cases of an independent check after the fix of [bug 550](bug-550-a-newcomers-first-key-is-not-named.md).
 
-**Open**, and narrowed: in the case that showed it, the secret is no longer on the tablet.
+**Open.** A fix was tried and undone.
 
 ## How it showed
 
@@ -12,18 +12,12 @@ A tablet's request was granted. Before it had heard so it made five more, of whi
 
 A request has room for four earlier keys beside the one that vouches, as [bug 290](bug-290-a-revoked-sponsors-word-is-not-read.md) admits. The device erases a further one only once it has heard of its enrollment.
 
-## Fix
+## What was tried
 
-`join` and `rescue` erase each unused key that the request has no room for. A thief then finds only keys that a revoker is told of.
+`join` and `rescue` erased each unused key that the request had no room for. The key itself stayed trusted and unnamed, and a store that had not caught up kept the secret all the same. An independent check then found that [the key in use could be erased after a restore](bug-651-an-erased-key-comes-back.md), and that [the granted key no longer revoked itself](bug-653-an-erased-key-never-ends.md). That was worse.
 
-## What is left
-
-The key itself stays trusted and unnamed, which matters if a backup has its secret. The device cannot know which request was granted, so any choice of four leaves this hole, and more room changes the format and only moves it. A store that has not caught up cannot tell which keys are unused, so it keeps them all. To refuse there would stop for good a device that needs a granted request to catch up.
+The device cannot know which request was granted, so any choice of four leaves this hole, and more room only moves it. It could sign the revocation and write `ended-KEY` before it erases.
 
 ## Test
 
-`test_no_secret_is_kept…` in `test_earlier_keys.py`. The two `test_a_granted_request_before_more_void_…` are expected to fail.
-
-## What it cost
-
-An erased key cannot revoke itself when the device hears later that it was enrolled. Its sponsor has to revoke it.
+`test_a_granted_request_before_more_void_…` in `test_earlier_keys.py` is expected to fail.

@@ -7,7 +7,6 @@ use std::fs;
 use std::time::{Duration, SystemTime};
 
 use meetsync::fact::{Fact, Key, SecretKey, Signer};
-use meetsync::ticket::WholeRequest;
 use meetsync::{Device, Standing};
 use meetsync_admin::DeviceExt;
 use zeroize::Zeroizing;
@@ -179,24 +178,6 @@ impl DeviceFolder {
             });
         }
         outcome
-    }
-
-    /// Erases the unused keys that the last request had no room for. Their requests may have been granted, and nobody
-    /// who revokes the present key would be told of them. The caller holds a lock, as for [`Self::replace_secret`].
-    pub fn erase_keys_left_unnamed(&self) -> Result<()> {
-        let around = self.surroundings()?;
-        if !around.is_request_of_present || around.named.len() < WholeRequest::MAX_OTHERS {
-            return Ok(());
-        }
-        for key in self.retired_keys()? {
-            let is_told = key == around.present || around.voucher == Some(key) || around.named.contains(&key);
-            let is_unused = self.note(&retired_name(&key))?.is_some_and(|note| !note.was_in_use);
-            if !is_told && is_unused && !self.was_admin(&key) && !self.is_doubted(&key) {
-                self.remove(&retired_name(&key))?;
-                self.unlocked.forget(&key);
-            }
-        }
-        Ok(())
     }
 
     fn end_if_replaced(&self, device: &Device, key: Key, around: &Surroundings) -> Result<()> {

@@ -296,31 +296,6 @@ class EarlierKeys(ProcessTest):
             lambda: [ask(self.tablet, sponsor) for sponsor in (self.root, self.alma) * 2]
         )
 
-    def test_no_secret_is_kept_that_the_request_has_no_room_to_name(self):
-        self.gather(self.tablet)
-        for self.tablet in self.tablet, self.device("newcomer"):
-            first = self.move_to(self.alma)
-            for sponsor in (self.root, self.alma) * 2:
-                ask(self.tablet, sponsor)
-            new = self.move_to(self.sol)
-            self.gather()
-            said = self.root.ok("revoke", new, "--yes")
-            kept = {file.stem.removeprefix("retired-") for file in self.tablet.dir.glob("retired-*.key")}
-            self.assertNotIn(first, kept)
-            self.assertEqual(kept, {*said["earlier_keys"], *said["not_revoked"]})
-
-    @known_issue(556, "it is trusted and was not named")
-    def test_a_granted_request_before_more_void_ones_on_a_store_that_has_not_caught_up(self):
-        shutil.rmtree(self.tablet.dir / "store")
-        first = self.move_to(self.alma)
-        for sponsor in (self.root, self.alma) * 2:
-            ask(self.tablet, sponsor)
-        new = self.move_to(self.sol)
-        self.gather()
-        said = self.root.ok("revoke", new, "--yes")
-        if (self.tablet.dir / f"retired-{first}.key").exists():
-            self.assertIn(first, said["earlier_keys"] + said["not_revoked"], "it is trusted and was not named")
-
     def test_a_newcomer_with_a_store_whose_request_is_shown_again(self):
         self.tablet = self.device("newcomer")
         first = self.move_to(self.alma)

@@ -129,7 +129,6 @@ fn first_request(
     }
     folder.write_credentials(&Credentials { charter, chain: Vec::new(), members_secret: None })?;
     folder.write_request(&made)?;
-    folder.erase_keys_left_unnamed()?;
     Ok(made)
 }
 
@@ -208,7 +207,6 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         (None, None) => entrust_others(context, &mut made)?,
     }
     context.folder.write_request(&made)?;
-    context.folder.erase_keys_left_unnamed()?;
     if status.key != key && context.embedded.get().is_none() {
         restart_daemon(context, key)?;
     }
