@@ -456,3 +456,5 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [653](bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |
 | [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | **open** |
 | [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |
+| [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A device trusts a key on the word of that branch alone | **open**: not traced |
+| [671](bug-671-a-cut-off-roster-is-taken.md) | A device takes a roster that is cut off | **open**: not traced |

@@ -17,7 +17,7 @@ Up to 64 for each fallen key now wait in the spare, where it was 16. `pushed` in
 
 ## Fix
 
-Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that. No independent check has tried to break the fix.
+Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that.
 
 ## What it cost
 
