@@ -17,7 +17,7 @@ Up to 64 for each fallen key now wait in the spare, where it was 16. `pushed` in
 
 ## Fix
 
-Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that.
+Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that. An independent check has only read the fix.
 
 ## What it cost
 

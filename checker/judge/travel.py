@@ -5,6 +5,7 @@ from functools import cache, reduce
 from itertools import pairwise
 from operator import or_
 
+from .durability import is_cut_short
 from .history import DAMAGE, Run
 
 TAKEN, SENT = "only accepted facts are taken", "only accepted facts are sent"
@@ -24,10 +25,13 @@ def check(history, findings):
     for timeline in history.timelines.values():
         taken, taken_or_stranded = {}, {}
         for run, own, waiting, presumed, _ in runs_with_own_facts(history, timeline):
-            taken[run] = taken_or_stranded[run] = 0
+            taken[run] = taken_or_stranded[run] = in_large_commits = 0
             for earlier, later in pairwise(run.listings):
                 new = later.mask & ~earlier.mask & history.items.known
-                released = mask(id for id in history.numbering.members(new & waiting) if mask(catalog.names(id)) & new)
+                released = mask(id for id in history.numbering.members(new & waiting) if mask(catalog.names(id)) & (new | in_large_commits))
+                # What waited for these may follow in a later commit.
+                if waiting and later.length > earlier.length and is_cut_short(history, run, earlier.length):
+                    in_large_commits |= new
                 if from_peers := new & ~own & ~released:
                     findings.count("facts taken from peers", from_peers.bit_count())
                     check_taken(history, findings, run, earlier, later, from_peers)

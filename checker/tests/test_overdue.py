@@ -2,6 +2,7 @@
 import unittest
 
 from ..judge.durability import PENDING, RELEASED_BYTES
+from ..judge.travel import TAKEN
 from .story import JUST_STARTED, Script, error, page, results
 from .test_witnesses import violations
 from .witnesses import Witnesses
@@ -34,6 +35,21 @@ class LargeRelease(Witnesses):
         self.follow("b", "r2", label="once there is room")
 
 
+class CutOffRelease(LargeRelease):
+    def release(self):
+        """T is revoked. Its roster waits for its enrollment, which comes in a large commit."""
+        kit = {fact["id"]: fact["bytes"] for fact in self.KIT}
+        self.start("b", "eb")
+        for id, result in ("rt", "stored"), ("junk", "pending"), ("et", "pending"):
+            self.call("b", "facts", results(id, result), facts=[kit[id]])
+        self.follow("b", "rt")
+        self.runs["b"] = len(self.events)
+        self.note("start", run=self.runs["b"], device="b")
+        self.follow("b", "eb", "rt")
+        self.follow("b", "ea", "r1", "et")
+        self.follow("b", "junk", label="the rest")
+
+
 class Overdue(unittest.TestCase):
     def test_the_rest_of_a_large_release_may_wait_for_room(self):
         self.assertNotIn(PENDING, violations({}, LargeRelease))
@@ -42,3 +58,9 @@ class Overdue(unittest.TestCase):
         for lies in {"size": RELEASED_BYTES - 1}, {"a question": JUST_STARTED}, {"one after a restart": JUST_STARTED}, {"once there is room": page()}:
             with self.subTest(lies=lies):
                 self.assertIn(PENDING, violations(lies, LargeRelease))
+
+    def test_what_follows_so_was_not_taken_from_a_peer(self):
+        self.assertNotIn(TAKEN, violations({}, CutOffRelease))
+        for lies in {"size": RELEASED_BYTES // 2}, {"the rest": page("more junk")}:
+            with self.subTest(lies=lies):
+                self.assertIn(TAKEN, violations(lies, CutOffRelease))
