@@ -456,6 +456,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [652](bug-652-copied-false-words-hide-a-new-key.md) | False words that a successor has copied hide the keys that he enrolls | **open**: not tried |
 | [653](bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |
 | [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | **open** |
-| [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |
+| [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | partly fixed |
+| [662](bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | **open**: not tried |
 | [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A device trusts a key on the word of that branch alone | **open**: not traced |
 | [671](bug-671-a-cut-off-roster-is-taken.md) | A device takes a roster that is cut off | **open**: not traced |

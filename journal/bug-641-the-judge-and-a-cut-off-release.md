@@ -12,7 +12,7 @@ The judge was wrong, as in [bug 640](bug-640-the-judge-and-a-large-release.md). 
 
 ## Fix
 
-It also allows for a name that came earlier in the same run, together with 512 KB or more. So a peer could bring such a fact unnoticed, but only one that may have been pending there.
+It also allows for a name that came earlier in the same run, together with 512 KB or more. So a peer could bring such a fact unnoticed, but only one that may have been pending there. An independent check found that acceptable, though the excuse lasts for the whole run, and could end at the next question.
 
 ## Test
 

@@ -17,8 +17,12 @@ Up to 64 for each fallen key now wait in the spare, where it was 16. `pushed` in
 
 ## Fix
 
-Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that. An independent check has only read the fix.
+Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that.
+
+## What is left
+
+An independent check got round it. A thief that is revoked only afterwards plants revocations of puppets whose enrollments the carrier does not hold, so none counts as cut off. Those whose signer has fallen could count too, which was not tried. `test_junk_about_puppets_that_the_carrier_does_not_know` is expected to fail.
 
 ## What it cost
 
-A peer that trusts such keys by a second sponsor may need several meetings to get them all from a carrier whose disk stays tight. And by reading, a thief that is not yet revoked can still fill the 22 KiB of a carrier whose disk is full, with revocations of its own subkeys. That has no test.
+A peer that trusts such keys by a second sponsor may need several meetings to get them all from a carrier whose disk stays tight, and says yes meanwhile: [bug 662](bug-662-four-at-a-time.md). And by reading, a thief that is not yet revoked can still fill the 22 KiB of a carrier whose disk is full, with revocations of its own subkeys. That has no test.

@@ -5,6 +5,8 @@ import socket
 import threading
 import unittest
 
+from known_issues import known_issue
+from test_cut_off_room import FallenTeam
 from test_passing_on import PassingOn, post, revocations, yeses
 from test_spare import enroll
 
@@ -75,6 +77,65 @@ class TightCarrier(PassingOn):
 
     def test_revoked_thieves_junk_holds_up_no_stored_revocation(self):
         self.assert_all_cross(has_junk=True)
+
+
+def make_tight(device):
+    device.stop()
+    settings = device.dir / "config.toml"
+    settings.write_text(settings.read_text().replace("disk_reserve_bytes = ", "disk_reserve_bytes = 1000000000"))
+    device.serve()
+
+
+class PlantedBeforeTheFall(PassingOn):
+    def assert_all_cross(self, has_junk):
+        self.set_up(lost=20, junk=0)
+        deputy = self.thief
+        for number in range(5):
+            deputy = deputy.sponsor(f"deputy{number}", "--role", "admin").serve()
+        for device in deputy, self.thief, self.carrier, self.tablet:
+            device.meet(self.root)
+        make_tight(self.carrier)
+        puppets = enroll(deputy, 70)
+        deputy.meet(self.thief)
+        if has_junk:
+            post(self.thief, "facts", facts=revocations(self.thief, puppets))
+            for _ in range(2):
+                self.thief.run("meet", self.carrier.address)
+        fall = revocations(self.root, [self.thief.key])
+        post(self.tablet, "facts", facts=fall)
+        post(self.carrier, "facts", facts=fall + revocations(self.root, self.lost))
+        meet_briefly(self.carrier, self.tablet)
+        self.assertEqual(yeses(self.tablet, self.lost), 0, "stored revocations stayed behind")
+
+    def test_control_the_thief_does_not_call(self):
+        self.assert_all_cross(has_junk=False)
+
+    @known_issue(661, "stored revocations stayed behind")
+    def test_junk_about_puppets_that_the_carrier_does_not_know(self):
+        self.assert_all_cross(has_junk=True)
+
+
+class SecondSponsor(FallenTeam):
+    def assert_all_cross(self, count):
+        lost = self.add_to_team(count)
+        self.spread()
+        facts = self.revocations(lost)
+        self.depose()
+        make_tight(self.depot)
+        self.call(self.carrier, facts)
+        peer = self.root.sponsor("peer").serve()
+        self.enroll(self.root, lost)
+        peer.meet(self.root)
+        self.assertEqual(yeses(peer, lost), count)
+        peer.run("meet", self.depot.address)
+        self.assertEqual(yeses(peer, lost), 0, "some stayed in the spare")
+
+    def test_control_four_keys(self):
+        self.assert_all_cross(4)
+
+    @known_issue(662, "some stayed in the spare")
+    def test_more_than_four_keys_that_are_cut_off_at_the_carrier(self):
+        self.assert_all_cross(12)
 
 
 if __name__ == "__main__":

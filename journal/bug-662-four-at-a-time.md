@@ -1,0 +1,19 @@
+# Bug 662: a tight carrier passes on only four revocations of cut-off keys in a meeting
+
+**Found by:** an independent check of the fix of [bug 661](bug-661-a-revoked-thiefs-junk-goes-first.md), which brought it.
+
+## How it showed
+
+A carrier that was down to its reserve had 20 revocations of cut-off keys in its spare. A peer trusted those keys by a second sponsor. After four meetings it said yes for 16, 12, 8 and 4 of them, by an earlier agreement. Before that fix the first meeting brought all.
+
+## Cause
+
+`pushed` in `meeting/unstored.rs` sends four of them, since a revoked thief can have left them.
+
+## Fix
+
+None was tried. The carrier could name the others, and send those that the peer asks for. That fix stays: without it any revoked thief could hold up the revocations of all teams, and this needs a second sponsor and ends with a few meetings.
+
+## Test
+
+`test_more_than_four_keys_that_are_cut_off_at_the_carrier` in `processes/test_junk_ahead.py` is expected to fail.
