@@ -12,8 +12,12 @@ Another admin removed a member in version 2. The leaver's thief signed an empty 
 
 ## Fix
 
-None has been tried.
+A team is also among the `widened` if a roster that is yet to be copied is in conflict, so `--yes` refuses, and the question points it out. A settled conflict counts too, since it decides what is in force after a later one.
 
 ## Test
 
 `test_an_empty_list_in_conflict…` and `test_a_low_version_and_its_conflict…` in `test_handover_gaps.py`.
+
+## What it cost
+
+After an honest conflict of the leaver's, however old, a person must read the plan and accept, or a program must use the API.

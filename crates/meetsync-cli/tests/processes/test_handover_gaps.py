@@ -75,7 +75,6 @@ class Thief(Region):
         self.accept_unseen_and_revoke()
         self.assert_denied(self.dropped)
 
-    @known_issue(632, "a dropped member is allowed")
     def test_an_empty_list_in_conflict_with_a_removal(self):
         self.assert_a_removal_outlasts_the_thief("--empty")
 
@@ -93,7 +92,6 @@ class Thief(Region):
         self.accept_unseen_and_revoke()
         self.assert_denied(self.dropped)
 
-    @known_issue(632, "a dropped member is allowed")
     def test_a_low_version_and_its_conflict_in_two_accepts(self):
         self.assert_its_member_stays_out(accepts_between=True)
 

@@ -152,8 +152,8 @@ fn refuse_unseen_raise(names: &KeyNames, plan: &Takeover) -> Result<()> {
     match &with_several_terms(plan)[..] {
         [] if plan.widened.is_empty() => Ok(()),
         [] => Err(Failure::Usage(format!(
-            "the leaver's key has added members to another admin's roster of {}, as its thief might. Run this \
-             without --yes to look at them",
+            "the leaver's key has added members to another admin's roster of {}, or has signed one that is in \
+             conflict, as its thief might. Run this without --yes to look at them",
             plan.widened.iter().take(MAX_SHOWN).join(", ")
         ))),
         keys => Err(Failure::Usage(format!(
@@ -205,7 +205,8 @@ fn listing(names: &KeyNames, plan: &Takeover) -> String {
     }
     for team in &plan.widened {
         lines
-            .push(format!("LOOK: the roster of {team} lists someone whom another admin's last one does not"));
+            .push(format!("LOOK: the roster of {team} lists someone whom another admin's last one does not, or has a version \
+             in conflict, which can put an earlier one in force: see `meetsync roster conflicts`"));
     }
     if lines.is_empty() {
         "\n  nothing".into()

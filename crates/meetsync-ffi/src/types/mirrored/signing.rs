@@ -54,7 +54,7 @@ pub struct Takeover {
     /// A key that has several gets the most that any of them gives.
     pub enrollments: Vec<HandedEnrollment>,
     pub rosters: Vec<Roster>,
-    /// The teams in which such a roster lists a key that another admin's last one lacks. A thief may have added it.
+    /// The teams in which such a roster is in conflict, or lists a key that another admin's last one lacks, as a thief's may.
     pub widened: Vec<Scope>,
     /// The revoked keys of which it signs notices.
     pub notices: Vec<Key>,

@@ -232,7 +232,11 @@ impl Device {
     fn describe_takeover(&self, leaver: &Key, drafts: &[Draft]) -> Result<Takeover, Error> {
         let (trust, mut plan) = (self.trust()?, Takeover::of(drafts));
         for roster in &plan.rosters {
-            if plan.widened.last() != Some(&roster.team) && trust.adds_to_anothers_roster(roster, leaver)? {
+            // A conflict takes a list out of force, now or after a later one, and so can undo the removal in it.
+            if plan.widened.last() != Some(&roster.team)
+                && (trust.is_in_conflict(&roster.team, roster.version)?
+                    || trust.adds_to_anothers_roster(roster, leaver)?)
+            {
                 plan.widened.push(roster.team.clone());
             }
         }

@@ -19,7 +19,7 @@ pub struct Takeover {
     pub enrollments: Vec<HandedEnrollment>,
     /// Each roster, by team.
     pub rosters: Vec<Roster>,
-    /// The teams in which such a roster lists a key that another admin's last one lacks. A thief may have added it.
+    /// The teams in which such a roster is in conflict, or lists a key that another admin's last one lacks, as a thief's may.
     pub widened: Vec<Scope>,
     /// The revoked keys of which it signs notices, so that their revocations go on spreading.
     pub notices: Vec<Key>,
