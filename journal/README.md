@@ -451,7 +451,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | **open**: not tried |
 | [640](bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
 | [641](bug-641-the-judge-and-a-cut-off-release.md) | The judge said that cut-off facts came from a peer, when they had been pending | fixed, in the judge |
-| [650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | **open**: not tried |
+| [650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | fixed |
 | [651](bug-651-an-erased-key-comes-back.md) | A key that `join` erased comes back from a backup, and ends the one in use | fixed, by undoing the fix of bug 556 |
 | [652](bug-652-copied-false-words-hide-a-new-key.md) | False words that a successor has copied hide the keys that he enrolls | **open**: not tried |
 | [653](bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |

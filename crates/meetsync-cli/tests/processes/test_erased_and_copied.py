@@ -97,7 +97,6 @@ class Copies(Region):
         self.assertTrue(comes_to_hold(is_copied))
         self.assert_denied(self.dropped, alma)
 
-    @known_issue(650, "a dropped member is allowed")
     def test_a_fallen_removal_above_an_old_one_that_needs_no_copy(self):
         self.assert_a_fallen_removal_lasts(has_removed_before=True)
 

@@ -90,13 +90,16 @@ impl Trust<'_> {
         Ok(false)
     }
 
-    /// Whether `roster` lacks a member of the live one that would be in force if all above its version were in conflict.
-    /// Below a long run of conflicts it says yes unseen.
-    pub(crate) fn drops_from_fallback(&self, roster: &Roster) -> Result<bool> {
+    /// The live version that would be in force if all above `roster`'s were in conflict, and whether `roster` lacks one
+    /// of its members. Below a long run of conflicts it names none, and says yes unseen.
+    pub(crate) fn compare_with_fallback(&self, roster: &Roster) -> Result<(Option<u64>, bool)> {
         let window = self.window(self.view.rosters(&roster.team)?, roster.version, MAX_VERSIONS)?;
         match window.values().rev().find(|listings| listings.len() == 1) {
-            Some(only) => Ok(self.view.roster_at(only[0].at)?.0.members.iter().any(|key| !roster.lists(key))),
-            None => Ok(window.len() == MAX_VERSIONS),
+            Some(only) => {
+                let (fallback, _) = self.view.roster_at(only[0].at)?;
+                Ok((Some(fallback.version), fallback.members.iter().any(|key| !roster.lists(key))))
+            }
+            None => Ok((None, window.len() == MAX_VERSIONS)),
         }
     }
 

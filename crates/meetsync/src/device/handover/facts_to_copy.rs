@@ -336,11 +336,12 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
         }
         below.sort_by_key(|(listing, is_live)| Reverse((listing.version, *is_live)));
         // A gap under a cut-off chain may be a fallen roster, which dropped a member of those below it. So a copy
-        // stops there, unless that would lose a removal. Then it takes all, as it would have before the cut.
-        let (first, takes_all) =
-            (earlier.len(), copied.contains(&highest) && holds_a_removal(trust, &below)?);
+        // stops there, unless that would lose a removal. Then it takes all from there down.
+        let first = earlier.len();
+        let needed =
+            if copied.contains(&highest) { highest_needed_for_a_removal(trust, &below)? } else { None };
         for (listing, is_live) in below {
-            if (is_live || takes_all || copied.contains(&(listing.version + 1)))
+            if (is_live || Some(listing.version) <= needed || copied.contains(&(listing.version + 1)))
                 && seen.insert((listing.version, listing.members))
             {
                 copied.insert(listing.version);
@@ -352,16 +353,21 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
     Ok((rosters, earlier))
 }
 
-/// Whether one of `rosters` has no live copy, and lacks a member of what would be in force in its place.
-fn holds_a_removal(trust: &Trust, rosters: &[(Listing, bool)]) -> Result<bool, Error> {
+/// The version from which `rosters`, highest first, must be copied so that no removal is lost. One holds a removal if it
+/// has no live copy, and lacks a member of what would be in force in its place. Her later ones go with it, lest it stand
+/// in for them, but only up to the next live version, which stands in for those above.
+fn highest_needed_for_a_removal(trust: &Trust, rosters: &[(Listing, bool)]) -> Result<Option<u64>, Error> {
     let live = rosters.iter().filter(|(_, is_live)| *is_live);
     let live: HashSet<_> = live.map(|(one, _)| (one.version, one.members)).collect();
+    let mut highest_by_fallback = HashMap::new();
     for (one, _) in rosters.iter().filter(|(one, _)| !live.contains(&(one.version, one.members))) {
-        if trust.drops_from_fallback(&trust.view().roster_at(one.at)?.0)? {
-            return Ok(true);
+        let (fallback, drops) = trust.compare_with_fallback(&trust.view().roster_at(one.at)?.0)?;
+        let highest = *highest_by_fallback.entry(fallback).or_insert(one.version);
+        if drops {
+            return Ok(Some(highest));
         }
     }
-    Ok(false)
+    Ok(None)
 }
 
 /// Whether a roster under a cut-off `chain` lists a key that a later one, which fell with it, had dropped. Whoever

@@ -125,6 +125,19 @@ fn a_late_copy_that_keeps_a_removal_below_one_gap_skips_nothing_above_it() {
 }
 
 #[test]
+fn a_late_copy_keeps_a_removal_below_a_live_version_and_nothing_between_that_and_a_gap() {
+    let fleet = Fleet::new();
+    let own =
+        [(2, "b"), (4, "bc"), (6, "b")].map(|(version, list)| fleet.rosters(&fleet.alma, version, &[list]));
+    let sams = [(1, "ab"), (3, "b")].map(|(version, list)| fleet.rosters(&fleet.sam, version, &[list]));
+    let newcomer = fleet.newcomer(&[sams.concat(), own.concat()].concat(), true);
+    for (rival, left_in_force) in [(6, 3), (3, 2)] {
+        newcomer.add(&fleet.rosters(&fleet.sam, rival, &["d"]));
+        assert_eq!(version_in_force(&newcomer), Some(left_in_force));
+    }
+}
+
+#[test]
 fn a_removal_that_is_undone_later_is_flagged_and_a_new_member_is_not() {
     let fleet = Fleet::new();
     for (signer, is_revoked_first) in fleet.cases() {
