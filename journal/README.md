@@ -445,7 +445,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [620](bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
 | [621](bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | **open** |
 | [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
-| [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | **open**: not tried |
+| [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
 | [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |
 | [633](bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
 | [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | **open**: not tried |

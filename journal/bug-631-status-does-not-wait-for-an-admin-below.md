@@ -12,8 +12,12 @@ The check for a last roster without a copy covers only the leaver's own chains. 
 
 ## Fix
 
-None has been tried.
+`handover status` also waits for each admin below the leaver who outlives her, until her highest roster of each team has a copy under a chain of hers without the leaver (`Trust::yet_to_copy_latest`). She signs the earlier ones with it.
 
 ## Test
 
 `test_a_removal_by_an_admin_below…` in `test_handover_gaps.py`.
+
+## What it cost
+
+One more scan of each team's signers; not measured. Such an admin must meet someone before the handover is complete, or be revoked. If she has only an ordinary second sponsor, she must now consent too.

@@ -224,6 +224,12 @@ impl Look<'_> {
                 if self.after.lacks_copy_of_latest(&team, &chains)? {
                     self.found.to_take_over.insert(self.found.preview.key);
                 }
+                // A plain preview does not show these, and must not wait for a thief's many signers.
+                if self.reads_times == HANDOVER_READS_TIMES {
+                    for signer in self.before.yet_to_copy_latest(&team, &self.found.preview.key)? {
+                        self.note_unless_falling(signer)?;
+                    }
+                }
                 continue;
             }
             self.found.preview.teams += 1;

@@ -34,7 +34,6 @@ class Status(Region):
         self.revoke_the_leaver()
         self.assert_denied(self.dropped)
 
-    @known_issue(631, "a dropped member is allowed")
     def test_a_removal_by_an_admin_below_who_has_not_heard(self):
         self.assert_a_removal_from_below_lasts(has_heard=False)
 

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::signers::LiveSigners;
 use super::{InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
-use crate::store::{Result, RosterScan, Subtree};
+use crate::store::{Listing, Result, RosterScan, Subtree};
 
 /// No admin is shown more versions in conflict than this.
 const MAX_VERSIONS: usize = 8;
@@ -124,6 +124,37 @@ impl Trust<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// The admins below `leaver` who have not signed their highest roster of `team` again under a chain without it.
+    #[doc(hidden)]
+    pub fn yet_to_copy_latest(&self, team: &Scope, leaver: &Key) -> Result<Vec<Key>> {
+        let (mut signers, mut found) = (LiveSigners::new(self, self.view.rosters(team)?), Vec::new());
+        while let Some(is_live) = signers.advance()? {
+            let Some(&signer) = signers.chain().last() else { continue };
+            if is_live
+                && signer != *leaver
+                && signers.chain().contains(leaver)
+                && let Some(latest) = signers.rosters.next_listing()?
+                && !self.has_own_copy(team, &latest, &signer, leaver)?
+            {
+                found.push(signer);
+            }
+        }
+        Ok(found)
+    }
+
+    fn has_own_copy(&self, team: &Scope, roster: &Listing, signer: &Key, leaver: &Key) -> Result<bool> {
+        for grant in self.live_grants(signer)?.iter().filter(|grant| !grant.chain.contains(leaver)) {
+            let mut scan = self.view.rosters_by(team, &grant.subtree())?;
+            scan.skip_down_to(roster.version)?;
+            while let Some(one) = scan.next_listing()?.filter(|one| one.version == roster.version) {
+                if one.members == roster.members {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any
