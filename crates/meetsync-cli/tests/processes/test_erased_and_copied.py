@@ -4,7 +4,6 @@ import unittest
 
 import test_restored_keys
 from cryptography.hazmat.primitives.serialization import load_ssh_private_key
-from known_issues import known_issue
 from support import YES, ProcessTest, comes_to_hold
 from test_earlier_keys import ask, enroll
 from test_handover_limits import TEAM, Region, meet_all, running
@@ -126,7 +125,6 @@ class Copies(Region):
         later = self.root.ok("revoke", old, "--yes")["later_keys"]
         self.assertEqual(later["keys"], [tablet.key], "the new key is not named")
 
-    @known_issue(652, "the new key is not named")
     def test_false_words_that_the_successor_has_copied(self):
         self.assert_the_new_key_is_named(false_words=2)
 

@@ -140,6 +140,11 @@ pub(super) fn new_key_in(body: &Body) -> Option<Key> {
     (named.len() <= MAX_NAMED * NAMED_BYTES && named.len().is_multiple_of(NAMED_BYTES)).then_some(Key(*new))
 }
 
+/// Whether each earlier key that `word` names has signed for the new one, as in every honest sponsor's word.
+pub(super) fn is_true(trust: &Trust, word: &Fact) -> bool {
+    successions(word).iter().all(|(new, proof)| proof.is_to(trust.view().network(), *new))
+}
+
 /// The first to have come, whatever the sponsor's thief has added. It stands when the sponsor is cut off.
 fn first_word(trust: &Trust, sponsor: &Subtree, new: Key) -> Result<Vec<(RescueProof, bool)>, Error> {
     let positions = trust.view().positions_ever_in(&notices_and_unknown(sponsor), readmission::MAX_READ)?;

@@ -155,9 +155,14 @@ impl FactsToCopy {
     }
 
     /// The word on the earlier keys of `key`, to go with its enrollment under `grant`, unless `signer` has one there.
-    pub fn word_on_move(&self, key: Key, grant: &Grant, signer: &Self) -> Option<Draft> {
+    /// A false one is left behind, since it would count against the signer's own.
+    pub fn word_on_move(&self, trust: &Trust, key: Key, grant: &Grant, signer: &Self) -> Option<Draft> {
         let (_, word) = self.moves.get(&key).filter(|_| !signer.moved.contains(&(grant.subtree(), key)))?;
-        Some(Draft { via: grant.id, date: word.date(), body: word.body().clone() })
+        earlier_keys::is_true(trust, word).then(|| Draft {
+            via: grant.id,
+            date: word.date(),
+            body: word.body().clone(),
+        })
     }
 
     /// Only if there is room for it, and for the `keys` that it names.

@@ -126,7 +126,7 @@ impl Device {
             for (body, date) in to_copy.bodies() {
                 let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
                 if let Body::Enrollment(one) = &body
-                    && let Some(word) = to_copy.word_on_move(one.key, grant, &to_copy)
+                    && let Some(word) = to_copy.word_on_move(trust, one.key, grant, &to_copy)
                     && moved.insert(one.key)
                     && may_follow_with(&context, grant, &word.body)?
                 {
@@ -215,7 +215,7 @@ impl Device {
             match &body {
                 Body::Enrollment(one) => {
                     let is_first = is_new && keys_with_news.insert(one.key);
-                    drafts.extend(theirs.word_on_move(one.key, grant, &ours).filter(|_| is_first));
+                    drafts.extend(theirs.word_on_move(trust, one.key, grant, &ours).filter(|_| is_first));
                 }
                 _ if !is_new => continue,
                 _ => {}
