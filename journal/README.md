@@ -448,7 +448,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
 | [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |
 | [633](bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
-| [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | **open**: not tried |
+| [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | fixed |
 | [640](bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
 | [641](bug-641-the-judge-and-a-cut-off-release.md) | The judge said that cut-off facts came from a peer, when they had been pending | fixed, in the judge |
 | [650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | fixed |

@@ -12,8 +12,12 @@ The leaver had signed the last version of all, and taken it out of force with a 
 
 ## Fix
 
-None has been tried.
+It asks for a copy of her highest roster up to that bound. If one above it is in force, the handover is still not complete, since revoking her then changes the team.
 
 ## Test
 
 `test_a_last_version_that_the_leaver…` in `test_handover_gaps.py`.
+
+## What it cost
+
+Nothing.

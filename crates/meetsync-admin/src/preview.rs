@@ -117,7 +117,7 @@ impl HandoverProgress {
 
 pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
     let (trust, stale) = device.trust_and_staleness_below(key)?;
-    let preview = look(&trust, stale, key, 1)?.preview;
+    let preview = look(device, &trust, stale, key, 1)?.preview;
     if preview.standing == Standing::Unknown {
         Err(Error::Caller(CallerError::UnknownKey(*key)))
     } else {
@@ -127,7 +127,7 @@ pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
 
 pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {
     let (trust, stale) = device.trust_and_staleness_below(leaver)?;
-    let mut progress = look(&trust, stale, leaver, HANDOVER_READS_TIMES)?;
+    let mut progress = look(device, &trust, stale, leaver, HANDOVER_READS_TIMES)?;
     // A key that outlives the leaver only by an ordinary second sponsor signs nothing again, whomever it meets. It
     // waits for the takeover of the key above it that the leaver enrolled, which may be itself.
     for key in std::mem::take(&mut progress.to_sign_again) {
@@ -149,7 +149,13 @@ pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgre
     Ok(progress)
 }
 
-fn look(trust: &Trust, stale: Option<Staleness>, key: &Key, reads_times: usize) -> Result<HandoverProgress> {
+fn look(
+    device: &Device,
+    trust: &Trust,
+    stale: Option<Staleness>,
+    key: &Key,
+    reads_times: usize,
+) -> Result<HandoverProgress> {
     let standing = trust.standing(key)?;
     let preview = Preview {
         key: *key,
@@ -190,7 +196,7 @@ fn look(trust: &Trust, stale: Option<Staleness>, key: &Key, reads_times: usize) 
             look.found.preview.facts += trust.view().sum(&tier.subtree(chain), &Counts::default())?.count;
         }
     }
-    look.at_rosters(&grants)?;
+    look.at_rosters(&grants, device.highest_to_follow())?;
     look.at_enrollments(chains)?;
     Ok(look.found)
 }
@@ -205,7 +211,8 @@ struct Look<'a> {
 }
 
 impl Look<'_> {
-    fn at_rosters(&mut self, grants: &[Grant]) -> Result<()> {
+    /// No successor copies a version above `highest_copied`.
+    fn at_rosters(&mut self, grants: &[Grant], highest_copied: u64) -> Result<()> {
         let mut teams = BTreeSet::new();
         for grant in grants.iter().filter(|grant| grant.role == Role::Admin) {
             let signed =
@@ -221,7 +228,7 @@ impl Look<'_> {
                 == after.as_ref().map(|r| (r.version, &r.members))
             {
                 // A late conflict can still put it in force.
-                if self.after.lacks_copy_of_latest(&team, &chains)? {
+                if self.after.lacks_copy_of_latest(&team, &chains, highest_copied)? {
                     self.found.to_take_over.insert(self.found.preview.key);
                 }
                 // A plain preview does not show these, and must not wait for a thief's many signers.

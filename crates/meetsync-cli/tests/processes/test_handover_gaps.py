@@ -4,7 +4,6 @@ import os
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import YES, comes_to_hold
 from test_bundles import enroll_and_revoke
 from test_handover_limits import TEAM, Region, brought_back, meet_all
@@ -51,7 +50,6 @@ class Status(Region):
         self.gather(self.sam)
         self.assertEqual(self.root.run("handover", "status", self.dana.key).returncode, YES, "it is never complete")
 
-    @known_issue(634, "it is never complete")
     def test_a_last_version_that_the_leaver_has_put_in_conflict(self):
         self.assert_it_ends_after_a_withdrawn_roster(version=2**64 - 1)
 

@@ -156,7 +156,8 @@ impl Device {
     ///
     /// It grows with the date, since a thief would sign just below any fixed bound, and leave the team's own admins
     /// above it for good. Whatever the clock says, a quarter of all versions remain.
-    pub(super) fn highest_to_follow(&self) -> u64 {
+    #[doc(hidden)]
+    pub fn highest_to_follow(&self) -> u64 {
         (1 << 63) + (u64::from(self.0.platform.clock.date()) << 30)
     }
 }

@@ -103,13 +103,15 @@ impl Trust<'_> {
         }
     }
 
-    /// Whether the highest roster under `chains` has no live copy. Ask it [supposing](Trust::supposing_revoked) that
-    /// their key is revoked.
+    /// Whether the highest roster under `chains`, up to version `most`, has no live copy. Ask it
+    /// [supposing](Trust::supposing_revoked) that their key is revoked.
     #[doc(hidden)]
-    pub fn lacks_copy_of_latest(&self, team: &Scope, chains: &[Subtree]) -> Result<bool> {
+    pub fn lacks_copy_of_latest(&self, team: &Scope, chains: &[Subtree], most: u64) -> Result<bool> {
         let mut latest = Vec::new();
         for chain in chains {
-            latest.extend(self.view.rosters_by(team, chain)?.next_listing()?);
+            let mut scan = self.view.rosters_by(team, chain)?;
+            scan.skip_down_to(most)?;
+            latest.extend(scan.next_listing()?);
         }
         let Some(latest) = latest.into_iter().max_by_key(|one| one.version) else { return Ok(false) };
         let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
