@@ -12,7 +12,7 @@ A handover copies the new key's enrollment, but not the sponsor's fact of kind 8
 
 ## Fix
 
-The sponsor's first word on a key is copied with that key's enrollment, by the successor and by each device that follows. A word that is longer than an honest one is not, and none is signed where the signer has one already.
+The sponsor's first word on a key is copied with that key's enrollment, by the successor and by each device that follows. A word that is longer than an honest one is not, since only a thief signs one. None is signed where the signer has one already, since only a sponsor's first is heard.
 
 ## Test
 
@@ -20,4 +20,4 @@ The sponsor's first word on a key is copied with that key's enrollment, by the s
 
 ## What it cost
 
-One small fact for each key that has moved. The plan does not list it: it changes no verdict, and counts only with the old key's signature. A leaver's word that comes after her enrollment was copied is still left behind.
+One small fact for each key that has moved. The plan does not list it: it changes no verdict, and counts only with the old key's signature. A leaver's word that came after her enrollment was copied was [bug 715](bug-715-a-word-that-comes-after-the-accept.md).

@@ -89,7 +89,8 @@ pub struct RosterChange {
 pub struct HandoverProgress {
     /// What revoking the leaver would change now.
     pub preview: Preview,
-    /// The admins and devices directly below it that no successor has taken over, or not with all their allowance.
+    /// The admins and devices directly below it that no successor has taken over, or not with all their allowance
+    /// or with the word on their earlier keys.
     /// Also the leaver itself, if its last roster of a team lies below the one in force and has not been copied.
     pub to_take_over: BTreeSet<Key>,
     /// The keys that would outlive it, but of which some enrollment or roster would not.
@@ -146,6 +147,7 @@ pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgre
             progress.to_take_over.extend(to_take_over);
         }
     }
+    progress.to_take_over.extend(device.taken_over_without_word(leaver)?);
     Ok(progress)
 }
 

@@ -7,6 +7,7 @@
 mod chains;
 mod consent;
 mod facts_to_copy;
+mod late_words;
 mod plan;
 
 use std::collections::HashSet;
@@ -81,9 +82,11 @@ impl Device {
             if is_same { Ok(drafts) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
         };
         let (keys, mut drafts): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
+        let left_out: HashSet<_> =
+            Takeover::of(&drafts).keys.into_iter().filter(|key| !keys.contains(key)).collect();
         drafts.retain(|draft| match &draft.body {
-            Body::Enrollment(one) => keys.contains(&one.key),
-            body => earlier_keys::new_key_in(body).is_none_or(|key| keys.contains(&key)),
+            Body::Enrollment(one) => !left_out.contains(&one.key),
+            body => earlier_keys::new_key_in(body).is_none_or(|key| !left_out.contains(&key)),
         });
         let takeover = self.describe_takeover(leaver, &drafts)?;
         let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
@@ -195,7 +198,7 @@ impl Device {
             FactsToCopy::own(trust, &own, &grants, &[])?,
         );
         theirs.fit_to(trust, leaver, &ours, &own, self.highest_to_follow())?;
-        let (mut drafts, mut keys_with_news) = (Vec::new(), HashSet::new());
+        let (mut drafts, mut keys_with_news, mut moved) = (Vec::new(), HashSet::new(), HashSet::new());
         for (mut body, date) in theirs.bodies() {
             if let Body::Enrollment(enrollment) = &mut body {
                 // A subkey acts as its sponsor, so a copy would let it into every team that lists this device.
@@ -211,11 +214,19 @@ impl Device {
                 }
             }
             let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
-            let is_new = !ours.has(trust, grant, &body)? && is_sure_of(&context, grant, &body)?;
+            let is_held = ours.has(trust, grant, &body)?;
+            let is_new = !is_held && is_sure_of(&context, grant, &body)?;
             match &body {
                 Body::Enrollment(one) => {
-                    let is_first = is_new && keys_with_news.insert(one.key);
-                    drafts.extend(theirs.word_on_move(trust, one.key, grant, &ours).filter(|_| is_first));
+                    keys_with_news.extend(is_new.then_some(one.key));
+                    // The word may have come only after the enrollment was copied.
+                    if (is_new || is_held)
+                        && moved.insert(one.key)
+                        && let Some(word) = theirs.word_on_move(trust, one.key, grant, &ours)
+                        && is_sure_of(&context, grant, &word.body)?
+                    {
+                        drafts.push(word);
+                    }
                 }
                 _ if !is_new => continue,
                 _ => {}

@@ -1,7 +1,7 @@
 //! After a handover, a team's earlier rosters must still decide a conflict, and show whom an edit dropped.
 
 use meetsync::WhenStale;
-use meetsync::fact::{Body, Fact, Guardians, Key, Role};
+use meetsync::fact::{Body, Fact, Guardians, Key, RescueProof, Role};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Conflict;
 use meetsync_admin::DeviceExt;
@@ -195,6 +195,38 @@ fn a_thiefs_word_clears_no_flag_on_the_successors_roster() {
         known.extend(slip.iter().filter(|_| has_slipped).cloned());
         let newcomer = fleet.newcomer(&known, false).holding(&slip);
         assert_eq!(brought_back(&newcomer), [key("a")], "{thiefs_version:?} {has_slipped}");
+    }
+}
+
+#[test]
+fn a_word_on_a_move_that_comes_after_the_accept_is_waited_for_and_copied_if_it_is_true() {
+    let fleet = Fleet::new();
+    let (leaver, new, old) = (fleet.leaver.key(), fleet.alma.key(), &fleet.members[0]);
+    for is_true in [true, false] {
+        let (successor, alma) = (fleet.phone(&fleet.successor, &[]), fleet.phone(&fleet.alma, &[]));
+        let invitation =
+            Invitation::new(&fleet.root.charter, &fleet.successor.secret, Guardians::default()).unwrap();
+        alma.consent_to_successor(&leaver, &invitation, WhenStale::SignAnyway, || true).unwrap();
+        let accept = || {
+            meet(&alma, &successor);
+            meet(&fleet.phone(&fleet.root, &[]), &successor);
+            let plan = successor.plan_takeover(&leaver).unwrap();
+            successor.take_over(&leaver, &plan.keys, plan.basis).unwrap();
+        };
+        let waits_for = || Vec::from_iter(successor.handover_progress(&leaver).unwrap().to_take_over);
+        accept();
+        let proof =
+            RescueProof::sign(&old.secret, alma.network(), if is_true { new } else { leaver }).unwrap();
+        let bytes = [&new.0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        successor.add(&[fleet.leaver.sign(Body::Unknown { kind: 8, bytes })]);
+        assert_eq!(waits_for(), Vec::from_iter(is_true.then_some(new)));
+        accept();
+        assert_eq!(waits_for(), []);
+
+        successor.add(&[fleet.root.revoke(&fleet.leaver)]);
+        let newcomer = Phone::caught_up(&fleet.root.enroll("newcomer", Role::Device, TEAM));
+        meet(&newcomer, &successor);
+        assert_eq!(newcomer.later_keys(old.key()).unwrap().keys, Vec::from_iter(is_true.then_some(new)));
     }
 }
 
