@@ -18,7 +18,7 @@ Each team's previous roster is copied whatever its size. That gives a stolen lea
 
 ## What is left
 
-Deeper rosters and words are still cut short, and nothing says so. A member comes back if every copied version of the team, which is two at least, comes into conflict. Without a bound a thief's flood would outlast the leaver, and a refusal would stop an honest leaver with a long history for good. `a_long_history_is_cut_short…` demands both.
+Deeper rosters and words are still cut short. The plan now names those teams as `cut_short`. So does `handover status`, for rosters (`test_what_is_left_out_is_named`). That is a warning, and no fix. A member comes back if every copied version of the team, which is two at least, comes into conflict. Without a bound a thief's flood would outlast the leaver, and a refusal would stop an honest leaver with a long history for good. `a_long_history_is_cut_short…` demands both.
 
 ## Test
 

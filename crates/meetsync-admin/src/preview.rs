@@ -97,6 +97,10 @@ pub struct HandoverProgress {
     pub to_sign_again: BTreeSet<Key>,
     /// Those of the falling subkeys that are the leaver's own.
     pub own_subkeys: u64,
+    /// The teams of which the leaver has a roster that is not in force and has no copy. They do not hold the handover
+    /// up, since a long history is never copied whole.
+    #[serde(default)]
+    pub cut_short: Vec<Scope>,
 }
 
 impl HandoverProgress {
@@ -172,7 +176,8 @@ fn look(
         stale,
     };
     let (to_take_over, to_sign_again) = Default::default();
-    let found = HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys: 0 };
+    let found =
+        HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys: 0, cut_short: Vec::new() };
     if standing != Standing::Trusted {
         return Ok(found);
     }
@@ -237,6 +242,9 @@ impl Look<'_> {
                 if self.reads_times == HANDOVER_READS_TIMES {
                     for signer in self.before.yet_to_copy_latest(&team, &self.found.preview.key)? {
                         self.note_unless_falling(signer)?;
+                    }
+                    if self.after.lacks_any_copy(&team, &chains)? {
+                        self.found.cut_short.push(team);
                     }
                 }
                 continue;

@@ -198,6 +198,18 @@ class LongHistory(Region):
     def test_control_two_late_conflicts_beside_one_team_fewer(self):
         self.assert_the_previous_version_stays(large_teams=31, conflicts=2)
 
+    def test_what_is_left_out_is_named(self):
+        self.sign_history("north/short", [1, 2])
+        self.sign_history("north/large", [1024] * 33 + [1])
+        self.gather()
+        accepted = self.omar.run("handover", "accept", self.dana.key, "--yes")
+        self.gather()
+        status = self.root.run("handover", "status", self.dana.key)
+        for said in accepted, status:
+            self.assertEqual(said.returncode, YES)
+            self.assertIn("LEFT OUT: part of the leaver's history of north/large.", said.stdout + said.stderr)
+        self.assertIn("costs nothing but what is left out", status.stdout)
+
     def test_control_one_team_fewer(self):
         self.assert_the_previous_version_stays(large_teams=31)
 

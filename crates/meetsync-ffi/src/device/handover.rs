@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Basis, Guardians, Key};
+use meetsync::fact::{Basis, Guardians, Key, Scope};
 use meetsync::{Standing, Takeover};
 use meetsync_admin::DeviceExt;
 
@@ -21,6 +21,9 @@ pub struct HandoverStatus {
     pub to_take_over: Vec<Key>,
     /// The keys that have yet to hear of the handover, and to pass on what they then sign.
     pub to_sign_again: Vec<Key>,
+    /// The teams of which an earlier roster of the leaver's has no copy, even if it is `complete`. Late conflicts can
+    /// bring back a removed member there.
+    pub cut_short: Vec<Scope>,
 }
 
 #[uniffi::export]
@@ -61,6 +64,7 @@ impl Device {
             complete: progress.preview.standing == Standing::Trusted && progress.is_complete(),
             to_take_over: progress.to_take_over.into_iter().collect(),
             to_sign_again: progress.to_sign_again.into_iter().collect(),
+            cut_short: progress.cut_short,
         })
     }
 }

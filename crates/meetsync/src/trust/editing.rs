@@ -128,6 +128,27 @@ impl Trust<'_> {
         Ok(true)
     }
 
+    /// Whether any roster under `chains` has no live copy. Ask it as [`Trust::lacks_copy_of_latest`].
+    #[doc(hidden)]
+    pub fn lacks_any_copy(&self, team: &Scope, chains: &[Subtree]) -> Result<bool> {
+        let mut lacking = HashSet::new();
+        for chain in chains {
+            let mut scan = self.view.rosters_by(team, chain)?;
+            while let Some(one) = scan.next_listing()? {
+                lacking.insert((one.version, one.members));
+            }
+        }
+        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
+        while !lacking.is_empty()
+            && let Some(is_live) = signers.advance()?
+        {
+            while is_live && let Some(one) = signers.rosters.next_listing()? {
+                lacking.remove(&(one.version, one.members));
+            }
+        }
+        Ok(!lacking.is_empty())
+    }
+
     /// The admins below `leaver` who have not signed their highest roster of `team` again under a chain without it.
     #[doc(hidden)]
     pub fn yet_to_copy_latest(&self, team: &Scope, leaver: &Key) -> Result<Vec<Key>> {

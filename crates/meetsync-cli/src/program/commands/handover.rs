@@ -1,7 +1,7 @@
 //! When an admin leaves on good terms: its keys consent to a successor, who takes them over.
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Roster};
+use meetsync::fact::{Key, Roster, Scope};
 use meetsync::ticket::{Invitation, Ticket};
 use meetsync::{HandedEnrollment, Standing, Takeover};
 use meetsync_admin::HandoverProgress;
@@ -209,10 +209,20 @@ fn listing(names: &KeyNames, plan: &Takeover) -> String {
              in conflict, which can put an earlier one in force: see `meetsync roster conflicts`"));
     }
     if lines.is_empty() {
-        "\n  nothing".into()
-    } else {
-        lines.iter().map(|line| format!("\n  {line}")).join("")
+        lines.push("nothing".into());
     }
+    lines.extend(left_out(&plan.cut_short));
+    lines.iter().map(|line| format!("\n  {line}")).join("")
+}
+
+fn left_out(teams: &[Scope]) -> Option<String> {
+    (!teams.is_empty()).then(|| {
+        format!(
+            "LEFT OUT: part of the leaver's history of {}. Late conflicts there can bring back a member who was \
+             removed, or that can lose its flag. Revoke a member who must never return.",
+            teams.iter().join(", ")
+        )
+    })
 }
 
 fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
@@ -221,7 +231,7 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
         let _progress = ProgressDisplay::start("Reading all that lies below it");
         client.handover_progress(leaver)?
     };
-    let HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys } = &progress;
+    let HandoverProgress { preview, to_take_over, to_sign_again, own_subkeys, cut_short } = &progress;
     require_trusted(&names.label(&leaver), preview.standing)?;
     if let Some(why) = preview.stale.clone().filter(|_| progress.looks_complete()) {
         return Err(meetsync::Error::Stale(why).into());
@@ -248,7 +258,13 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
                 .into(),
         );
     }
+    lines.extend(left_out(cut_short).filter(|_| is_done));
     lines.push(match (is_done, own_subkeys) {
+        (true, _) if !cut_short.is_empty() => {
+            "The handover is complete here: revoking it costs nothing but what is left out, and any subkeys of its own. \
+             `meetsync handover accept` copies all that it can."
+                .into()
+        }
         (true, 0) => "The handover is complete here: revoking it costs nothing.".into(),
         (true, _) => "The handover is complete here: revoking it costs nothing but its own subkeys.".into(),
         (false, _) => format!(

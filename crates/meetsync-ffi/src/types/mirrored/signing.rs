@@ -56,6 +56,8 @@ pub struct Takeover {
     pub rosters: Vec<Roster>,
     /// The teams in which such a roster is in conflict, or lists a key that another admin's last one lacks, as a thief's may.
     pub widened: Vec<Scope>,
+    /// The teams of which some of the leaver's rosters or words on edits are left out, as too many or too high.
+    pub cut_short: Vec<Scope>,
     /// The revoked keys of which it signs notices.
     pub notices: Vec<Key>,
     pub basis: Basis,

@@ -55,6 +55,8 @@ pub struct FactsToCopy {
     noticed: HashSet<(Subtree, Key)>,
     /// What is left of [`MAX_UNLISTED`] for words.
     room: usize,
+    /// The teams of which a roster or a word is left out.
+    pub cut_short: BTreeSet<Scope>,
 }
 
 impl FactsToCopy {
@@ -170,6 +172,8 @@ impl FactsToCopy {
         if let Some(left) = self.room.checked_sub(1 + keys / MEMBERS_PER_FACT) {
             self.room = left;
             self.words.push((word, date));
+        } else {
+            self.cut_short.extend(readmission::team_of_word(&word));
         }
     }
 
@@ -182,7 +186,7 @@ impl FactsToCopy {
         mut looked_up: BTreeSet<Key>,
     ) -> Result<(), Error> {
         let (mut room, mut taken_by_rosters) = (self.room, 0);
-        for Earlier { depth, at } in earlier {
+        for &Earlier { depth, at, .. } in &earlier {
             let (roster, fact) = trust.view().roster_at(at)?;
             let unseen = roster.members.iter().filter(|key| looked_up.insert(**key));
             let revocations: Vec<_> = unseen.map(|key| trust.revocation(key)).flatten_ok().try_collect()?;
@@ -195,6 +199,7 @@ impl FactsToCopy {
             self.revocations.extend(revocations);
             self.earlier_rosters.push((roster, fact.date()));
         }
+        self.cut_short.extend(earlier.into_iter().skip(self.earlier_rosters.len()).map(|one| one.team));
         Ok(())
     }
 
@@ -220,6 +225,9 @@ impl FactsToCopy {
                 );
             }
         }
+        let too_high =
+            self.rosters.iter().chain(&self.earlier_rosters).filter(|(one, _)| one.version > highest);
+        self.cut_short.extend(too_high.map(|(one, _)| one.team.clone()));
         self.rosters.retain(|(one, _)| one.version <= highest);
         self.earlier_rosters.retain(|(one, _)| one.version <= highest);
         let its_own = successor.rosters.iter().chain(&successor.earlier_rosters);
@@ -297,6 +305,7 @@ impl FactsToCopy {
 struct Earlier {
     /// How many lie between. The least come first, so that one team's long history leaves room for the others.
     depth: usize,
+    team: Scope,
     at: Position,
 }
 
@@ -350,7 +359,7 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
                 && seen.insert((listing.version, listing.members))
             {
                 copied.insert(listing.version);
-                earlier.push(Earlier { depth: earlier.len() - first, at: listing.at });
+                earlier.push(Earlier { depth: earlier.len() - first, team: team.clone(), at: listing.at });
             }
         }
     }

@@ -66,7 +66,8 @@ impl Device {
 
     /// What [`Device::take_over`] would sign for all the keys that have consented. It is refused when stale.
     pub fn plan_takeover(&self, leaver: &Key) -> Result<Takeover, Error> {
-        self.describe_takeover(leaver, &self.draft_takeover(leaver)?)
+        let (drafts, cut_short) = self.draft_takeover(leaver)?;
+        self.describe_takeover(leaver, &drafts, cut_short)
     }
 
     /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan
@@ -77,18 +78,18 @@ impl Device {
     /// do not trust the leaver, revoke it and rescue its keys instead.
     pub fn take_over(&self, leaver: &Key, keys: &[Key], basis: Basis) -> Result<Takeover, Error> {
         let as_planned = || {
-            let drafts = self.draft_takeover(leaver)?;
+            let (drafts, cut_short) = self.draft_takeover(leaver)?;
             let is_same = Takeover::of(&drafts).basis == basis;
-            if is_same { Ok(drafts) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
+            if is_same { Ok((drafts, cut_short)) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
         };
-        let (keys, mut drafts): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
+        let (keys, (mut drafts, cut_short)): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
         let left_out: HashSet<_> =
             Takeover::of(&drafts).keys.into_iter().filter(|key| !keys.contains(key)).collect();
         drafts.retain(|draft| match &draft.body {
             Body::Enrollment(one) => !left_out.contains(&one.key),
             body => earlier_keys::new_key_in(body).is_none_or(|key| !left_out.contains(&key)),
         });
-        let takeover = self.describe_takeover(leaver, &drafts)?;
+        let takeover = self.describe_takeover(leaver, &drafts, cut_short)?;
         let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
         // A key store can take any time, and meetings go on meanwhile.
         as_planned()?;
@@ -184,7 +185,8 @@ impl Device {
         Ok(())
     }
 
-    fn draft_takeover(&self, leaver: &Key) -> Result<Vec<Draft>, Error> {
+    /// Also names the teams whose history is cut short.
+    fn draft_takeover(&self, leaver: &Key) -> Result<(Vec<Draft>, Vec<Scope>), Error> {
         let context = self.answer_context()?;
         let (trust, own) = (&context.trust, self.key());
         let mut grants = Chains::of(trust, &own)?.live.concat();
@@ -237,11 +239,16 @@ impl Device {
         drafts.retain(
             |draft| !matches!(&draft.body, Body::Enrollment(one) if !keys_with_news.contains(&one.key)),
         );
-        Ok(drafts)
+        Ok((drafts, Vec::from_iter(theirs.cut_short)))
     }
 
-    fn describe_takeover(&self, leaver: &Key, drafts: &[Draft]) -> Result<Takeover, Error> {
-        let (trust, mut plan) = (self.trust()?, Takeover::of(drafts));
+    fn describe_takeover(
+        &self,
+        leaver: &Key,
+        drafts: &[Draft],
+        cut_short: Vec<Scope>,
+    ) -> Result<Takeover, Error> {
+        let (trust, mut plan) = (self.trust()?, Takeover { cut_short, ..Takeover::of(drafts) });
         for roster in &plan.rosters {
             // A conflict takes a list out of force, now or after a later one, and so can undo the removal in it.
             if plan.widened.last() != Some(&roster.team)

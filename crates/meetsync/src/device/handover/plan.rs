@@ -21,6 +21,9 @@ pub struct Takeover {
     pub rosters: Vec<Roster>,
     /// The teams in which such a roster is in conflict, or lists a key that another admin's last one lacks, as a thief's may.
     pub widened: Vec<Scope>,
+    /// The teams of which some of the leaver's rosters or words on edits are left out, as too many or too high.
+    #[serde(default)]
+    pub cut_short: Vec<Scope>,
     /// The revoked keys of which it signs notices, so that their revocations go on spreading.
     pub notices: Vec<Key>,
     /// Names all that is signed, for [`Device::take_over`](crate::Device::take_over).
@@ -68,7 +71,7 @@ impl Takeover {
         let keys = enrollments.iter().map(|one| one.key).dedup().collect();
         let teams = rosters.iter().map(|one| one.team.clone()).dedup().collect();
         let basis = Basis::of(&(&enrollments, &rosters, &notices));
-        Self { keys, teams, enrollments, rosters, widened: Vec::new(), notices, basis }
+        Self { keys, teams, enrollments, rosters, widened: Vec::new(), cut_short: Vec::new(), notices, basis }
     }
 
     /// Leaves keys out of what is shown. The basis stays that of the whole plan.

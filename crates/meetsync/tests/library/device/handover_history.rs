@@ -237,7 +237,9 @@ fn a_long_history_is_cut_short_and_leaves_room_for_other_teams() {
     known.extend([1, 2].map(|version| fleet.leaver.roster("n/u", version, &[])));
     let successor = fleet.phone(&fleet.successor, &known);
     meet(&fleet.phone(&fleet.root, &[]), &successor);
-    let rosters = successor.plan_takeover(&fleet.leaver.key()).unwrap().rosters;
+    let plan = successor.plan_takeover(&fleet.leaver.key()).unwrap();
+    assert_eq!(plan.cut_short, [scope(TEAM)]);
+    let rosters = plan.rosters;
     assert_eq!((rosters.len(), rosters[0].version), (2 + 4096, 4200));
     assert_eq!(rosters.iter().filter(|one| one.team == scope("n/u")).count(), 2);
 }
