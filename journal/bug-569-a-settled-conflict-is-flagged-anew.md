@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 502](bug-502-a-handover-loses-the-previous-roster.md).
 
-**Open.** No fix was tried.
+**Open.** One fix was in place and was taken out. Three more were weighed, and not built.
 
 ## How it showed
 
@@ -11,6 +11,15 @@ The leaver's last roster was in conflict with one of the successor's, who settle
 ## Cause
 
 The leaver's roster is copied, since [bug 561](bug-561-the-successors-list-wins-an-old-conflict.md) also if it is not her latest. So one key has signed both lists, and its own higher version does not settle that.
+
+## Why it stays open
+
+- **Leave that roster out.** The code did so until bug 561: the successor's list then wins the old conflict, which changes a verdict.
+- **Have the successor say that it is a copy.** A device that joins later holds only what his key has signed. His thief can sign all of that too, and would so clear the flag on a double signing of its own.
+- **Look for the leaver's original.** It is cut off, so a device that has compacted or joined later lacks it, and devices would flag differently.
+- **Carry the leaver's signature and her chain with the copy.** That could work, so the bug is not forced. It needs a new kind of fact, and a rule that believes a revoked key.
+
+A false flag changes no verdict, and a higher version by any admin who is not below the successor clears it.
 
 ## Test
 
