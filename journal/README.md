@@ -461,3 +461,4 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A device trusts a key on the word of that branch alone | **open**: not traced |
 | [671](bug-671-a-cut-off-roster-is-taken.md) | A device takes a roster that is cut off | **open**: not traced |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
+| [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: needs a new format |

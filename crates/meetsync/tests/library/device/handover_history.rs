@@ -169,6 +169,19 @@ fn a_settled_conflict_with_the_successor_is_not_flagged_as_its_own() {
 }
 
 #[test]
+#[should_panic(expected = "flagged by the handover")] // Known issue: bug 716.
+fn a_member_whom_the_successor_dropped_and_put_back_himself_is_not_flagged() {
+    let fleet = Fleet::new();
+    let bytes = [TEAM.as_bytes(), &[0], &2u64.to_be_bytes(), &key("a").0].concat();
+    let mut known =
+        [fleet.rosters(&fleet.leaver, 1, &["ab", "abc"]), fleet.rosters(&fleet.successor, 2, &["b", "abd"])]
+            .concat();
+    known.push(fleet.successor.sign(Body::Unknown { kind: 7, bytes }));
+    assert_eq!(brought_back(&fleet.phone(&fleet.root, &known)), []);
+    assert_eq!(brought_back(&fleet.newcomer(&known, false)), [], "flagged by the handover");
+}
+
+#[test]
 fn a_member_who_was_put_back_knowingly_is_not_flagged() {
     let fleet = Fleet::new();
     for (signer, is_revoked_first) in fleet.cases() {
