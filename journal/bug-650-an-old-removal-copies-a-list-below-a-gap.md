@@ -16,8 +16,8 @@ The old removal is still copied, since version 3 can come into conflict too. But
 
 ## Test
 
-`test_a_fallen_removal_above_an_old_one…` in `test_erased_and_copied.py`, and `a_late_copy_keeps_a_removal_below_a_live_version…` in `handover_history.rs`.
+`test_a_fallen_removal_above_an_old_one_that_needs…` in `test_erased_and_copied.py`, and `a_late_copy_keeps_a_removal_below_a_live_version…` in `handover_history.rs`.
 
 ## What it cost
 
-Nothing. With no live version between her removal and the gap, it is as [bug 562](bug-562-a-removal-below-a-gap.md#what-it-cost) says.
+Nothing. With no live version between her removal and the gap, it is [bug 717](bug-717-two-removals-around-a-gap.md).

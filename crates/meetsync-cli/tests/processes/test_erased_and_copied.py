@@ -4,6 +4,7 @@ import unittest
 
 import test_restored_keys
 from cryptography.hazmat.primitives.serialization import load_ssh_private_key
+from known_issues import known_issue
 from support import YES, ProcessTest, comes_to_hold
 from test_earlier_keys import ask, enroll
 from test_handover_limits import TEAM, Region, meet_all, running
@@ -69,13 +70,14 @@ class Keys(ProcessTest):
 
 
 class Copies(Region):
-    def assert_a_fallen_removal_lasts(self, has_removed_before):
+    def assert_a_fallen_removal_lasts(self, has_removed_before, is_kept_by_another=True):
         alma, other = self.admin(self.dana, "alma", TEAM), self.spare[2]
         self.sam.ok("roster", "sign", TEAM, self.member, *[other] * has_removed_before)
         self.gather(self.sam, alma)
         alma.ok("roster", "sign", TEAM, self.member, "--version", 2, "--yes")
         self.gather(self.sam, alma)
-        self.sam.ok("roster", "sign", TEAM, self.member, "--version", 3, "--yes")
+        keeper = self.sam if is_kept_by_another else alma
+        keeper.ok("roster", "sign", TEAM, self.member, "--version", 3, "--yes")
         self.gather(self.sam, alma)
         alma.ok("roster", "add", TEAM, self.dropped)
         self.consent(alma)
@@ -98,6 +100,10 @@ class Copies(Region):
 
     def test_a_fallen_removal_above_an_old_one_that_needs_no_copy(self):
         self.assert_a_fallen_removal_lasts(has_removed_before=True)
+
+    @known_issue(717, "a dropped member is allowed")
+    def test_a_fallen_removal_above_an_old_one_that_only_she_has_kept(self):
+        self.assert_a_fallen_removal_lasts(has_removed_before=True, is_kept_by_another=False)
 
     def test_control_without_the_old_removal(self):
         self.assert_a_fallen_removal_lasts(has_removed_before=False)
