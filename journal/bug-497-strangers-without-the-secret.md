@@ -2,7 +2,7 @@
 
 **Found by:** reading the code, during the fix of bug 495.
 
-**Fixed if the carrier has the secret and knows the device. Otherwise open.**
+**Fixed if the carrier knows the device, or lacks the secret too and is known to it. Otherwise open.**
 
 ## How it showed
 As [bug 495](bug-495-cut-off-without-the-secret.md), if either side holds no enrollment of the other: the carrier joined after the tablet's snapshot, or has never had the tablet's, or has compacted it away.
@@ -13,8 +13,11 @@ Whoever has an invitation can answer a knock with a secret of its own making. A 
 ## Fix
 It takes a parting secret from any key, and is then **wary** (`Meeting::be_wary`): it announces nothing, and sends no chain and no revocation until the peer has shown a member's chain. An outsider gets a handshake, which names the key that it has read in the knock already, a request for its chain, and a refusal.
 
+A stand-in, from a carrier that lacks the secret too, is taken in the same way. And a listener without the secret that does not know the knocker knocks back, so it does not matter which of the two dials. Any dialer could have had that knock by waiting for it.
+Only a device that holds its own enrollment does either. A first try left that out, and so let a new device meet a sponsor that had no secret to give it, against the program's advice.
+
 ## What it cost
-No new message. Such a meeting takes a round trip more, and the tablet's latest revocations do not cross in its first flight. An outsider with an invitation can read the tablet's offer of versions, and have a chain checked, within the limits for any stranger.
+No new message. Such a meeting takes a round trip more, or up to two if the listener knocks back, and the tablet's latest revocations do not cross in its first flight. An outsider with an invitation can read the tablet's offer of versions, and have a chain checked, within the limits for any stranger.
 
 ## What stays open
 A carrier that holds no enrollment of the knocker sees the same as in a knock by an outsider with an invitation: a key, signed by itself. The knocker has seen nothing of the carrier. They share no secret that the outsider lacks, so one must go first.
@@ -23,10 +26,9 @@ A carrier that holds no enrollment of the knocker sees the same as in a knock by
 
 A proof of membership that names nobody would do, but the signatures of today's enrollments would have to be proved in zero knowledge, which was not tried. Any simpler credential must be handed out beforehand, and the welcome is that.
 
-**A carrier that lacks the secret too** must still be known to the tablet. The same wariness for a stand-in was tried, and told a tablet that dialed. But it also lets a new device meet a sponsor that has no secret, against the program's advice and two tests (`two_devices_without_the_secret_meet_only_if_…`, `an_admin_that_its_new_devices_cannot_meet_…`).
-It was undone, since there was no time to check that way of enrolling. No flaw in it is known, so it is left to try.
-
 ## Test
 `thieves/wrong_yes/without_secret.rs`: `also_by_a_carrier_that_joined_later`, which was an expected failure and now demands more, and `one_with_a_second_sponsor_…`. `a_stranger_that_answers_so_…` fails if the tablet is not wary.
-`also_by_a_carrier_that_has_never_heard_of_it` and `and_by_one_that_lacks_the_secret_too` are expected to fail.
+`and_by_one_that_lacks_the_secret_too`, which was an expected failure too and now tries both orders, `two_trusted_ones_…` and `two_that_do_not_know_each_other_…` are for the stand-in.
+The last step of `two_devices_without_the_secret_meet_only_if_…` demanded that neither side proves a key. It now demands that both refuse and no fact crosses.
+`also_by_a_carrier_that_has_never_heard_of_it` is expected to fail.
 An independent check found that a trusted device is affected too, if the carrier holds no enrollment of it: `a_trusted_one_gets_…`, expected to fail.

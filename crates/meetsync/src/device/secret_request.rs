@@ -6,14 +6,14 @@
 //! encrypted to the reply key. The ordinary meeting follows on the same stream.
 //!
 //! If the peer has no secret either, as when a team was provisioned from a snapshot, it answers with a
-//! **stand-in** secret that its own key has signed. The two meet under that if each knows the other as a member, and
-//! neither keeps it.
+//! **stand-in** secret that its own key has signed. The two meet under that, and neither keeps it. Only one of them
+//! need know the other as a member: a listener that does not know the dialer **asks back**, in place of an answer.
 //!
 //! A revoked or cut-off member never gets the secret, but must hear why, and may carry revocations. A holder of the
 //! secret answers it with a **parting** secret, which is a stand-in too. The holder has begun its meeting under the real
 //! one, so the two begin again, once the asker has sent a token that shows that it could open the answer.
 //!
-//! Whoever has an invitation can make up a parting secret. So an asker that does not know the giver lets it show its chain first.
+//! Whoever has an invitation can make up a stand-in. So an asker that does not know the giver lets it show its chain first.
 //!
 //! Any other request gets an answer of the same size that nobody can open, and no answer names its sender. So
 //! an outsider learns nothing by making or replaying a request.
@@ -94,6 +94,7 @@ impl SecretRequester {
 
 /// The first bytes of a link, which may include a request for the secret and its answer.
 pub(super) struct Prelude {
+    side: Side,
     stage: PreludeStage,
     received: Vec<u8>,
     unsent: Option<Vec<u8>>,
@@ -101,7 +102,7 @@ pub(super) struct Prelude {
     pub bytes_sent: u64,
     /// The secret that either side gave in answer to the request. The meeting is keyed with it.
     pub secret: Option<MembersSecret>,
-    /// That secret is a parting one by a key that this device does not know as a member's.
+    /// That secret is a stand-in by a key that this device does not know as a member's.
     pub is_giver_unknown: bool,
     /// After an answer: the bytes that would begin the meeting again.
     awaited_token: Option<blake3::Hash>,
@@ -127,6 +128,7 @@ impl Prelude {
         let lacks_secret = device.members_secret().is_none();
         let stage = PreludeStage::Listening { lacks_secret };
         let mut prelude = Self {
+            side,
             stage,
             received: Vec::new(),
             unsent: None,
@@ -176,10 +178,15 @@ impl Prelude {
                 let request = self.take_after_marker(0, REQUEST_BYTES)?;
                 self.answer(device, &request);
                 // With the secret it goes on either way, so that an outsider cannot tell whom it trusts.
-                if lacks_secret && self.secret.is_none() {
-                    PreludeStage::TurnedAway
-                } else {
+                if !lacks_secret || self.secret.is_some() {
                     PreludeStage::Over
+                } else if is_enrolled(device) && asker_in(device, &request).is_some() {
+                    // That shows no more than the request which any dialer gets from it.
+                    self.ask_for_secret(device);
+                    self.awaited_token = None;
+                    self.stage
+                } else {
+                    PreludeStage::TurnedAway
                 }
             }
             PreludeStage::Listening { lacks_secret: true } => {
@@ -232,10 +239,7 @@ impl Prelude {
         let Ok(seed) = device.seed() else { return };
         // Nobody can guess this one. Waiting for it hides from an outsider which answer was given.
         self.awaited_token = Some(blake3::derive_key("meetsync 3 no token", &seed).into());
-        let asker = network_key(device)
-            .open(request)
-            .and_then(|request| signer_of(device, Purpose::SecretRequest, &request))
-            .filter(|(key, _)| is_known_member(device, key) == Some(true));
+        let asker = asker_in(device, request).filter(|(key, _)| is_known_member(device, key) == Some(true));
         let given = asker.and_then(|(key, reply_to)| {
             let (gift, secret, plaintext) = secret_to_give(device, &key)?;
             Some((gift, secret, Recipient(reply_to).seal(&plaintext, seed)?))
@@ -258,15 +262,23 @@ impl Prelude {
         let Some(start) = self.find_marker()? else { return Some(self.turned_away()) };
         let answer = self.take_after_marker(start, ANSWER_BYTES)?;
         let Some((gift, secret, is_known)) = take_answer(device, &answer) else {
-            return Some(self.turned_away());
+            return Some(self.answer_if_asked_back(device, &answer));
         };
-        self.is_giver_unknown = !is_known;
+        (self.is_giver_unknown, self.refusal) = (!is_known, None);
         let is_parting = gift == Gift::ToBeginAgain;
         if is_parting {
             self.unsent = Some(token(&secret, &answer).as_bytes().to_vec());
         }
         self.secret = Some(secret);
         Some(if is_parting { PreludeStage::AwaitingRestart } else { PreludeStage::Over })
+    }
+
+    /// A request is as long as an answer, so the listener's may have come in place of one.
+    fn answer_if_asked_back(&mut self, device: &Device, request: &[u8]) -> PreludeStage {
+        if self.side == Side::Dialer && is_enrolled(device) && asker_in(device, request).is_some() {
+            self.answer(device, request);
+        }
+        if self.secret.is_some() { PreludeStage::Over } else { self.turned_away() }
     }
 
     fn read_restart(&mut self) -> Option<PreludeStage> {
@@ -297,6 +309,11 @@ impl Prelude {
 /// The key that requests are encrypted to. Anyone with an invitation can derive it, but nobody else.
 fn network_key(device: &Device) -> Opener {
     Opener::from_bytes(blake3::derive_key("meetsync 2 knock", &device.network().0))
+}
+
+/// The key that has signed a sealed `request`, and its reply key.
+fn asker_in(device: &Device, request: &[u8]) -> Option<(Key, [u8; 32])> {
+    signer_of(device, Purpose::SecretRequest, &network_key(device).open(request)?)
 }
 
 fn after_marker(bytes: Vec<u8>) -> Vec<u8> {
@@ -342,7 +359,7 @@ fn take_answer(device: &Device, answer: &[u8]) -> Option<(Gift, MembersSecret, b
         |(gift, purpose)| {
             let (giver, secret) = signer_of(device, purpose, &plaintext)?;
             let is_known = is_known_member(device, &giver)?;
-            (is_known || gift == Gift::ToBeginAgain)
+            (is_known || gift == Gift::ToBeginAgain || is_enrolled(device))
                 .then(|| (gift, MembersSecret::from_bytes(secret), is_known))
         },
     )
@@ -358,6 +375,11 @@ fn signer_of(device: &Device, purpose: Purpose, signed: &[u8]) -> Option<(Key, [
         signature: Signature(signature.try_into().ok()?),
     };
     claim.holds().then_some((claim.key, *payload))
+}
+
+/// A device that has yet to get its enrollment says no yes, and its first meeting is to bring it the real secret.
+fn is_enrolled(device: &Device) -> bool {
+    is_known_member(device, &device.key()) == Some(true)
 }
 
 /// Whether `key` is a root's, an admin's or a device's, trusted or not. `None` if the store cannot be read.

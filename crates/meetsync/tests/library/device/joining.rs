@@ -123,7 +123,9 @@ fn two_devices_without_the_secret_meet_only_if_each_trusts_the_other() {
     assert!(dialer.reason.unwrap().starts_with("this device does not have the members' secret"));
     assert!(listener.reason.unwrap().starts_with("the peer does not have the members' secret"));
     let [dialer, listener] = meet(&pair[0], &stranger);
-    assert_eq!((dialer.outcome, dialer.peer, listener.peer), (Outcome::Refused, None, None));
+    // The root hears it out, since it might have had a chain to show.
+    let reports = [dialer, listener].map(|report| (report.outcome, report.facts_received, report.facts_sent));
+    assert_eq!(reports, [(Outcome::Refused, 0, 0); 2]);
 }
 
 #[test]

@@ -76,13 +76,48 @@ fn also_by_a_carrier_that_joined_later() {
 }
 
 #[test]
-#[should_panic(expected = "it was not told")] // Known issue: bug 497.
 fn and_by_one_that_lacks_the_secret_too() {
+    for is_tablet_known in [true, false] {
+        both_ways(|order| {
+            let net = Network::new();
+            let (own, other) = (&net.teams[0], &net.teams[23]);
+            let newcomers = [own, other].map(|team| net.enroll(&team[0], Role::Device));
+            let [tablet, carrier] =
+                if is_tablet_known { [&own[4], &newcomers[1]] } else { [&newcomers[0], &other[4]] };
+            let tablet = without_secret(&net, tablet, &thefts(&net));
+            let carrier = without_secret(&net, carrier, &[net.depose(0)]);
+            let [dialer, listener] = order([&tablet, &carrier]);
+            assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
+            assert_eq!(tablet.status().unwrap().stale, Some(Staleness::Excluded), "it was not told");
+            assert!(net.teams[10..22].iter().all(|team| is_revoked(&carrier, &team[5])));
+            assert_eq!([tablet.members_secret(), carrier.members_secret()], [None; 2]);
+        });
+    }
+}
+
+#[test]
+fn two_trusted_ones_without_the_secret_meet_if_either_knows_the_other() {
+    both_ways(|order| {
+        let net = Network::new();
+        let known = without_secret(&net, &net.teams[0][4], &thefts(&net));
+        let newcomer = without_secret(&net, &net.enroll(&net.teams[23][0], Role::Device), &[net.depose(1)]);
+        let [dialer, listener] = order([&known, &newcomer]);
+        assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Complete; 2]);
+        assert!(is_revoked(&known, &net.teams[1][0]) && is_revoked(&newcomer, &net.teams[10][5]));
+    });
+}
+
+#[test]
+fn two_that_do_not_know_each_other_part_at_once() {
     let net = Network::new();
-    let (tablet, newcomer) =
-        (without_secret(&net, &net.teams[0][4], &[]), net.enroll(&net.teams[23][0], Role::Device));
-    dock(&tablet, &without_secret(&net, &newcomer, &[net.depose(0)]));
-    assert!(is_revoked(&tablet, &net.teams[0][0]), "it was not told");
+    let pair = [0, 23].map(|team| without_secret(&net, &net.enroll(&net.teams[team][0], Role::Device), &[]));
+    let mut ends = sessions([&pair[0], &pair[1]]);
+    for _ in 0..4 {
+        let flight = std::iter::from_fn(|| ends[0].transmit()).concat();
+        ends[1].receive(&flight);
+        ends.reverse();
+    }
+    assert!(ends.iter().all(|end| end.is_over() && end.report().outcome == Outcome::Refused));
 }
 
 #[test]
@@ -102,7 +137,7 @@ fn one_with_a_second_sponsor_gets_a_whole_meeting_with_such_a_carrier() {
 /// The stranger takes the tablet for cut off, and so asks for its chains. It would store the second.
 #[test]
 fn a_stranger_that_answers_so_gets_no_revocation_and_no_chain() {
-    for is_subkey in [false, true] {
+    for (is_subkey, has_secret) in [false, true].into_iter().cartesian_product([true, false]) {
         both_ways(|order| {
             let net = Network::new();
             let second = net.enroll_again(&net.teams[1][0], &net.teams[0][4], Role::Device).enrollment();
@@ -110,6 +145,7 @@ fn a_stranger_that_answers_so_gets_no_revocation_and_no_chain() {
             let tablet = without_secret(&net, &net.teams[0][4], &private);
             let mut identity = net.enroll(&net.teams[23][4], Role::Subkey).identity();
             identity.chain.retain(|_| is_subkey);
+            identity.members_secret.take_if(|_| !has_secret);
             let stranger = open_caught_up(net.platform(), &net.root, identity, Settings::default());
             give(&stranger, &[&net.enrollments()[..], &[net.depose(0)]].concat());
             let [dialer, listener] = order([&tablet, &stranger]);
