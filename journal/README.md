@@ -376,7 +376,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
 | [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | **open**: it takes an upgrade of the carrier |
 | [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed |
-| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed by a bound: beyond it a teammate's stays behind |
+| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed by a bound: beyond it a teammate's is shelved, but not on a tight disk, and only in one file |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
@@ -443,7 +443,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [611](bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
 | [615](bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
 | [620](bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
-| [621](bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | **open** |
+| [621](bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | fixed |
 | [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
 | [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
 | [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |

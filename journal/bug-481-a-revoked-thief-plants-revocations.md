@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 314](bug-314-a-cut-off-carriers-teammate.md), which caused it.
 
-**Fixed**, by a bound. A revocation beyond that stays behind.
+**Fixed**, by a bound. A revocation beyond that stayed behind, and is now shelved.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Each fallen subtree has a room (`ingest/orphans/fallen_room.rs`). It is that of 
 
 - Of the keys that the fallen one enrolled, the 32 that this device heard of first always have a place. Puppets that it hears of later cannot push those out. Ones that come with the team, or before it, can ([bug 621](bug-621-puppets-among-the-first-enrolled.md)).
 - Any other is taken while fewer than 32 others there have been revoked since the fall. That is counted from the store and the spare, so no call or restart renews it, and what came from other devices counts.
-- What has no room is not asked for, or verified. The commit checks again, under the lock of the list of orphans.
+- What has no room is not stored. The commit checks again, under the lock of the list of orphans.
 - None goes into the reserve. All that have a place wait in the spare ([bug 620](bug-620-a-tight-disk-keeps-one-lot.md)). The spare stores no revocation that was passed over, and whose key is cut off, until the disk has room.
 
 With that alone, the rerun showed that a waiting puppet with 600 cut-off enrollments made the device no witness for anything. Those of a key with no live one now do not count (`ingest/declined.rs`).
@@ -37,7 +37,9 @@ The lab's judge allowed such a revocation from a stranger or a cut-off subkey to
 
 ## What is left
 
-A key beyond the first 32, or further down, stays behind once the room is used: by the thief, or by many honest revocations in a fallen region. The carrier is not told. It ends when the carrier is rescued, or its facts are exported. `…_after_its_thief_has_used_the_room` is expected to fail.
-The refuser cannot tell that key from one more puppet, so some bound is forced.
+Once the room is used, by the thief or by many honest revocations in a fallen region, the others go on [the shelf](bug-621-puppets-among-the-first-enrolled.md#fix). Two cases are open, each with a test that is expected to fail.
+
+- A disk that is down to its reserve shelves nothing, and the carrier is told to call again. (By reading, it is not told if it names over 2,048 keys and none of its last list is wanted.) It cannot tell that key from one more puppet, and the reserve is bounded. `a_tight_disk_keeps_a_late_…`
+- The shelf is one file in `store/`. A wipe, a restore or damage loses what it held. A copy on the second disk would mend that, but was not built: it needs a cap of its own, or a thief could fill the disk of the second copy. `…_the_loss_of_the_shelf`
 
 The room is each device's own. A thief can leave other revocations on each device that has none of them yet, up to 64 on each, and those cross as orphans ([bug 145](bug-145-a-flood-of-names.md)).

@@ -3,7 +3,6 @@
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -99,7 +98,7 @@ class TightDisk(FallenTeam):
 
 
 class FirstEnrolled(FallenTeam):
-    def lose_the_first(self, is_heard_first):
+    def lose_the_first(self, is_heard_first, then=lambda lost: None):
         """The admin enrolls 16 tablets, and its thief 3,000 puppets later. The thief then uses up the room."""
         lost = self.add_to_team(16)
         revocations = self.revocations(lost)
@@ -110,14 +109,26 @@ class FirstEnrolled(FallenTeam):
         self.depose()
         self.call(self.admin, junk)
         self.call(self.carrier, revocations)
+        then(lost)
         self.assert_no_yes(lost)
 
     def test_control_the_depot_hears_of_the_team_before_the_puppets(self):
         self.lose_the_first(is_heard_first=True)
 
-    @known_issue(621, "a yes for a revoked key")
     def test_the_depot_hears_of_the_team_with_the_puppets(self):
         self.lose_the_first(is_heard_first=False)
+
+    def test_and_is_then_provisioned_from_a_snapshot_that_enrolls_some_of_them(self):
+        def provision(lost):
+            self.enroll(self.root, lost[:8])
+            self.root.ok("snapshot", stick := self.home / "stick")
+            self.depot.stop()
+            self.depot.ok("provision", stick)
+            self.depot.serve()
+            self.assertEqual({self.depot.standing(key) for key in lost[:8]}, {"revoked"})
+            del lost[:8]
+
+        self.lose_the_first(is_heard_first=False, then=provision)
 
 
 if __name__ == "__main__":

@@ -1,15 +1,31 @@
 //! Takes the revocations of cut-off keys from a peer that is refused, and so may be the thief.
 //!
 //! A live sponsor can enroll such a key again, so its revocation matters. But a thief may have enrolled thousands, so
-//! each fallen subtree has a small room for them, and none in the disk's reserve.
+//! each fallen subtree has a small room for them, and none in the disk's reserve. The others go on the `shelf`.
 
 use itertools::Itertools;
 
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
 use super::orphans::OrphansTaken;
 use super::{Ledger, Refusal};
-use crate::fact::{Fact, Verified};
-use crate::store::{Result, StoreError};
+use crate::fact::{Fact, Key, Verified};
+use crate::store::{EnrollmentFilter, Result, StoreError, View};
+use crate::trust::validity;
+
+/// What came of some revocations that had no room in the store.
+#[derive(PartialEq)]
+pub(crate) enum Shelving {
+    Kept,
+    /// The valid ones are kept, if the disk has room.
+    SomeForged,
+    /// The disk is down to its reserve, or has failed.
+    Declined,
+}
+
+/// Whether `key` has a live enrollment, so that its revocation belongs in the store.
+pub(super) fn is_due(view: &View, key: &Key) -> Result<bool> {
+    Ok(!view.is_revoked(key)? && !view.live_enrollments(key, EnrollmentFilter::ANY, 0)?.is_empty())
+}
 
 impl Ledger {
     /// Stores the valid ones among some revocations of keys of which an enrollment is held, if they have room.
@@ -28,6 +44,48 @@ impl Ledger {
             self.commit_or_keep(&verified.iter().filter(fits).cloned().collect_vec())
         });
         taken.inspect_err(|_| self.note_declined_orphans(&verified))
+    }
+
+    pub(crate) fn is_shelved(&self, key: &Key) -> bool {
+        self.shelf.revocation_of(key).is_some()
+    }
+
+    /// Keeps the valid ones among some revocations of keys of which an enrollment is held.
+    pub(crate) fn shelve(&self, facts: &[Fact]) -> Result<Shelving> {
+        if facts.is_empty() {
+            return Ok(Shelving::Kept);
+        }
+        let verified: Vec<_> = self.verify(facts).into_iter().flatten().collect();
+        let (mut valid, mut due, mut new) = (0, Vec::new(), Vec::new());
+        // It holds the commit lock, so no key is enrolled between the check and the write.
+        let commit_builder = match CommitBuilder::begin(self, verified.iter(), None) {
+            Ok(commit_builder) if !commit_builder.is_in_reserve() => commit_builder,
+            Ok(_) | Err(StoreError::Full) if verified.len() < facts.len() => return Ok(Shelving::SomeForged),
+            Ok(_) | Err(StoreError::Full) => return Ok(Shelving::Declined),
+            Err(error) => return Err(error),
+        };
+        for fact in verified {
+            if let Some(key) = fact.revoked_key()
+                && validity::check(&commit_builder.transaction, &self.charter, &fact)?.is_ok()
+            {
+                valid += 1;
+                due.extend(is_due(&commit_builder.transaction, &key)?.then(|| fact.clone()));
+                new.extend((!self.is_shelved(&key)).then_some((key, fact)));
+            }
+        }
+        let written = self.shelf.add(self.store().disk(), new.into_iter());
+        drop(commit_builder);
+        if !due.is_empty() {
+            self.commit_or_keep(&due).inspect_err(|_| self.note_declined_orphans(&due))?;
+        }
+        Ok(match written {
+            Err(error) => {
+                tracing::warn!(%error, "could not keep the revocations of cut-off keys");
+                Shelving::Declined
+            }
+            Ok(()) if valid < facts.len() => Shelving::SomeForged,
+            Ok(()) => Shelving::Kept,
+        })
     }
 
     /// What the disk does not take waits in the spare. It holds its place in the room, so no thief overflows that.

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::Ledger;
 use super::checking::Checked;
 use super::commit_builder::{CommitBuilder, FactSource};
+use super::cut_off::is_due;
 use crate::fact::{Fact, Key, NetworkId, Verified};
 use crate::platform::Disk;
 use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
@@ -77,8 +78,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Stores those whose keys were enrolled out of the list's sight, as by a snapshot. What the store does not take
-    /// waits in the spare.
+    /// Stores those here and on the shelf whose keys were enrolled out of sight, as by a snapshot. What the store does
+    /// not take waits in the spare.
     pub(crate) fn store_paid(&self) -> Result<()> {
         let view = self.store().view()?;
         let keys = self.unpaid.list.lock().keys().map(|(key, _)| *key).dedup().collect_vec();
@@ -87,6 +88,9 @@ impl Ledger {
             if !view.is_revoked(&key)? && view.is_enrolled(&key)? {
                 paid.extend(self.unpaid.revocation_of(&key));
             }
+        }
+        for (key, revocation) in self.shelf.all() {
+            paid.extend(is_due(&view, &key)?.then_some(revocation));
         }
         if paid.is_empty() {
             return Ok(());
@@ -106,6 +110,7 @@ impl Ledger {
             add(&mut self.unpaid.list.lock(), place, &revocation);
         }
         self.write_unpaid();
+        self.shelf.add(self.store().disk(), old.shelf.all())?;
         self.store_paid()
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Those are sent blindly, so they must be few. After them the two take turns. The carrier ends each of its turns by
 //! naming further revoked keys, or none. The refuser stores all that came before, and asks for those that it trusts.
-//! Last it asks for those that are cut off, such as the carrier's teammates, as far as they have room.
+//! Last it asks for those that are cut off, such as the carrier's teammates: first those that have room in the store,
+//! and then those for the shelf.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 
@@ -14,6 +15,7 @@ use super::message::{LastWords, Message};
 use super::transfer::prefix;
 use super::{Host, Result, admission, eager, unstored};
 use crate::fact::{Fact, Key, file};
+use crate::ingest::Shelving;
 use crate::store::address::{self, Tier};
 use crate::store::{Position, Subtree, in_fair_order};
 use crate::trust::{Standing, Trust};
@@ -126,6 +128,8 @@ pub struct Hearing {
     /// The trusted and the cut-off keys that were named and have not come.
     trusted: VecDeque<ShortId>,
     cut_off: VecDeque<ShortId>,
+    /// The cut-off ones that have no room in the store.
+    to_shelve: VecDeque<ShortId>,
     /// How many more revocations this turn may bring.
     left: usize,
     /// The peer has been asked for some, and none of them has come since.
@@ -150,6 +154,7 @@ impl Hearing {
             names_left: FURTHER_IN_ALL,
             trusted: VecDeque::new(),
             cut_off: VecDeque::new(),
+            to_shelve: VecDeque::new(),
             left: 0,
             is_unanswered: false,
             has_failed: false,
@@ -168,7 +173,7 @@ impl Hearing {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<ShortId>() * (self.trusted.capacity() + self.cut_off.capacity())
+        size_of::<ShortId>() * (self.trusted.capacity() + self.cut_off.capacity() + self.to_shelve.capacity())
     }
 
     fn ask(&mut self, host: &Host, named: &[ShortId]) -> Result<Message> {
@@ -186,15 +191,15 @@ impl Hearing {
             }
         }
         // A thief's dead keys must not delay trusted ones, even if yet to be named. A few keep the turns going.
-        let most = if self.cut_off.is_empty()
+        let most = if (self.cut_off.is_empty() && self.to_shelve.is_empty())
             || !(self.trusted.is_empty() || host.ledger.can_offer_orphans(LISTING_READS)?)
         {
             0
         } else {
-            self.drop_those_without_room(host)?;
+            self.set_aside_those_without_room(host)?;
             if named.is_empty() { FURTHER_WANTED } else { FURTHER_AT_ONCE }
         };
-        let cut_off = self.cut_off.iter().take(most);
+        let cut_off = self.cut_off.iter().chain(&self.to_shelve).take(most);
         let keys = self.trusted.iter().chain(cut_off).take(FURTHER_WANTED).copied().collect_vec();
         (self.left, self.is_unanswered) = (keys.len(), !keys.is_empty());
         if self.has_declined && keys.is_empty() && named.is_empty() {
@@ -204,12 +209,15 @@ impl Hearing {
         Ok(Message::LastWords(LastWords::Want(List(keys))))
     }
 
-    fn drop_those_without_room(&mut self, host: &Host) -> Result<()> {
+    fn set_aside_those_without_room(&mut self, host: &Host) -> Result<()> {
         let view = host.view()?;
         let keys: Vec<Key> =
             self.cut_off.iter().map(|short| view.key_with_prefix(short)).flatten_ok().try_collect()?;
         let fitting = with_room(host, &keys)?;
         self.cut_off = keys.iter().filter(|key| fitting.contains(key)).map(|key| prefix(&key.0)).collect();
+        let others =
+            keys.iter().unique().filter(|key| !fitting.contains(key) && !host.ledger.is_shelved(key));
+        self.to_shelve.extend(others.map(|key| prefix(&key.0)));
         Ok(())
     }
 
@@ -220,9 +228,11 @@ impl Hearing {
         // Another meeting may have brought some meanwhile, so each that comes is struck off.
         let mut sent: BTreeMap<ShortId, &Fact> =
             facts.iter().filter_map(|fact| Some((prefix(&fact.revoked_key()?.0), fact))).collect();
-        sent.retain(|short, _| self.trusted.contains(short) || self.cut_off.contains(short));
+        sent.retain(|short, _| {
+            [&self.trusted, &self.cut_off, &self.to_shelve].iter().any(|all| all.contains(short))
+        });
         let were_trusted = sent.keys().copied().filter(|short| self.trusted.contains(short)).collect_vec();
-        for wanted in [&mut self.trusted, &mut self.cut_off] {
+        for wanted in [&mut self.trusted, &mut self.cut_off, &mut self.to_shelve] {
             wanted.retain(|short| !sent.contains_key(short));
         }
         self.is_unanswered &= sent.is_empty();
@@ -232,12 +242,18 @@ impl Hearing {
             heard.new += delivery.new as u64;
             passed_over.remove(&prefix(&key.0));
         }
-        heard.new += self.take_cut_off(host, passed_over.into_values())?;
+        passed_over.retain(|_, fact| fact.revoked_key().is_some_and(|key| !host.ledger.is_shelved(&key)));
+        heard.new += self.take_cut_off(host, passed_over.values().copied())?;
         let trust = host.ledger.trust()?;
         for (short, fact) in sent {
             let now = standing(&trust, &short)?;
             // One that its sponsor's revocation has overtaken may have had no room.
-            if now == Standing::Revoked || (now == Standing::CutOff && were_trusted.contains(&short)) {
+            let is_shelved = passed_over.contains_key(&short)
+                && fact.revoked_key().is_some_and(|key| host.ledger.is_shelved(&key));
+            if now == Standing::Revoked
+                || is_shelved
+                || (now == Standing::CutOff && were_trusted.contains(&short))
+            {
                 // The size of its name pays for the framing.
                 heard.useful_bytes += file::entry_bytes(fact) + size_of::<ShortId>();
             }
@@ -259,14 +275,17 @@ impl Hearing {
             }
         }
         let fitting = with_room(host, &keys)?;
-        keys.retain(|key| fitting.contains(key));
-        needed.retain(|fact| fact.revoked_key().is_some_and(|key| fitting.contains(&key)));
-        let taken = host.ledger.take_revocations_of_cut_off(&needed, &host.pause())?;
-        self.has_declined |= taken.is_disk_full;
-        // One whose place another meeting has taken meanwhile was not forged.
-        for key in with_room(host, &keys)? {
-            self.has_failed |= !taken.is_disk_full && !host.view()?.is_revoked(&key)?;
+        let fits = |fact: &&Fact| fact.revoked_key().is_some_and(|key| fitting.contains(&key));
+        let with_place = needed.iter().filter(fits).cloned().collect_vec();
+        let taken = host.ledger.take_revocations_of_cut_off(&with_place, &host.pause())?;
+        // Another meeting may have taken a place meanwhile.
+        let (view, mut others) = (host.view()?, Vec::new());
+        for (key, fact) in keys.iter().zip(needed) {
+            others.extend((!view.is_revoked(key)?).then_some(fact));
         }
+        let shelving = if taken.is_disk_full { Shelving::Declined } else { host.ledger.shelve(&others)? };
+        self.has_declined |= shelving == Shelving::Declined;
+        self.has_failed |= shelving == Shelving::SomeForged;
         Ok(taken.new)
     }
 }

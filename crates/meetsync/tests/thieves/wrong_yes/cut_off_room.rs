@@ -142,7 +142,81 @@ fn control_a_late_teammates_revocation_crosses_while_there_is_room() {
 
 /// The peer cannot tell that tablet from one more puppet.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 481.
 fn a_late_teammates_revocation_crosses_after_its_thief_has_used_the_room() {
     lose_a_late_teammate(100);
+}
+
+/// A depot has heard of a tablet among 400 puppets, and their thief has used up the room.
+fn crowded_depot(net: &Network, disks: &Disks) -> (Device, Member, Vec<Fact>) {
+    let ((enrollments, junk), lost) = (puppets(net, 400), net.enroll(&net.teams[0][0], Role::Device));
+    let depot = disks.set_up(net, &net.teams[21][4], &[]);
+    for facts in [enrollments, vec![lost.enrollment()], vec![net.depose(0)]] {
+        give(&depot, &facts);
+    }
+    plant(net, &depot, &junk);
+    (depot, lost, junk)
+}
+
+fn shelf_bytes(disks: &Disks) -> u64 {
+    disks.store.open("shelf").unwrap().size().unwrap()
+}
+
+#[test]
+fn the_shelf_outlasts_a_restart_and_damage_to_other_records_and_takes_none_twice() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost, junk) = crowded_depot(&net, &disks);
+    let file = disks.store.open("shelf").unwrap();
+    file.write_at(&[200, 0, 7], shelf_bytes(&disks)).unwrap();
+    hand_over(&net, &depot, 0, &lost);
+    drop(depot);
+    let (depot, before) = (disks.start(&net, &net.teams[21][4]), shelf_bytes(&disks));
+    plant(&net, &depot, &junk);
+    assert_eq!(shelf_bytes(&disks), before);
+    drop(depot);
+    file.write_at(&[255; 1000], 0).unwrap();
+    let depot = disks.start(&net, &net.teams[21][4]);
+    assert!(!is_revoked(&depot, &lost) && count_held(&depot, &junk) <= 64);
+    enroll_again(&net, &depot, &lost);
+    assert!(is_revoked(&depot, &lost));
+}
+
+#[test]
+fn a_tight_disk_shelves_nothing_and_has_the_carrier_call_again() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost, _) = crowded_depot(&net, &disks);
+    let carrier = device(&net, &net.teams[0][4], &[lost.enrollment(), net.revoke(&net.teams[0][0], &lost)]);
+    let must_call_again = || dock(&carrier, &depot)[0].reason.as_ref().unwrap().contains("call it again");
+    let before = shelf_bytes(&disks);
+    disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
+    assert!(must_call_again() && shelf_bytes(&disks) == before);
+    disks.store.make_room();
+    assert!(!must_call_again());
+    enroll_again(&net, &depot, &lost);
+    assert!(is_revoked(&depot, &lost));
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 481.
+fn a_tight_disk_keeps_a_late_teammates_revocation_too() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost, _) = crowded_depot(&net, &disks);
+    disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
+    hand_over(&net, &depot, 0, &lost);
+    disks.store.make_room();
+    enroll_again(&net, &depot, &lost);
+    assert_no_yes(&depot, &lost);
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 481.
+fn a_late_teammates_revocation_outlasts_the_loss_of_the_shelf() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost, _) = crowded_depot(&net, &disks);
+    hand_over(&net, &depot, 0, &lost);
+    drop(depot);
+    disks.store.remove("shelf").unwrap();
+    let depot = disks.start(&net, &net.teams[21][4]);
+    enroll_again(&net, &depot, &lost);
+    complete(&depot, &device(&net, &net.teams[22][4], &[]));
+    assert_no_yes(&depot, &lost);
 }
