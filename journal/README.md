@@ -374,7 +374,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
 | [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: no fix is sound while earlier releases are met |
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
-| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | **open**: it takes an upgrade of the carrier |
+| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | fixed if that carrier dials; otherwise **open** |
 | [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed |
 | [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed by a bound: beyond it a teammate's is shelved, but not on a tight disk, and only in one file |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |

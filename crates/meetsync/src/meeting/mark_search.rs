@@ -102,6 +102,16 @@ impl MarkSearch {
         None
     }
 
+    pub fn asked(&self) -> Option<&Span> {
+        self.asked.as_ref()
+    }
+
+    /// Ends the question that was asked, of whose span only these `parts` are left to search.
+    pub fn go_on_with(&mut self, parts: Vec<Span>) {
+        self.asked = None;
+        parts.into_iter().for_each(|part| self.push(part));
+    }
+
     /// Returns those that this side lacks.
     pub fn hear_list(&mut self, view: &View, listed: &[ShortId]) -> Result<Vec<ShortId>> {
         let Span { start, .. } = self.asked.take().ok_or(Failure::OUT_OF_TURN)?;

@@ -1,11 +1,12 @@
 //! What a peer's account of its revoked keys in a full subtree can do, and its silence.
 
 use meetsync::fact::{Body, Role};
-use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, RevokedIn, WireSpan};
+use meetsync::meeting::wire::{Bound, Contents, Items, List, MarkMessage, Message, RevokedIn, WireSpan};
 use meetsync::store::address::Tier;
+use meetsync::store::sums::Digest;
 use meetsync::{Allowances, Device, Error, Settings, Side, Staleness};
 use meetsync_testkit::link::meet;
-use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, assert_ended_because, raw, subtree_of};
@@ -113,7 +114,55 @@ fn marks_that_were_not_asked_about_or_are_too_many_end_the_meeting() {
     }
 }
 
-/// An earlier release says no more than this, whichever revoked keys it has there.
+/// The carrier is played by hand. Until the leader has finished, it shows the leader's own items.
+#[test]
+fn a_full_carrier_of_an_earlier_release_that_dials_is_asked_for_its_revoked_keys() {
+    let net = Network::new();
+    let ([admin, tablet, ..], device) = (&net.teams[4][..], tight_device(&net)) else { unreachable!() };
+    let subkey = net.enroll(tablet, Role::Subkey);
+    let facts = [subkey.enrollment(), net.revoke(tablet, &subkey)];
+    let carrier = net.device(&net.teams[3][3], &facts);
+    let (mut call, mut holder) = (Call::new(&net.teams[3][3], Side::Dialer, &device), &device);
+    let full = || List(vec![subtree_of(admin)]);
+    call.say([
+        Message::KnownFull(full()),
+        Message::Ack { messages: 0, failed: List::default(), full: full() },
+    ]);
+    while !call.listen().heard.is_empty() {
+        for message in std::mem::take(&mut call.heard) {
+            let replies = match message {
+                Message::Ask(ask) => {
+                    let (view, span) = (holder.ledger().store().view().unwrap(), ask.span.resolve().unwrap());
+                    let items = view.items(&span, usize::MAX).unwrap();
+                    let listed = items.iter().map(|item| *item.id.0.first_chunk().unwrap()).collect();
+                    let fingerprint =
+                        view.sum(&span, &Digest::default()).unwrap().fingerprint(&call.channel.salt());
+                    let count = items.len() as u64;
+                    vec![Message::Contents(Contents::new(
+                        ask.id,
+                        count,
+                        fingerprint,
+                        true,
+                        Items::Listed(listed),
+                    ))]
+                }
+                Message::Want { id, .. } => vec![raw(&facts[..1]), raw(&facts[1..]), Message::Served(id)],
+                Message::Finished => {
+                    holder = &carrier;
+                    vec![Message::Finished]
+                }
+                Message::Probe(_) => {
+                    vec![Message::Ack { messages: 1, failed: List::default(), full: List::default() }]
+                }
+                _ => Vec::new(),
+            };
+            call.say(replies);
+        }
+    }
+    assert!(is_revoked(&device, &subkey), "{:?}", call.session.finish());
+}
+
+/// An earlier release that is dialed says no more than this, whichever revoked keys it has there.
 #[test]
 #[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 442.
 fn nothing_stays_with_a_full_carrier_of_an_earlier_release() {

@@ -5,7 +5,7 @@ use crate::meeting::codec::{List, ShortId};
 use crate::meeting::left_behind::RevokedIn;
 use crate::meeting::mark_search::{self, MarkMessage};
 use crate::meeting::message::{Message, Step};
-use crate::meeting::{Failure, Host, Result};
+use crate::meeting::{Failure, Host, Result, Side};
 
 impl Exchange {
     pub(super) fn owes_account(&self) -> bool {
@@ -62,6 +62,13 @@ impl Exchange {
         Ok(())
     }
 
+    pub(super) fn hear_of_earlier_marks(&mut self, host: &Host, message: Message) -> Result<()> {
+        let (view, salt) = (host.view()?, &self.parameters.salt);
+        let (reply, listed) = self.earlier_marks.hear(&mut self.mark_search, &view, salt, message)?;
+        self.outgoing.extend(reply);
+        self.note_listed(host, &listed)
+    }
+
     /// Takes this side's next step in either side's search of marks.
     pub(super) fn search_marks(&mut self, host: &Host) -> Result<()> {
         // The next list waits until the facts of the last have crossed, so the queue never overflows.
@@ -72,12 +79,22 @@ impl Exchange {
             }
             self.outgoing.push(Message::Marks(answer));
         }
+        let (is_earlier, full_here) = (!self.left_behind.is_known_to_peer(), self.left_behind.was_full());
+        // A follower that had the same items answers no questions.
+        let may_ask = self.parameters.side == Side::Listener && !self.reconciler.is_same();
+        if is_earlier && may_ask && self.reconciler.has_stopped_asking() {
+            self.earlier_marks.add(&mut self.mark_search, self.progress.full(), full_here);
+        }
         if !self.probes.is_done() {
             return Ok(());
         }
         // A thief decides how long the search is, so it comes after all that an answer elsewhere needs.
         if self.reconciler.has_stopped_asking() && self.orphans.has_had_round() {
-            self.outgoing.extend(self.mark_search.next(self.left_behind.was_full()).map(Message::Marks));
+            self.outgoing.extend(if is_earlier {
+                self.earlier_marks.next(&mut self.mark_search, &host.view()?, full_here)?
+            } else {
+                self.mark_search.next(full_here).map(Message::Marks)
+            });
         }
         if self.mark_search.is_done() {
             self.outgoing
