@@ -25,3 +25,4 @@ The list is brought up to date in passes (`ingest/orphans/list.rs`). A pass keep
 ## What it cost
 
 A pass keeps its view's files open until it ends, and one that fails begins again. While such a thief goes on, each step of a round that needs the list (the offer, each lot of names, each message of revocations) can take two searches. Before bug 299's fix it could take one.
+That is **open**, and no fix was tried: `a_wait_for_the_orphans_takes_one_search_at_most` is expected to fail.

@@ -23,3 +23,7 @@ Those of every live signer are read too (`Trust::dropped_from`). The batch asks 
 A batch reads all live rosters of its teams. A thief with a team in its scope can make that slow, or make a key that it knows look dropped, until it is revoked. The rosters of another admin who is revoked or cut off say nothing, so a key that only those have listed counts as new.
 
 `test_in_summaries` in `test_guards.py` gave `team` as an unknown argument, which it no longer is. It now gives `scope`, and asserts the same.
+
+## What is left
+
+The two limits above are one choice. An honest admin who has dropped a key and is then revoked leaves the same facts as a thief who has made a key look dropped and is then revoked. If fallen rosters counted, that thief would keep any key that it knows out of every batch, for good. `test_a_key_that_a_revoked_admin_had_dropped_stays_out` is expected to fail.

@@ -6,6 +6,7 @@ import os
 import subprocess
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, NO, YES, ProcessTest
 
 TEAM = "north/t"
@@ -64,6 +65,21 @@ class Batch(ProcessTest):
         done = root.run("--json", "enroll-all", folder, sheet, "--even-if-stale", "--yes")
         self.assertEqual(root.ok("list", "teams")["teams"][0]["roster"]["members"], [kept])
         self.assertEqual((done.returncode, root.standing(kept), root.standing(dropped)), (NO, "trusted", "unknown"))
+
+    @known_issue(593, "a dropped key is put back")
+    def test_a_key_that_a_revoked_admin_had_dropped_stays_out(self):
+        (sheet := self.home / "sheet.csv").write_text(f"request,team\none,{TEAM}\n")
+        (folder := self.home / "requests").mkdir()
+        root = self.founder()
+        other, (device, request) = root.sponsor("other", "--role", "admin"), root.request("one")
+        (folder / "one").write_text(request)
+        other.ok("roster", "sign", TEAM, other.key, device.key, "--even-if-stale", "--yes")
+        other.ok("roster", "remove", TEAM, device.key, "--even-if-stale")
+        other.serve().meet(root.serve())
+        root.ok("revoke", other.key, "--yes")
+
+        root.run("enroll-all", folder, sheet, "--new-teams", "--even-if-stale", "--yes")
+        self.assertEqual(root.standing(device.key), "unknown", "a dropped key is put back")
 
 
 class Provision(ProcessTest):

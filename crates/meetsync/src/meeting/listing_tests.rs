@@ -151,3 +151,20 @@ fn an_orphan_that_is_enrolled_during_the_wait_is_still_offered() {
     assert!(lost.is_in(&scene.offer_while(|| scene.add([lost.enrollment()]))));
     assert!(!lost.is_in(&scene.offer_while(|| {})));
 }
+
+#[test]
+#[should_panic(expected = "the thief has prolonged the wait")] // Known issue: bug 590.
+fn a_wait_for_the_orphans_takes_one_search_at_most() {
+    let scene = Scene::new();
+    let hub = scene.add_hub();
+    let turns_after_a_fall = || {
+        let turns = Cell::new(0);
+        scene.add_fall(&hub);
+        scene.offer_while(|| turns.update(|turns| turns + 1));
+        turns.get()
+    };
+    let [_, one_search] = [turns_after_a_fall(), turns_after_a_fall()];
+    scene.add_fall(&hub);
+    _ = scene.fixture.ledger.maintain_orphans(true);
+    assert!(turns_after_a_fall() <= one_search, "the thief has prolonged the wait");
+}
