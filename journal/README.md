@@ -458,7 +458,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | **open** |
 | [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | partly fixed |
 | [662](bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | **open**: not tried |
-| [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A device trusts a key on the word of that branch alone | **open**: not traced |
+| [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself, if many are | fixed |
 | [671](bug-671-a-cut-off-roster-is-taken.md) | A device takes a roster that is cut off | **open**: not traced |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
 | [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: needs a new format |

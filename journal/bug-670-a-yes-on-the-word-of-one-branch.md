@@ -1,19 +1,24 @@
-# Bug 670: a device trusts a key on the word of that branch alone
+# Bug 670: a wiped device doubts a subtree that is full on itself
 
-**Found by:** the simulator, in seed 61002456, one of 5,000 fresh ones at `2eec464e`. It fails at `5213a367` too.
+**Found by:** the simulator, in seed 61002456, one of 5,000 fresh ones at `2eec464e`.
 
 ## How it showed
 
-`CatchingUp`: a device trusted a key for which, by the judge, only that key's own branch had vouched. If the judge is right, that key's thief could get a yes.
+`CatchingUp`: a wiped device had met its own root, was not confirmed, and said yes for that root. The yes was right, since its own root is exempt. The judge knew of no other key that it could doubt.
 
 ## Cause
 
-Not traced, so it may be the judge that is wrong.
+It doubted a subtree as one that [only its witness had skipped](bug-98-a-subtree-that-was-never-handed-back.md), though it had declined facts there itself. It went by the subtrees that it remembers as full, which are 16 at most, and 2 in that seed.
+So with more full subtrees than that, a wiped device could stay unconfirmed, and so no witness, after meeting witnesses of two branches.
 
 ## Fix
 
-None was tried, for lack of time.
+A subtree that is left out is not doubted if the device has declined a fact there in that meeting, since a subtree last had room again. That is what promise 5 says, and what happened up to the cap. No judge was changed.
 
 ## Test
 
-`no_yes_rests_on_one_branch_alone` in the simulator's `seeds.rs` is expected to fail.
+`a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are` in `thieves/comeback/skipped.rs` fails without the fix. The seed passes too.
+
+## What failed, and what it cost
+
+A first try noted 64 such subtrees, and failed with 96. It now notes one for each subtree that is left out, which costs a meeting up to 60 more chains in memory.

@@ -107,7 +107,6 @@ fn later_keys_may_wait_after_a_peer_that_gave_no_account() {
 
 // A change of the library can make these two pass, by sending the run another way. That is no fix.
 #[test]
-#[should_panic(expected = "CatchingUp")] // Known issue: bug 670.
 fn no_yes_rests_on_one_branch_alone() {
     assert_eq!(run(61_002_456, false).verdict, Ok(()));
 }

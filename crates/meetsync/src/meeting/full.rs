@@ -3,6 +3,10 @@
 //! Each side tells the other, so that facts which were declined once are not sent again. Being full does not
 //! itself exclude a subtree: two devices that hold the same facts in it still agree on it.
 
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+
 use super::limits::MAX_NAMED_SUBTREES;
 use super::{Host, Result};
 use crate::ingest::{MAX_UNPAID, Overflow, SAMPLE_FACTS};
@@ -15,6 +19,8 @@ pub struct FullSubtrees {
     at_peer: Vec<Subtree>,
     /// Where the peer has declined facts in this meeting, or would have.
     declined: SubtreeSet,
+    /// Where this side has. `here` can lack those, since the device remembers only a few subtrees as full.
+    declined_here: Vec<Subtree>,
 }
 
 /// A change to this side's list, which the peer must be told.
@@ -40,6 +46,17 @@ impl FullSubtrees {
         }
     }
 
+    /// One is kept for each subtree that is `left_out`, which bounds them. Those only ever widen.
+    pub fn note_declined_here(&mut self, subtrees: &BTreeSet<Subtree>, left_out: &[Subtree]) {
+        let all = std::mem::take(&mut self.declined_here).into_iter().chain(subtrees.iter().cloned());
+        self.declined_here =
+            all.unique_by(|full| left_out.iter().position(|left| left.holds(full))).collect();
+    }
+
+    pub fn all_here(&self) -> impl Iterator<Item = &Subtree> {
+        self.here().chain(&self.declined_here)
+    }
+
     pub fn declined_around(&self, chain: &Subtree) -> Option<&Subtree> {
         self.declined.iter().find(|declined| declined.holds(chain))
     }
@@ -49,7 +66,7 @@ impl FullSubtrees {
     }
 
     pub fn forget_declined(&mut self) {
-        self.declined = SubtreeSet::default();
+        (self.declined, self.declined_here) = Default::default();
     }
 
     pub fn is_any_at_peer(&self) -> bool {

@@ -1,7 +1,7 @@
 //! A subtree is full only at the witnesses, which decline a fact of the wiped device there. So it is left out.
 
 use meetsync::fact::Role;
-use meetsync::{Allowances, Outcome, Settings};
+use meetsync::{Allowances, Device, Outcome, Settings};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, is_revoked, settings};
 
@@ -33,4 +33,22 @@ fn two_wiped_devices_that_never_got_a_subtree_back_are_no_witnesses_for_it() {
 
     net.meet(&a, &net.device(&net.teams[15][3], &held), 30.0);
     assert!(a.status().unwrap().confirmed);
+}
+
+/// They are more than a device remembers as full, and with 96 more than a meeting leaves out one by one.
+#[test]
+fn a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are() {
+    for tablets_per_team in [2, 4] {
+        let net = Network::new();
+        let tablets = net.teams.iter().flat_map(|team| &team[1..=tablets_per_team]);
+        let subkeys: Vec<_> = tablets.map(|tablet| net.enroll(tablet, Role::Subkey).enrollment()).collect();
+        let allowances = Allowances { device_bytes: 1, ..Allowances::default() };
+        let settings = Settings { allowances, ..settings() };
+        let wiped = Device::open(net.platform(), net.teams[9][5].identity(), settings).unwrap();
+        for team in [0, 23] {
+            net.meet(&net.device(&net.teams[team][5], &subkeys), &wiped, 30.0);
+        }
+        let status = wiped.status().unwrap();
+        assert!(status.confirmed, "{tablets_per_team}: {status:?}");
+    }
 }
