@@ -459,7 +459,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | partly fixed |
 | [662](bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | **open**: not tried |
 | [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself, if many are | fixed |
-| [671](bug-671-a-cut-off-roster-is-taken.md) | A device takes a roster that is cut off | **open**: not traced |
+| [671](bug-671-a-cut-off-roster-is-taken.md) | The judge took a roster from the device's own log for a peer's | fixed, in the judge |
+| [680](bug-680-catching-up-beside-the-spare.md) | The judge wanted facts that a revocation in the spare had cut off | fixed, in the judge |
+| [681](bug-681-a-warning-that-was-ahead-of-the-judge.md) | The judge held a warning against an older store | fixed, in the judge |
+| [682](bug-682-its-own-root-before-its-chain-is-stored.md) | The judge did not know a device's own root until its chain was stored | fixed, in the judge |
+| [683](bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
 | [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: needs a new format |
 | [717](bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | **open**: what is left of bug 650 |

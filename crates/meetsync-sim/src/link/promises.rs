@@ -112,7 +112,8 @@ impl Link {
                 ((is_among(key, named) || is_among(key, &paged)) && is_among(key, asked))
                     || is_handed_over(key)
             };
-            node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered))?;
+            let is_remnant = |fact: &Fact| node.has_taken_back(fact);
+            node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered, is_remnant))?;
         }
         self.interrogate(nodes, index)?;
         let node = &nodes[self.ends[index].node];

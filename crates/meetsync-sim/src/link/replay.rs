@@ -61,7 +61,7 @@ impl Recording {
                 && heard.iter().all(was_announced)
                 && node.arrived.iter().all(|fact| fact.as_revocation().is_some());
             ensure!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
-            node.blame(node.observer.check_taken(heard, None, |_| false))?;
+            node.blame(node.observer.check_taken(heard, None, |_| false, |_| false))?;
         }
         Ok(())
     }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use meetsync::fact::{Fact, Role};
 use meetsync_testkit::disk::{DiskFault, Image};
 
 use super::Node;
+use crate::machine::log::segment_named;
 use crate::machine::{Corruption, pick};
 
 impl Node {
@@ -45,6 +47,16 @@ impl Node {
             self.observer.orphans.extend(orphans.facts);
             self.observer.lost_anchors.extend(orphans.anchors);
         }
+    }
+
+    /// Whether `fact`, which has just arrived, was in its log before that: as a packed record that had lost its cards.
+    pub fn has_taken_back(&self, fact: &Fact) -> bool {
+        let may_be_packed =
+            fact.as_roster().is_some() || fact.as_enrollment().is_some_and(|body| body.role == Role::Subkey);
+        let image = self.disk.image();
+        let log = image.iter().filter(|(name, _)| segment_named(name).is_some());
+        let records = log.flat_map(|(_, bytes)| self.env.registry.spot(bytes)).filter(|it| it == fact);
+        may_be_packed && self.observer.losses > 0 && records.count() > 1
     }
 
     /// Maintenance must find that after the next start, or within the hour.

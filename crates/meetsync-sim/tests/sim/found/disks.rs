@@ -3,7 +3,7 @@
 use super::*;
 use meetsync_admin::DeviceExt;
 
-fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
+pub fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
     node.disk.remove("manifest").unwrap();
     node.is_corrupted = true;
     node.start(Device::open)?;

@@ -6,6 +6,7 @@ mod forgetting;
 mod limits;
 mod meetings;
 mod once_seeds;
+mod remnants;
 
 use std::io::ErrorKind;
 use std::time::Duration;

@@ -1,5 +1,10 @@
 //! These were saved as seeds, whose stories changed with the meetings' salts.
 
+use std::sync::Arc;
+
+use meetsync::{Platform, Provenance, provision};
+use meetsync_sim::link::liar::Lie;
+
 use super::*;
 
 /// The dialer's session has begun by then.
@@ -127,5 +132,77 @@ fn a_device_awaits_what_it_declined_in_the_call_that_it_died_in() -> Checked {
         awaited_unseen += usize::from(has_died && !has_answered);
     }
     assert!(awaited_unseen > 0);
+    Ok(())
+}
+
+/// The witness gets the revocation from the device's spare, and so keeps back what it has cut off.
+#[test]
+fn a_device_catches_up_without_what_a_revocation_in_its_spare_has_cut_off() -> Checked {
+    let mut script = Script::new(0);
+    let stolen = GENESIS.member("standby-a");
+    let below = script.enroll(stolen, "below", Role::Device);
+    let mut nodes = [script.node("root-1")?, script.node("phone-c2")?];
+    nodes[0].add(&below.chain)?;
+    nodes[1].wipe();
+    nodes[1].start(Device::open)?;
+    nodes[1].add(&stolen.chain)?;
+    nodes[1].disk.leave_free(0);
+    nodes[1].add(&script.revocation("north", stolen))?;
+    let mut link =
+        Link::open(&mut nodes, [0, 1], LinkFaults::default(), &script.env, script.rng.fork())?.unwrap();
+    nodes[1].disk.make_room();
+    while link.is_open() && link.step(&mut nodes)? {}
+    let observer = &nodes[1].observer;
+    assert!(observer.is_confirmed() && !observer.model.holds(&below.enrollment()));
+    assert!(!observer.model.revoked.contains(&stolen.key()));
+    assert!(!nodes[1].ask(&Question::Trusted(stolen.key()))?);
+    Ok(())
+}
+
+#[test]
+fn its_own_root_needs_no_second_word_while_the_disk_does_not_take_its_chain() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("phone-b1")?, script.node("root-0")?];
+    let ([node, root], snapshot) = (&mut nodes, FaultyDisk::new(script.rng.fork()));
+    root.call(|device| device.snapshot(&snapshot).unwrap())?;
+    node.wipe();
+    let platform = Platform::on(Arc::new(node.disk.clone()));
+    provision(&platform, Arc::new(snapshot), Provenance::Outside, &node.settings, &mut |_, _| {}).unwrap();
+    node.observer.replace_store(Some(&root.observer));
+    node.stop(DiskFault::PowerLoss);
+    node.disk.leave_free(0);
+    node.start(Device::open)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    let [node, root] = &mut nodes;
+    assert!(!node.observer.model.holds(&node.member.enrollment()));
+    assert!(node.ask(&Question::Trusted(root.member.key()))?);
+    Ok(())
+}
+
+/// The dialer takes the stall for a slow link, and waits so much longer for a liar that has fallen silent.
+#[test]
+fn a_stall_of_the_listeners_disk_while_a_meeting_opens_lengthens_its_timeouts() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    nodes[0].add(&script.revocation("root-1", GENESIS.member("south")))?;
+    nodes[1].disk.leave_free(0);
+    script.meet(&mut nodes, |_| Ok(()))?;
+    nodes[1].disk.make_room();
+    let (delay, time) = (Duration::from_secs(4), script.env.time.clone());
+    nodes[1].disk.disturb_reads(Outage { after: 0, reads: 1, delay, error: None, clock: time.clone() });
+    let faults = LinkFaults { lie: Lie::Pry, lying_end: Some(1), ..LinkFaults::default() };
+    let mut link = Link::open(&mut nodes, [0, 1], faults, &script.env, script.rng.fork())?.unwrap();
+    let began = time.now();
+    // Just until the dialer has admitted it.
+    while !link.has_admitted(0) {
+        assert!(link.step(&mut nodes)?);
+    }
+    nodes[1].stop(DiskFault::Kill);
+    while link.is_open() {
+        if !link.step(&mut nodes)? {
+            time.advance(Duration::from_secs(1));
+        }
+    }
+    assert!(time.now() - began > 3 * nodes[0].settings.idle_timeout);
     Ok(())
 }
