@@ -464,6 +464,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [681](bug-681-a-warning-that-was-ahead-of-the-judge.md) | The judge held a warning against an older store | fixed, in the judge |
 | [682](bug-682-its-own-root-before-its-chain-is-stored.md) | The judge did not know a device's own root until its chain was stored | fixed, in the judge |
 | [683](bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
+| [684](bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
 | [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: needs a new format |
 | [717](bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | **open**: what is left of bug 650 |

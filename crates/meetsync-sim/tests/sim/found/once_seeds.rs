@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::{Platform, Provenance, provision};
+use meetsync_sim::fleet::snapshots::provision_node;
 use meetsync_sim::link::liar::Lie;
 
 use super::*;
@@ -204,5 +205,33 @@ fn a_stall_of_the_listeners_disk_while_a_meeting_opens_lengthens_its_timeouts() 
         }
     }
     assert!(time.now() - began > 3 * nodes[0].settings.idle_timeout);
+    Ok(())
+}
+
+#[test]
+fn a_revocation_that_a_failed_provisioning_has_left_in_the_spare_is_passed_on() -> Checked {
+    let mut passed_on = 0;
+    for (seed, after) in itertools::iproduct!(0..4, 0..40) {
+        let mut script = Script::new(seed);
+        let stolen = GENESIS.member("south");
+        let mut nodes = [script.node("root-1")?, script.node("north")?];
+        nodes[0].add(&script.revocation("root-1", stolen))?;
+        nodes[1].disk.fail_after(after, DiskFault::Error);
+        provision_node(&mut nodes, [0, 1], &mut script.rng)?;
+        nodes[1].disk.stop_failing();
+        let spare = nodes[1].disk.image().into_iter().find(|(name, _)| name.starts_with("spare"));
+        if spare.is_some_and(|(_, bytes)| !script.env.registry.spot(&bytes).is_empty()) {
+            // The commit that failed is torn, and there is no room for another.
+            nodes[1].disk.corrupt("facts-000000000000", Vec::clear);
+            nodes[1].disk.leave_free(0);
+            nodes[1].start(Device::open)?;
+            nodes[0] = script.node("root-0")?;
+            nodes[0].add(&stolen.chain)?;
+            script.meet(&mut nodes, |_| Ok(()))?;
+            let holds = nodes.each_ref().map(|node| node.observer.model.revoked.contains(&stolen.key()));
+            passed_on += usize::from(holds == [true, false]);
+        }
+    }
+    assert!(passed_on > 0);
     Ok(())
 }
