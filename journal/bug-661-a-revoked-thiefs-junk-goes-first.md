@@ -9,20 +9,20 @@ One thief is enough if its puppets lie five deputies down, since their proofs ar
 
 ## Cause
 
-Up to 64 for each fallen key now wait in the spare, where it was 16. `pushed` in `meeting/unstored.rs` sends them ahead of the exchange, in every meeting until the disk has room. The peer takes none, since it does not trust their keys.
+Up to 64 for each fallen key now wait in the spare, where it was 16. `meeting/unstored.rs` sent them ahead of the exchange, in every meeting until the disk had room. The peer took none, since it does not trust their keys.
 
-## Test
+## What failed
 
-`TightCarrier` in `processes/test_junk_ahead.py`. In its control the thieves do not call.
+The first fix pushed only four of keys that are cut off here. That brought [bug 662](bug-662-four-at-a-time.md), and an independent check got round it with puppets whose enrollments the carrier does not hold. The carrier cannot tell what is junk to its peer.
 
 ## Fix
 
-Of keys that are cut off here, a meeting pushes four, drawn anew each time. The test fails without that.
+So it no longer guesses. It pushes the first 1,271 bytes, and any root's revocation, and names the other keys in `Revoked`. The peer asks for those that it trusts, as all earlier releases do too. [Bug 700](bug-700-a-live-thiefs-junk-goes-first.md) has the junk that it does ask for.
 
-## What is left
+## Test
 
-An independent check got round it. A thief that is revoked only afterwards plants revocations of puppets whose enrollments the carrier does not hold, so none counts as cut off. Those whose signer has fallen could count too, which was not tried. `test_junk_about_puppets_that_the_carrier_does_not_know` is expected to fail.
+`TightCarrier` and `PlantedBeforeTheFall` in `processes/test_junk_ahead.py`. In their controls the thieves do not call.
 
 ## What it cost
 
-A peer that trusts such keys by a second sponsor may need several meetings to get them all from a carrier whose disk stays tight, and says yes meanwhile: [bug 662](bug-662-four-at-a-time.md). And by reading, a thief that is not yet revoked can still fill the 22 KiB of a carrier whose disk is full, with revocations of its own subkeys. That has no test.
+Up to 2 KiB of names in each meeting while the spare is full. All but the first few cross a round trip later, and a leader that has named any sends no facts between the follower's first message and its `Probe`.

@@ -8,12 +8,12 @@ A carrier that was down to its reserve had 20 revocations of cut-off keys in its
 
 ## Cause
 
-`pushed` in `meeting/unstored.rs` sends four of them, since a revoked thief can have left them.
+`meeting/unstored.rs` sent four of them, since a revoked thief can have left them.
 
 ## Fix
 
-None was tried. The carrier could name the others, and send those that the peer asks for. That fix stays: without it any revoked thief could hold up the revocations of all teams, and this needs a second sponsor and ends with a few meetings.
+The limit of four is gone. The carrier names the keys, and the peer asks for those that it trusts: see [bug 661](bug-661-a-revoked-thiefs-junk-goes-first.md#fix), also for the cost.
 
 ## Test
 
-`test_more_than_four_keys_that_are_cut_off_at_the_carrier` in `processes/test_junk_ahead.py` is expected to fail.
+`test_more_than_four_keys_that_are_cut_off_at_the_carrier` in `processes/test_junk_ahead.py`.

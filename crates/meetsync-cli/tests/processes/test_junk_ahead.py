@@ -5,7 +5,6 @@ import socket
 import threading
 import unittest
 
-from known_issues import known_issue
 from test_cut_off_room import FallenTeam
 from test_passing_on import PassingOn, post, revocations, yeses
 from test_spare import enroll
@@ -110,7 +109,6 @@ class PlantedBeforeTheFall(PassingOn):
     def test_control_the_thief_does_not_call(self):
         self.assert_all_cross(has_junk=False)
 
-    @known_issue(661, "stored revocations stayed behind")
     def test_junk_about_puppets_that_the_carrier_does_not_know(self):
         self.assert_all_cross(has_junk=True)
 
@@ -133,7 +131,6 @@ class SecondSponsor(FallenTeam):
     def test_control_four_keys(self):
         self.assert_all_cross(4)
 
-    @known_issue(662, "some stayed in the spare")
     def test_more_than_four_keys_that_are_cut_off_at_the_carrier(self):
         self.assert_all_cross(12)
 
