@@ -3,7 +3,6 @@
 import resource
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest, comes_to_hold
 from test_spare import enroll
 
@@ -115,7 +114,6 @@ class BehindOldRevocations(PassingOn):
     def test_control_behind_200_old_revocations(self):
         self.assert_it_crosses(old=200)
 
-    @known_issue(660, "the new revocation stayed behind")
     def test_behind_224_old_revocations(self):
         self.assert_it_crosses(old=224)
 

@@ -2,14 +2,17 @@
 //!
 //! That side says so in its offer, and then only passes on what waits in its spare.
 //! The other hands it the revocations that it would hand to
-//! a peer that refuses it, and its own chain. The spare shares its room by that chain, so that a thief's junk
+//! a peer that refuses it, its own spare and its own chain. The spare shares its room by that chain, so that a thief's junk
 //! crowds out only what the thief's own subtree brings.
 
-use super::limits::{ANNOUNCED_REVOCATIONS_BYTES, MAX_FINAL_REVOCATIONS};
-use super::message::Message;
+use super::limits::{
+    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
+    MAX_HANDED_BEYOND,
+};
+use super::message::{LastWords, Message};
 use super::stages::Stage;
 use super::{Failure, Host, Meeting, Result, admission, unstored};
-use crate::fact::Fact;
+use crate::fact::{Fact, file};
 use crate::ingest::Packing;
 use crate::store::Subtree;
 
@@ -20,6 +23,23 @@ pub struct Listening {
     /// Set by the first chain that the peer shows, to `None` if that proves nothing.
     carrier: Option<Option<Subtree>>,
     heard: usize,
+    heard_beyond: usize,
+}
+
+/// A few from the spare, the stored revocations, and the rest of the spare. Neither kind may push out the other, so what
+/// has no place among the final revocations follows in messages at which an earlier release just stops listening.
+fn handover(host: &Host, salt: &[u8; 32]) -> Result<Vec<Message>> {
+    let ((few, others), mut stored) = (unstored::few_and_others(host, salt), admission::most_needed(host)?);
+    stored.truncate(admission::that_fit(stored.iter()).len());
+    let all = [few, stored, others].concat();
+    let (mut messages, mut bytes) = (admission::that_fit(all.iter()), 0);
+    let beyond = Vec::from_iter(all[messages.len()..].iter().take(MAX_HANDED_BEYOND).take_while(|fact| {
+        bytes += file::entry_bytes(fact);
+        bytes <= HANDED_BEYOND_BYTES
+    }));
+    let files = beyond.chunks(FURTHER_AT_ONCE).map(|some| file::encode(some.iter().copied()));
+    messages.extend(files.map(|facts| Message::LastWords(LastWords::Revocations(facts.into()))));
+    Ok(messages)
 }
 
 impl Meeting {
@@ -29,7 +49,7 @@ impl Meeting {
         );
         self.has_shown_chain = true;
         self.outgoing.push_back(admission::own_chain(host)?);
-        self.outgoing.extend(admission::final_revocations(host, &self.channel.salt())?);
+        self.outgoing.extend(handover(host, &self.channel.salt())?);
         self.outgoing.push_back(Message::Bye);
         self.stage = Stage::Refusing(MAX_FINAL_REVOCATIONS);
         Ok(())
@@ -52,6 +72,13 @@ impl Meeting {
                 (Message::Revocation(bytes), _) if listening.heard < MAX_FINAL_REVOCATIONS => {
                     listening.heard += 1;
                     revocations.extend(Fact::decode(&bytes));
+                }
+                (Message::LastWords(LastWords::Revocations(facts)), _)
+                    if listening.heard_beyond < MAX_HANDED_BEYOND =>
+                {
+                    listening.heard_beyond += FURTHER_AT_ONCE;
+                    let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
+                    revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
                 }
                 // It is done, or is of an earlier release and goes on as in any meeting.
                 _ => self.stage = Stage::Over,

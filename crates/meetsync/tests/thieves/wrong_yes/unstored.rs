@@ -1,5 +1,7 @@
 //! A revocation that waits in a carrier's spare is passed on like a stored one.
 
+use std::collections::HashSet;
+
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::{both_ways, meet};
@@ -100,4 +102,25 @@ fn they_reach_a_refuser_also_behind_thousands_of_stored_ones() {
     let carrier = full_carrier(&net, &history, &revocations);
     assert_eq!(dock(&carrier, &tablet)[0].outcome, Outcome::Refused);
     assert_eq!(count_held(&tablet, &revocations), revocations.len());
+}
+
+/// The peer can ask for nothing, and the stored ones fill all the usual places (bug 660).
+#[test]
+fn a_whole_spare_and_224_stored_ones_reach_a_peer_that_cannot_read_its_store() {
+    both_ways(|order| {
+        let scene = Tablet::new();
+        let net = &scene.net;
+        let (mut history, waiting) = crowd(net);
+        let (enrollments, stored) = crowd(net);
+        history.extend(enrollments);
+        history.extend_from_slice(&stored[..224]);
+        let (tablet, carrier) = (scene.damaged("index-"), full_carrier(net, &history, &waiting));
+        let [dialer, listener] = order([&tablet, &carrier]);
+        meet(dialer, listener);
+        // Beyond its slots, the spare keeps the key alone.
+        let spare = scene.copy.image().into_values().flatten().collect::<Vec<u8>>();
+        let kept: HashSet<&[u8]> = spare.windows(32).filter(|bytes| bytes[..4] != [0; 4]).collect();
+        let is_kept = |fact: &&Fact| kept.contains(&fact.as_revocation().unwrap().key.0[..]);
+        assert_eq!(waiting.iter().chain(&stored[..224]).filter(is_kept).count(), 256 + 224);
+    });
 }
