@@ -55,10 +55,13 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
             lines.push("  THIS DEVICE loses trust too, and will need `meetsync rescue`.".into());
         }
     } else {
-        lines.push(format!(
-            "It is already {}, so no verdict would change.",
-            describe::standing(preview.standing)
-        ));
+        lines.push(match preview.standing {
+            Standing::CutOff => {
+                "It is already cut off, but a handover can bring it back. So revoke it if it is stolen."
+                    .into()
+            }
+            other => format!("It is already {}, so no verdict would change.", describe::standing(other)),
+        });
         // A nickname follows a rescue only on the device that enrolled the new key.
         lines.push(
             "If its device was rescued since, it has a NEW KEY: see `meetsync roster show TEAM`.".into(),
@@ -106,6 +109,9 @@ pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
             "  {which} {}.",
             describe::some(names, &keys[..keys.len().min(MAX_SHOWN)], MAX_SHOWN)
         ));
+    }
+    if !counts.is_empty() {
+        lines.push("  Only a handover can bring one back, so revoke any that is stolen.".into());
     }
     if preview.surviving > 0 {
         lines.push(format!(

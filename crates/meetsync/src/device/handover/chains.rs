@@ -84,7 +84,7 @@ impl Chains {
     }
 
     /// One grant of each chain.
-    fn all(&self) -> impl Iterator<Item = &Grant> {
+    pub fn all(&self) -> impl Iterator<Item = &Grant> {
         self.live.iter().chain(&self.cut_off).map(|grants| &grants[0])
     }
 }

@@ -7,6 +7,7 @@
 mod chains;
 mod consent;
 mod facts_to_copy;
+mod given_up;
 mod late_words;
 mod plan;
 
@@ -23,6 +24,7 @@ use crate::trust::{Grant, Standing, Trust, readmission};
 use chains::Chains;
 pub(super) use consent::is_consent;
 use facts_to_copy::{Draft, FactsToCopy};
+pub(super) use given_up::GivenUp;
 pub use plan::{HandedEnrollment, Takeover};
 
 const FACTS_PER_COMMIT: usize = 1024;
@@ -110,12 +112,14 @@ impl Device {
     /// Signs this device's live enrollments and rosters under each chain that a handover has given it, and
     /// says how many that were. Call it after the store has changed: see [`Device::on_change`].
     ///
-    /// That includes what the leaver's revocation has cut off, if it came first.
+    /// That includes what the leaver's revocation has cut off, if it came first, unless this store was
+    /// converted or provisioned, and has not been fresh without that revocation since.
     ///
     /// With one chain it costs one look-up. What the device would not answer for yet waits for a later call.
     pub fn follow_handovers(&self) -> Result<usize, Error> {
         let own = self.key();
         let first_look = self.trust()?;
+        let Some(given_up) = self.leavers_given_up()? else { return Ok(0) };
         if Chains::of(&first_look, &own)?.handed(&first_look)?.is_empty() {
             return Ok(0);
         }
@@ -124,7 +128,8 @@ impl Device {
         let (chains, mut signed) = (Chains::of(trust, &own)?, 0);
         for grants in chains.handed(trust)? {
             self.renew_consent(trust, &chains, &grants)?;
-            let cut_off = chains.cut_off_before(trust, &grants[0])?;
+            let mut cut_off = chains.cut_off_before(trust, &grants[0])?;
+            cut_off.retain(|grant| !given_up.iter().any(|leaver| grant.chain.contains(leaver)));
             let to_copy = FactsToCopy::own(trust, &own, &chains.live.concat(), &cut_off)?;
             let (mut drafts, mut moved) = (Vec::new(), HashSet::new());
             for (body, date) in to_copy.bodies() {
