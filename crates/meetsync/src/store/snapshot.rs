@@ -29,6 +29,7 @@ impl Store {
             return Err(StoreError::NotEmpty);
         }
         let _no_compaction = self.exclusive_job.lock();
+        let mut is_read = false;
         loop {
             // Whoever verifies the snapshot marks every slot, and must get the same digest.
             while !self.view()?.has_exact_sums() {
@@ -37,6 +38,11 @@ impl Store {
             let view = self.view()?;
             if view.unflushed > 0 || view.index.entries_in_memory() > 0 {
                 self.flush(&view)?;
+            }
+            if !std::mem::replace(&mut is_read, true) {
+                read_all(&self.view()?)?;
+                // That can take long, and commits go on meanwhile.
+                continue;
             }
             // Hold the lock to the end, so that no merge removes a table before it is shared.
             let mut manifest = self.manifest.lock();
@@ -86,6 +92,12 @@ impl Store {
         (*manifest, *appender, *self.current.write()) = (changed, Some(new), view.clone());
         Ok(view)
     }
+}
+
+/// Files are shared unread, and damage in them would show only when the snapshot is needed. Found now, it is repaired.
+fn read_all(view: &View) -> Result<()> {
+    view.records().try_for_each(|record| record.map(drop))?;
+    view.read_whole_index().map(drop)
 }
 
 fn is_worth_closing(manifest: &Manifest, end: Position) -> bool {

@@ -20,11 +20,12 @@ mod watching;
 mod welcomes;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::{Router, middleware};
 use meetsync::platform::Folder;
-use meetsync::{Compaction, Error, Report};
+use meetsync::{Compaction, Device, DiskError, Error, Report};
 use meetsync_admin::{Audit, DeviceExt};
 use meetsync_cli::api::{self, ErrorCode, MeetRequest, Progress, Snapshot};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -163,10 +164,35 @@ async fn snapshot(State(node): Shared, Json(request): Json<Snapshot>) -> Reply {
         let folder = Folder::lock(&request.path).map_err(|error| {
             ErrorCode::BadRequest.because(format!("cannot use {path}: {error}; choose another"))
         })?;
-        node.device.snapshot(&folder)?;
+        let was_damaged = is_damaged(&node.device);
+        match node.device.snapshot(&folder) {
+            Err(Error::Disk(DiskError::Damaged(_)))
+                if !was_damaged && is_whole_after_repair(&node.device)? =>
+            {
+                node.device.snapshot(&folder)?
+            }
+            taken => taken?,
+        }
         Ok(request)
     })
     .await
+}
+
+fn is_damaged(device: &Device) -> bool {
+    matches!(device.status(), Err(Error::Disk(DiskError::Damaged(_))))
+}
+
+/// For damage that a snapshot has found. One flipped bit costs no fact, so it need not cost the backup.
+fn is_whole_after_repair(device: &Device) -> Result<bool, Error> {
+    const LONGEST_WAIT: Duration = Duration::from_secs(60);
+    let start = Instant::now();
+    while is_damaged(device) && start.elapsed() < LONGEST_WAIT {
+        // Another thread may have taken the repair.
+        if !device.maintain()? {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+    Ok(device.status()?.caught_up)
 }
 
 /// Takes the operator's word that this device has forgotten no revocation.
