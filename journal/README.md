@@ -470,4 +470,5 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: needs a new format |
 | [717](bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | **open**: what is left of bug 650 |
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
+| [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |

@@ -10,15 +10,13 @@ use crate::fact::{Body, Consent, Fact, Key, RescueProof, Role, Signature};
 use crate::store::address::notices_and_unknown;
 use crate::store::{Subtree, in_fair_order};
 use crate::ticket::WholeRequest;
+use crate::trust::moves::{KIND, NAMED_BYTES};
 use crate::trust::{Trust, readmission};
 
-const KIND: u8 = 8;
 /// Of one key's sponsors, and of the keys that are searched. A thief can make any number of either, and `revoke` must not wait.
 const MAX_READ: usize = 4;
 /// The key that was in use, and those of earlier requests.
 const MAX_NAMED: usize = 1 + WholeRequest::MAX_OTHERS;
-/// A key, its signature, and whether it was an admin's.
-const NAMED_BYTES: usize = 32 + 64 + 1;
 
 /// A key that a device had before its present one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

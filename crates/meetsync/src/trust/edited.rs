@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use super::{Trust, readmission};
+use super::{Trust, moves, readmission};
 use crate::fact::{Body, Fact, Key, Scope};
 use crate::store::address::notices_and_unknown;
 use crate::store::{Result, Subtree};
@@ -27,20 +27,42 @@ pub type KeysByVersion = BTreeMap<u64, Vec<Key>>;
 
 /// What has been read of these facts. They lie among an admin's notices, and she may sign for many teams.
 #[derive(Default)]
-pub struct Edits(HashMap<Subtree, BTreeMap<Scope, KeysByVersion>>);
+pub struct Edits(HashMap<Subtree, Said>);
+
+#[derive(Default)]
+struct Said {
+    teams: BTreeMap<Scope, KeysByVersion>,
+    /// Her first word on each [move](super::moves), which lies there too.
+    keys_before: HashMap<Key, Vec<Key>>,
+}
 
 impl Edits {
     pub fn of(&mut self, trust: &Trust, signer: &Subtree, team: &Scope) -> Result<Option<&KeysByVersion>> {
+        self.read(trust, signer)?;
+        Ok(self.0[signer].teams.get(team))
+    }
+
+    pub(super) fn read(&mut self, trust: &Trust, signer: &Subtree) -> Result<()> {
         if !self.0.contains_key(signer) {
-            let mut teams = BTreeMap::<_, KeysByVersion>::new();
-            for item in trust.view().items(&notices_and_unknown(signer), readmission::MAX_READ)? {
-                if let Some((team, version, keys)) = parse(&trust.view().read(item.at)?.fact) {
-                    teams.entry(team).or_default().entry(version).or_default().extend(keys);
+            let mut said = Said::default();
+            let mut items = trust.view().items(&notices_and_unknown(signer), readmission::MAX_READ)?;
+            items.sort_by_key(|item| item.at);
+            for item in items {
+                let fact = trust.view().read(item.at)?.fact;
+                if let Some((team, version, keys)) = parse(&fact) {
+                    said.teams.entry(team).or_default().entry(version).or_default().extend(keys);
+                } else if let Some((new, earlier)) = moves::parse(&fact) {
+                    said.keys_before.entry(new).or_insert(earlier);
                 }
             }
-            self.0.insert(signer.clone(), teams);
+            self.0.insert(signer.clone(), said);
         }
-        Ok(self.0[signer].get(team))
+        Ok(())
+    }
+
+    /// As far as `sponsor` has been read.
+    pub(super) fn keys_before(&self, sponsor: &Subtree, new: &Key) -> &[Key] {
+        self.0.get(sponsor).and_then(|said| said.keys_before.get(new)).map_or(&[], Vec::as_slice)
     }
 
     /// What the roster from which `signer` made `version` is said to have listed.

@@ -1,12 +1,14 @@
 //! Removals that a higher version has undone. A roster does not name the one that it was made from, so whoever lists
 //! a dropped member again is taken not to have seen the removal, unless her own facts show that she had.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
 
 use super::edited::Edits;
+use super::moves::Moves;
 use super::signers::LiveSigners;
 use super::{Conflict, InForce, Trust, readmission};
 use crate::fact::{Key, Scope};
@@ -19,6 +21,13 @@ const MAX_SIGNERS: usize = 16;
 
 /// The rosters of one version, each with its chain. No key is there twice with one list.
 type Rosters = Vec<(Subtree, Listing)>;
+
+/// A team's rosters from the version `highest` down. One that lists a key is read as listing the keys that followed it.
+struct History<'a> {
+    team: &'a Scope,
+    highest: u64,
+    moves: &'a Moves,
+}
 
 /// One live version, as it was read.
 struct Version {
@@ -130,18 +139,45 @@ impl Trust<'_> {
             .collect())
     }
 
-    /// Follows each of the `listed` keys down from the version `highest`, to the last roster that dropped it.
-    /// With `skips`, the highest versions that one key alone has signed count as one, so it may find too many.
+    /// Those of the `listed` keys that were dropped, and then those whose devices were, under an earlier key. Each search
+    /// stands alone, so that no word on a move can hide a removal. The highest removals come first.
     fn undone(
         &self,
         team: &Scope,
         highest: u64,
-        mut listed: Vec<Key>,
+        listed: Vec<Key>,
         comeback: Option<Comeback>,
+        skips: bool,
+        edits: &mut Edits,
+    ) -> Result<Vec<Undone>> {
+        // The sponsor of a key that is being added may sign a roster later, and her word then counts.
+        let mut sponsors = Vec::new();
+        for key in listed.iter().filter(|_| comeback.is_some()) {
+            sponsors.extend(self.live_grant(key)?.map(|grant| grant.chain).filter(|chain| !chain.is_empty()));
+        }
+        let (moves, comeback) = (Moves::to(self, team, &listed, &sponsors, edits)?, comeback.map(Rc::new));
+        let no_moves = Moves::default();
+        let mut search = |listed, moves| {
+            self.follow_down(&History { team, highest, moves }, listed, comeback.clone(), skips, edits)
+        };
+        let mut undone = search(listed.clone(), &no_moves)?;
+        let moved = moves.new_keys().filter(|key| undone.iter().all(|one| one.key != *key)).collect_vec();
+        undone.extend(search(moved, &moves)?);
+        undone.sort_by_key(|one| Reverse(one.dropped_in));
+        Ok(undone)
+    }
+
+    /// Follows each of the `listed` keys down the history, to the last roster that dropped it.
+    /// With `skips`, the highest versions that one key alone has signed count as one, so it may find too many.
+    fn follow_down(
+        &self,
+        &History { team, highest, moves }: &History,
+        mut listed: Vec<Key>,
+        mut comeback: Option<Rc<Comeback>>,
         mut skips: bool,
         edits: &mut Edits,
     ) -> Result<Vec<Undone>> {
-        let (mut comeback, mut above) = (comeback.map(Rc::new), None::<Version>);
+        let mut above = None::<Version>;
         let (mut lacking, mut undone) = (Vec::<(Key, Rc<Comeback>)>::new(), Vec::new());
         // The list of the lowest version so far that is not in conflict.
         let mut settling_list = None;
@@ -156,9 +192,11 @@ impl Trust<'_> {
                 }
                 skips = false;
             }
-            let version =
-                next.map(|(number, rosters)| self.read_version(team, number, rosters, edits)).transpose()?;
+            let version = next
+                .map(|(number, rosters)| self.read_version(team, number, rosters, moves, edits))
+                .transpose()?;
             if let Some(above) = above.take().filter(|_| !lacking.is_empty()) {
+                // No move counts here: whoever rescues a fallen team leaves out those who have yet to come.
                 let cut_off = self.cut_off_list_before(team, &above, version.as_ref())?;
                 let was_dropped = |(key, _): &mut (Key, _)| {
                     lists(&above.dropped, key)
@@ -188,14 +226,20 @@ impl Trust<'_> {
             settling_list = version.lists.iter().all_equal_value().ok().cloned().or(settling_list);
             above = Some(version);
         }
-        self.without_the_intended(team, undone)
+        self.without_the_intended(team, undone, moves)
     }
 
     /// Leaves out the revoked keys, and those that their admin has said she put back knowingly.
-    fn without_the_intended(&self, team: &Scope, mut undone: Vec<Undone>) -> Result<Vec<Undone>> {
+    fn without_the_intended(
+        &self,
+        team: &Scope,
+        mut undone: Vec<Undone>,
+        moves: &Moves,
+    ) -> Result<Vec<Undone>> {
         let signers = undone.iter().flat_map(|one| &one.comeback.signers).unique().cloned().collect_vec();
         for signer in signers {
             readmission::visit(self, &signer, team, |edited, keys| {
+                let keys = &moves.with_later(keys);
                 undone.retain(|Undone { key, dropped_in, comeback }| {
                     let had_seen = (*dropped_in..comeback.version).contains(&edited) && lists(keys, key);
                     !(had_seen && comeback.signers.contains(&signer))
@@ -223,12 +267,13 @@ impl Trust<'_> {
         team: &Scope,
         number: u64,
         rosters: Rosters,
+        moves: &Moves,
         edits: &mut Edits,
     ) -> Result<Version> {
         let (mut all, mut dropped, mut kept) = (Vec::new(), Vec::new(), Vec::new());
         for (chain, listing) in &rosters {
-            let members = self.view.roster_at(listing.at)?.0.members;
-            for key in edits.keys(self, chain, team, number)? {
+            let members = moves.with_later(&self.view.roster_at(listing.at)?.0.members);
+            for key in &moves.with_later(edits.keys(self, chain, team, number)?) {
                 if lists(&members, key) { &mut kept } else { &mut dropped }.push(*key);
             }
             all.push(members);

@@ -1,0 +1,24 @@
+# Bug 761: a rescue or a move undid another admin's removal, and nothing was flagged
+
+**Found by:** an independent check of the operator's tools.
+
+## How it showed
+
+One admin removed a tablet from a roster. Another, out of range, rescued two tablets, that one last. It was allowed under its new key, and the conflict counted as settled. A move also cleared a flag that was up already.
+
+## Cause
+
+The search for undone removals compared keys, and the new key had never been dropped.
+
+## Fix
+
+A member whose device had earlier keys is searched for a second time, and a live roster that lists one of those is then read as listing the member (`trust/moves.rs`). The words on earlier keys are those of the team's live signers. The first search is as it was, so no word can hide a flag. An admin who knowingly puts such a device back records that, as for any dropped key.
+
+## Test
+
+`processes/test_removed_and_moved.py`. Three failed before. Another shows that a plain move, and a knowing comeback, raise no flag.
+
+## What it cost
+
+`status` reads the words of up to 32 signers of a team that has several, and reads the history twice if a member has moved.
+A new key is not linked to the old one if its sponsor signs no roster of the team, or ran a release that signs no such word. Whoever lists it has then added a new key by hand.
