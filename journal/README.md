@@ -472,3 +472,4 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
+| [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed, but for a single bad sector |

@@ -62,12 +62,13 @@ pub struct Start {
 impl End {
     pub fn open(nodes: &mut [Node], index: usize, side: Side) -> Checked<Option<Self>> {
         let node = &mut nodes[index];
+        let faults_before = node.fault_count();
         let Some(Ok(session)) = node.call(|device| device.meet(side))? else { return Ok(None) };
-        let observer = &node.observer;
+        let (observer, is_listening) = (&node.observer, session.report().fault.is_some());
         Ok(Some(Self {
             node: index,
             side,
-            is_listening: session.report().fault.is_some(),
+            is_listening,
             session: Some(session),
             report: Report::default(),
             arriving: VecDeque::new(),
@@ -83,7 +84,8 @@ impl End {
             late_news: VecDeque::new(),
             at_start: Start {
                 model: observer.model.clone(),
-                fault_count: node.fault_count(),
+                // The reads that made it listen may have been the last of an outage.
+                fault_count: if is_listening { faults_before } else { node.fault_count() },
                 is_confirmed: observer.is_confirmed(),
                 losses: observer.losses,
                 calls: observer.calls,

@@ -90,7 +90,7 @@ impl Ledger {
 
     /// What the disk does not take waits in the spare. It holds its place in the room, so no thief overflows that.
     fn commit_or_keep(&self, revocations: &[Verified]) -> Result<OrphansTaken> {
-        let taken = match self.commit_revocations(revocations) {
+        let taken = match super::delivery::full_if_failed(self.commit_revocations(revocations)) {
             Err(StoreError::Full) => OrphansTaken { is_disk_full: true, ..OrphansTaken::default() },
             taken => taken?,
         };

@@ -36,22 +36,43 @@ pub enum Obstacle {
     Refused(Refusal),
 }
 
+/// What becomes of a commit that the disk fails. Its revocations go to the spare either way.
+#[derive(Clone, Copy, PartialEq)]
+enum OnDiskFailure {
+    Fail,
+    /// As if the disk were full.
+    Decline,
+}
+
 impl Ledger {
     /// Takes groups of facts from a peer. In a group each fact comes after its `via`, and an enrollment is
     /// committed together with its key's revocation.
     ///
     /// If other commits are waiting, it splits the work into several commits and calls `pause` between them.
     pub fn deliver(&self, groups: &[Vec<Fact>], pause: impl Fn()) -> Result<Vec<Delivery>> {
-        self.deliver_streaming(groups.iter().cloned().map(Ok), |_| true, pause)
+        self.take_groups(groups.iter().cloned().map(Ok), |_| true, OnDiskFailure::Fail, pause)
     }
 
     /// As [`Self::deliver`], but it starts verifying while later groups are still being unpacked. If the
     /// iterator fails, nothing is stored. The revocations so far are kept in the spare only if that `is_of_disk`, or any
     /// peer could fill the spare of a sound device.
+    ///
+    /// It is for meetings, so what the disk fails to commit is declined. An error would end every meeting at the same
+    /// commit, and the revocations behind that would never cross.
     pub fn deliver_streaming<E: From<StoreError>>(
         &self,
         groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
         is_of_disk: impl Fn(&E) -> bool,
+        pause: impl Fn(),
+    ) -> Result<Vec<Delivery>, E> {
+        self.take_groups(groups, is_of_disk, OnDiskFailure::Decline, pause)
+    }
+
+    fn take_groups<E: From<StoreError>>(
+        &self,
+        groups: impl Iterator<Item = Result<Vec<Fact>, E>>,
+        is_of_disk: impl Fn(&E) -> bool,
+        on_failure: OnDiskFailure,
         pause: impl Fn(),
     ) -> Result<Vec<Delivery>, E> {
         let (mut revocations, mut with_enrollment) = (Vec::new(), Vec::new());
@@ -69,17 +90,27 @@ impl Ledger {
                 self.note_passed_over_unchecked(&with_enrollment);
             }
         })?;
-        if checked.groups.is_empty() { Ok(Vec::new()) } else { Ok(self.commit_all(checked, pause)?) }
+        if checked.groups.is_empty() {
+            Ok(Vec::new())
+        } else {
+            Ok(self.commit_all(checked, on_failure, pause)?)
+        }
     }
 
-    fn commit_all(&self, groups: CheckedGroups, pause: impl Fn()) -> Result<Vec<Delivery>> {
+    fn commit_all(
+        &self,
+        groups: CheckedGroups,
+        on_failure: OnDiskFailure,
+        pause: impl Fn(),
+    ) -> Result<Vec<Delivery>> {
         let CheckedGroups { groups: mut checked, searched, prefetch } = groups;
         let mut deliveries = Vec::with_capacity(checked.len());
         while let rest @ [_, ..] = &mut checked[deliveries.len()..] {
             if !deliveries.is_empty() {
                 pause();
             }
-            match self.commit_some(rest, searched.clone(), prefetch.as_ref()) {
+            let committed = self.commit_some(rest, searched.clone(), prefetch.as_ref());
+            match if on_failure == OnDiskFailure::Decline { full_if_failed(committed) } else { committed } {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
                     for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
@@ -145,6 +176,17 @@ impl Ledger {
         }
         commit_builder.commit().map(|()| deliveries)
     }
+}
+
+/// For a commit in a meeting, which goes on without it.
+pub(super) fn full_if_failed<T>(committed: Result<T>) -> Result<T> {
+    committed.map_err(|error| match error {
+        StoreError::Io(error) => {
+            tracing::warn!(%error, "the disk failed, so a peer's facts are declined");
+            StoreError::Full
+        }
+        error => error,
+    })
 }
 
 impl Delivery {

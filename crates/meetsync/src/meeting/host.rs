@@ -46,7 +46,7 @@ impl Host<'_> {
 
     pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
         // If the meeting has been cut meanwhile, its next step finds that out.
-        self.ledger.deliver(groups, || _ = self.share.yield_turn())
+        self.ledger.deliver_streaming(groups.iter().cloned().map(Ok), |_| true, self.pause())
     }
 
     /// For work on the orphans, which can take seconds, so that other meetings go on meanwhile.

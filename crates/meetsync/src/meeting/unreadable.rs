@@ -5,6 +5,8 @@
 //! a peer that refuses it, its own spare and its own chain. The spare shares its room by that chain, so that a thief's junk
 //! crowds out only what the thief's own subtree brings.
 
+use itertools::Itertools;
+
 use super::limits::{
     ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
     MAX_HANDED_BEYOND,
@@ -19,6 +21,8 @@ use crate::store::Subtree;
 /// The side that cannot read.
 #[derive(Default)]
 pub struct Listening {
+    /// The store is sound, and only its disk fails reads. So what it has in memory can be passed on too.
+    is_outage: bool,
     has_said_bye: bool,
     /// Set by the first chain that the peer shows, to `None` if that proves nothing.
     carrier: Option<Option<Subtree>>,
@@ -40,6 +44,19 @@ fn handover(host: &Host, salt: &[u8; 32]) -> Result<Vec<Message>> {
     let files = beyond.chunks(FURTHER_AT_ONCE).map(|some| file::encode(some.iter().copied()));
     messages.extend(files.map(|facts| Message::LastWords(LastWords::Revocations(facts.into()))));
     Ok(messages)
+}
+
+impl Listening {
+    pub fn new(is_outage: bool) -> Self {
+        Self { is_outage, ..Self::default() }
+    }
+}
+
+/// The latest stored revocations, up to the first that cannot be read.
+fn still_readable(host: &Host) -> Vec<Fact> {
+    let Ok(view) = host.view() else { return Vec::new() };
+    let latest = view.latest_member_revocations().into_iter().flatten().take(MAX_FINAL_REVOCATIONS);
+    latest.map_while(|record| record.ok()?.fact.revocation().cloned()).collect()
 }
 
 impl Meeting {
@@ -85,7 +102,9 @@ impl Meeting {
             }
         }
         if peer.is_some() && !listening.has_said_bye {
-            let unstored = admission::that_fit(unstored::in_turns(host, &self.channel.salt()).iter());
+            let stored = if listening.is_outage { still_readable(host) } else { Vec::new() };
+            let waiting = unstored::in_turns(host, &self.channel.salt());
+            let unstored = admission::that_fit(waiting.iter().interleave(&stored));
             // They do not fit a listener's first flight, and the meeting could be over before its next.
             if unstored.is_empty() || self.channel.is_live() {
                 listening.has_said_bye = true;

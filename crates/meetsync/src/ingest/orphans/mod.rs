@@ -203,7 +203,7 @@ impl Ledger {
         if !taken.as_ref().is_ok_and(|taken| !taken.is_disk_full) {
             self.note_declined_orphans(&verified);
         }
-        match taken {
+        match super::delivery::full_if_failed(taken) {
             Err(StoreError::Full) => Ok(OrphansTaken { is_disk_full: true, ..OrphansTaken::default() }),
             taken => taken,
         }

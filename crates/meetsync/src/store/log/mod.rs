@@ -15,6 +15,7 @@ mod unpacking;
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use quick_cache::sync::Cache;
 use quick_cache::{UnitWeighter, Weighter};
@@ -192,6 +193,17 @@ impl Log {
         last.map_or(Ok(LogChecksum::default()), |(extent, file)| {
             log_checksum_at(&**file, extent.end.min(at) - extent.segment)
         })
+    }
+
+    /// Fails if a read has failed, and now neither end of the log can be read. One bad sector is not enough: most
+    /// meetings can do without it, and a thief could have it read at will.
+    pub fn check_readable(&self, end: Position) -> Result<()> {
+        if self.health.has_failed_read.load(Ordering::Relaxed) {
+            let start = self.extent_from(0).map_or(0, |(extent, _)| extent.start);
+            self.bytes_at(start, &mut [0]).map(drop).or_else(|_| self.last_checksum_before(end).map(drop))?;
+            self.health.has_failed_read.store(false, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     fn probe(&self, at: Position) -> Result<FoundRecord> {

@@ -1,0 +1,22 @@
+# Bug 770: a failing disk ended every meeting before the revocations had crossed
+
+**Found by:** a tester of the core.
+
+## How it showed
+A tablet's log took no writes. After six meetings with a carrier of 12 revocations it still said yes for 7. A carrier with such a disk never passed on the revocation in its spare if the peer had any news, nor at all if its reads failed.
+
+## Cause
+Only a full disk declined a peer's facts. Any other error ended the meeting, and the next one ended at the same commit or read.
+
+## Fix
+- In a meeting, a commit that the disk fails is declined as by a full disk, and the meeting goes on (`ingest/delivery.rs`). Other callers still get the error.
+- Once a read has failed, a new meeting tries both ends of the log. While neither can be read, it is the meeting of a device that cannot read its store (`meeting/unreadable.rs`). Such a device also passes on the latest revocations that it still has in memory.
+
+## Test
+`test_failing_disk.py`. The simulator's judge now sees a fault that struck while such a meeting was made, as it sees one during the meeting.
+
+## What it cost
+Both sides report "a disk is full or fails", and only the log names the error. While the log cannot be read, there is no full meeting even if memory holds all that it needs.
+
+## What is left
+The meeting in which the first read fails is still cut. So is each that needs a single bad sector of the log, unless only a commit does. Listening after any failed read was rejected: a thief could have that sector read at will, and so keep the device from all full meetings.
