@@ -21,4 +21,4 @@ Up to 22 KiB ahead of other facts in each meeting, while the spare is full. A pe
 A device that cannot read its store judges nobody, so any holder of the members' secret can hear those revocations.
 
 ## What is left
-A peer that first learns of the key in that meeting gets the revocation in the next. The carrier is no witness for that key meanwhile. Of a bare key there is nothing to send.
+A peer that first learnt of the key in that meeting did not get the revocation: [bug 772](bug-772-an-enrollment-crosses-alone.md). Of a bare key there is nothing to send.

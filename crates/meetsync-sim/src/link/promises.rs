@@ -201,8 +201,9 @@ impl Link {
             Message::Refuse { .. }
             | Message::FurtherReasons(_)
             | Message::LastWords(_)
+            | Message::Chain(_)
             | Message::Revocation(_) => node.observer.check_shown(&not_from_spare()),
-            Message::Bye | Message::ShowChain | Message::Chain(_) => node.observer.check_shown(&facts),
+            Message::Bye | Message::ShowChain => node.observer.check_shown(&facts),
             Message::Latest(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_asked = |key: &Key| end.traffic.is_asked(key);
                 node.observer.check_sent(&not_from_spare(), &known, &end.traffic.offered, is_asked)
@@ -212,8 +213,14 @@ impl Link {
                 node.observer.check_sent(&facts, &known, &end.traffic.offered, is_wanted)
             }),
             _ => self.check_admission(nodes, index, &known).and_then(|()| {
+                // One from the spare goes only with an enrollment of its key.
+                let enrolled = facts.iter().filter_map(|fact| Some(fact.as_enrollment()?.key)).collect_vec();
+                let goes_along = |fact: &Fact| {
+                    is_in_spare(fact) && fact.revoked_key().is_some_and(|key| enrolled.contains(&key))
+                };
+                let stored = facts.iter().filter(|fact| !goes_along(fact)).cloned().collect_vec();
                 node.observer
-                    .check_sent(&facts, &known, &end.traffic.offered, |key| end.traffic.is_asked(key))
+                    .check_sent(&stored, &known, &end.traffic.offered, |key| end.traffic.is_asked(key))
             }),
         })
     }

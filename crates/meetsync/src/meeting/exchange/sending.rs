@@ -139,7 +139,7 @@ impl Exchange {
         let DueFacts { items, is_owed, released, left_out } =
             self.late.take_due(&view, self.parameters.side, &self.inbox.known_revoked, has_room)?;
         if !items.is_empty() {
-            let sent = self.outbox.send_now(&view, &items)?;
+            let sent = self.outbox.send_now(host, &view, &items)?;
             if is_owed {
                 self.outbox.owe();
                 self.inbox.shown.unacknowledged.extend(released);
