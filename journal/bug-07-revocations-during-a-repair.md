@@ -60,7 +60,7 @@ Seed 95002920 then failed: the key of a stranger's revocation stayed in memory a
 ### What it cost
 
 A feature bit. Each call on a damaged store costs up to 224 revocations on the link, and their signature checks.
-What is left: a carrier of an earlier release still brings five, and so does a call in which the store first fails. Of subkeys' revocations a carrier hands over only eight of its own. The rest are never sent, as in a meeting that is cut.
+What is left: a carrier of an earlier release still brings five, and so does a call in which the store first fails. Of subkeys' revocations a carrier hands over eight of its own, and [the latest](bug-771-no-subkey-for-a-device-under-repair.md). The rest are never sent, as in a meeting that is cut.
 What a caller brings beyond its share, or strangers beyond theirs, is lost, and the device has to catch up again. So it has after more than about 220 different announcements.
 
 ### The check of that

@@ -5,6 +5,8 @@
 //! a peer that refuses it, its own spare and its own chain. The spare shares its room by that chain, so that a thief's junk
 //! crowds out only what the thief's own subtree brings.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 
 use super::limits::{
@@ -14,7 +16,7 @@ use super::limits::{
 use super::message::{LastWords, Message};
 use super::stages::Stage;
 use super::{Failure, Host, Meeting, Result, admission, unstored};
-use crate::fact::{Fact, file};
+use crate::fact::{Fact, Key, file};
 use crate::ingest::Packing;
 use crate::store::Subtree;
 
@@ -35,7 +37,9 @@ pub struct Listening {
 fn handover(host: &Host, salt: &[u8; 32]) -> Result<Vec<Message>> {
     let ((few, others), mut stored) = (unstored::few_and_others(host, salt), admission::most_needed(host)?);
     stored.truncate(admission::that_fit(stored.iter()).len());
-    let all = [few, stored, others].concat();
+    let mut all = [few, stored, others].concat();
+    let handed: BTreeSet<Key> = all.iter().filter_map(Fact::revoked_key).collect();
+    all.extend(latest_except(host, &handed)?);
     let (mut messages, mut bytes) = (admission::that_fit(all.iter()), 0);
     let beyond = Vec::from_iter(all[messages.len()..].iter().take(MAX_HANDED_BEYOND).take_while(|fact| {
         bytes += file::entry_bytes(fact);
@@ -44,6 +48,15 @@ fn handover(host: &Host, salt: &[u8; 32]) -> Result<Vec<Message>> {
     let files = beyond.chunks(FURTHER_AT_ONCE).map(|some| file::encode(some.iter().copied()));
     messages.extend(files.map(|facts| Message::LastWords(LastWords::Revocations(facts.into()))));
     Ok(messages)
+}
+
+/// The latest stored revocations, those of subkeys and of keys with no live enrollment too. A peer that refuses this
+/// device would ask for those by name, but this one cannot tell which it needs.
+fn latest_except(host: &Host, handed: &BTreeSet<Key>) -> Result<Vec<Fact>> {
+    let view = host.view()?;
+    let keys = view.revoked_keys(0..view.end(), MAX_FINAL_REVOCATIONS)?.into_iter().map(|(_, key)| key);
+    let others = keys.unique().filter(|key| !handed.contains(key));
+    Ok(others.map(|key| view.revocation(&key)).flatten_ok().try_collect()?)
 }
 
 impl Listening {
