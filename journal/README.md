@@ -475,3 +475,4 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed, but for a single bad sector |
 | [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed, for the latest 224 |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed, but for bare keys |
+| [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | **open**: not tried |

@@ -3,6 +3,7 @@
 import resource
 import unittest
 
+from known_issues import known_issue
 from test_passing_on import PassingOn, in_spare, post, revocations, yeses
 from test_spare import enroll
 
@@ -21,10 +22,11 @@ class EnrollmentWithoutItsRevocation(PassingOn):
         facts = revocations(self.root, lost)
         self.carrier.api("POST", "/v1/facts", {"facts": facts})
         self.assertEqual(in_spare(self.carrier, facts), is_declined)
-        post(self.tablet, "meetings", address=self.carrier.address)
+        report = post(self.tablet, "meetings", address=self.carrier.address)
         self.assertNotEqual(self.tablet.standing(lost[0]), "unknown")
         self.tablet.meet(self.root)
         self.assertEqual(yeses(self.tablet, lost), 0, "the enrollment crossed alone")
+        return report
 
     def test_control_it_is_stored(self):
         self.assert_no_yes(is_declined=False, is_known=False)
@@ -34,6 +36,11 @@ class EnrollmentWithoutItsRevocation(PassingOn):
 
     def test_the_peer_first_hears_of_the_key_from_the_carrier(self):
         self.assert_no_yes(is_declined=True, is_known=False)
+
+    @known_issue(773, "the carrier has not stored it")
+    def test_no_meeting_is_complete_that_leaves_it_in_the_spare(self):
+        report = self.assert_no_yes(is_declined=True, is_known=False)
+        self.assertNotEqual(report["outcome"], "complete", "the carrier has not stored it")
 
     def test_the_enrollment_goes_on_the_chain_of_another_fact(self):
         """The tablet hears of a revoked admin along with a key that it has enrolled, and that is revoked too."""
