@@ -10,6 +10,8 @@ use meetsync::{Device, Error};
 
 /// A thief can sign any number. Past this many, the key counts as dropped, so that the admin decides.
 const MAX_ROSTERS_READ: usize = 16_384;
+/// Likewise for the keys that it has asked for.
+const MAX_LATER_KEYS: usize = 16;
 
 /// A roster for an admin to look at, and sign if it is right.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ pub struct SuccessorRoster {
     pub members: Vec<Key>,
     /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and has not been dropped.
     pub was_listed: bool,
-    /// Whether a roster left the old key out after another had listed it. Only an admin can say that it belongs.
+    /// Whether a roster left the old key, or a later one of its device, out after another had listed it. Only an admin can say that it belongs.
     #[serde(default)]
     pub was_dropped: bool,
     /// Trusted keys that only such a last roster lists. A thief may have signed it, so they are not carried over.
@@ -37,7 +39,8 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
     let listed_by = roster.as_ref().filter(|roster| roster.lists(&old)).map(|roster| roster.version);
     let in_force = roster.map(|roster| roster.members).unwrap_or_default();
     let fallen = fallen_members(&trust, &team, &old)?;
-    let was_dropped = was_dropped(&trust, &team, &old, listed_by, device)?;
+    let was_dropped = was_dropped(&trust, &team, &old, listed_by, device)?
+        || (listed_by.is_none() && was_dropped_under_a_later_key(&trust, &team, old, new, device)?);
     let was_listed = (listed_by.is_some() || fallen.contains(&old)) && !was_dropped;
     let mut members = vec![new];
     for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
@@ -111,6 +114,27 @@ fn was_dropped(
     });
     let last_left_out = last_left_out.max(last_since_fall.filter(|_| is_listed_live || !is_since_fall));
     Ok(first_listed.is_some() && first_listed <= last_left_out)
+}
+
+/// A device that has not heard of one rescue asks for the next with the same `old` key.
+fn was_dropped_under_a_later_key(
+    trust: &Trust,
+    team: &Scope,
+    old: Key,
+    new: Key,
+    device: &Device,
+) -> Result<bool, Error> {
+    let (later, roster) = (device.later_keys(old)?.keys, trust.apparent_roster(team)?);
+    if later.len() > MAX_LATER_KEYS {
+        return Ok(true);
+    }
+    for key in later.iter().filter(|key| **key != new) {
+        let listed_by = roster.as_ref().filter(|roster| roster.lists(key)).map(|roster| roster.version);
+        if was_dropped(trust, team, key, listed_by, device)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The revocation that cut `key` off, if a key above it is revoked.

@@ -26,7 +26,9 @@ def run(name):
     began = time.monotonic()
     command = [sys.executable, "-B", HERE / f"{module}.py", "--verbose", test]
     done = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-    outcome = "FAILED" if done.returncode else "skipped" if "OK (skipped" in done.stdout else "ok"
+    # A file that does not call `unittest.main()` exits with 0 too.
+    has_failed = done.returncode or "Ran 1 test" not in done.stdout
+    outcome = "FAILED" if has_failed else "skipped" if "OK (skipped" in done.stdout else "ok"
     bug = re.search(r"failed as expected, by bug \d+", done.stdout)
     line = f"{name} ... {outcome} in {time.monotonic() - began:.0f} s{f' ({bug[0]})' if bug else ''}\n"
     print(line if outcome == "ok" else line + done.stdout, end="", flush=True)

@@ -55,6 +55,20 @@ impl Device {
         // A store that is damaged cannot tell, and that must not hold up its rescue.
         Ok(self.inner()?.may_have_been_admin(key).unwrap_or(true))
     }
+
+    /// Returns the old key, in a rescue.
+    fn check_request(&self, request: &ticket::Request, even_if_revoked: bool) -> Result<Option<Key>> {
+        let old_key = request.check(self.network(), self.key())?;
+        if let Some(old) = old_key.filter(|_| !even_if_revoked)
+            && self.explain(old, None)?.standing == Standing::Revoked
+        {
+            return Err(MeetsyncError::invalid(format!(
+                "the request comes from whoever has the revoked key {old:.8}, and that may be its thief; go on \
+                 only if the device is back in safe hands, and in front of you"
+            )));
+        }
+        Ok(old_key)
+    }
 }
 
 impl Invitation {
@@ -122,16 +136,7 @@ impl Device {
     pub fn read_request(&self, text: String, even_if_revoked: bool) -> Result<Request> {
         let whole = WholeRequest::read(&text)?;
         let (is_mutual, request) = (whole.succession().is_some(), whole.request);
-        let old_key = request.check(self.network(), self.key())?;
-        if let Some(old) = old_key.filter(|_| !even_if_revoked)
-            && self.explain(old, None)?.standing == Standing::Revoked
-        {
-            return Err(MeetsyncError::invalid(format!(
-                "the request comes from whoever has the revoked key {old:.8}, and that may be its thief; go on \
-                 only if the device is back in safe hands, and in front of you"
-            )));
-        }
-        let old_key = old_key.filter(|_| is_mutual);
+        let old_key = self.check_request(&request, even_if_revoked)?.filter(|_| is_mutual);
         Ok(Request { consent: request.consent, name: request.name.map(|name| name.to_string()), old_key })
     }
 
@@ -142,7 +147,11 @@ impl Device {
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
     // (gain not measured): use it only with its owner in front of you. See journal/bug-512-an-app-enrolls-a-known-key.md.
-    #[uniffi::method(default(scope = None, even_if_stale = false, label = None, even_if_known = false))]
+    // `even_if_revoked`: off by default, as in `read_request`. See journal/bug-754-an-app-rescues-a-revoked-key.md.
+    #[uniffi::method(default(
+        scope = None, even_if_stale = false, label = None, even_if_known = false, even_if_revoked = false
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "apps give them by name")]
     pub fn enroll_request(
         &self,
         text: String,
@@ -151,6 +160,7 @@ impl Device {
         even_if_stale: bool,
         label: Option<Label>,
         even_if_known: bool,
+        even_if_revoked: bool,
     ) -> Result<crate::Fact> {
         let (whole, terms) = (WholeRequest::read(&text)?, Terms { role, scope, label, allowance_mb: 0 });
         if whole.request.rescue.is_some() && role == Role::Admin && terms.scope.is_none() {
@@ -159,6 +169,8 @@ impl Device {
             ));
         }
         self.inner()?.check_is_new(&whole.request.consent.key, even_if_known)?;
+        // A revocation may have come while the admin compared the keys.
+        self.check_request(&whole.request, even_if_revoked)?;
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 

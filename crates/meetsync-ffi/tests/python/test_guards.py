@@ -87,6 +87,18 @@ class KnownKeys(Guards):
         self.root.enroll_request(request, Role.DEVICE, even_if_stale=True, even_if_known=True)
         self.assertEqual(self.root.explain(stolen.key()).standing, Standing.TRUSTED)
 
+    def test_a_rescue_needs_a_persons_word_if_the_key_is_revoked_after_the_request_was_read(self):
+        tablet, old = self.member(self.root)
+        new = new_signer()
+        request = new.request(Invitation.read(self.root.invite()), old=old, device=tablet)
+        self.root.read_request(request)
+        self.root.revoke(self.root.plan_revocation(old.key()))
+        with self.assertRaisesRegex(MeetsyncError, "may be its thief"):
+            self.root.enroll_request(request, Role.DEVICE, even_if_stale=True)
+        self.assertEqual(self.root.explain(new.key()).standing, Standing.UNKNOWN)
+        self.root.enroll_request(request, Role.DEVICE, even_if_stale=True, even_if_revoked=True)
+        self.assertEqual(self.root.explain(new.key()).standing, Standing.TRUSTED)
+
     def test_no_word_helps_a_revoked_key(self):
         _, stolen = self.member(self.root)
         self.root.revoke(self.root.plan_revocation(stolen.key()))

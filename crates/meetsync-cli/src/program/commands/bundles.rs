@@ -29,6 +29,7 @@ const TICKET_BYTES: usize = 1500;
 /// About 500 revocations. They come before their keys' enrollments, so twice as many would make `import` ask.
 const FIRST_PART_BYTES: usize = 100_000;
 const ORPHANS_IN_PART: usize = 1000;
+const MAX_TURNED_ROUND: usize = 32;
 
 pub fn export(context: &Context, args: &Export) -> Result<Exit> {
     match &args.file {
@@ -79,7 +80,7 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
     let mut writer = bundle::Writer::new(to).at(path)?;
     // The urgent revocations come first, so that even a truncated file brings them.
     let urgent = UrgentChoice { keys: Vec::new(), max_bytes: FIRST_PART_BYTES };
-    writer.part(&client.export_urgent(&urgent)?.facts).at(path)?;
+    writer.part(&in_order_of_import(&client.export_urgent(&urgent)?.facts)).at(path)?;
     let (mut next, mut facts) = (Some(0), 0);
     while let Some(after) = next {
         progress.set(after, end);
@@ -102,6 +103,13 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
     Ok(Written { facts, vouched: voucher.is_some() })
 }
 
+/// The importer takes what it stores last for the latest, so the `urgent` ones are turned round. But only the first
+/// few are: a disk that is full or damaged may keep no more, and those must be the most urgent.
+fn in_order_of_import(urgent: &[Fact]) -> Vec<&Fact> {
+    let (latest, older) = urgent.split_at(urgent.len().min(MAX_TURNED_ROUND));
+    latest.iter().rev().chain(older).collect()
+}
+
 fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
     let is_ticket = args.file.is_none() || args.carry.is_qr();
     let default_bytes = if is_ticket { TICKET_BYTES } else { UrgentChoice::default().max_bytes };
@@ -117,7 +125,7 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
     if export.facts.is_empty() {
         return Err(Failure::usage("no admin or device is revoked here; name a revoked key with --key"));
     }
-    let bytes = bundle::encode(&export.facts).map_err(Failure::System)?;
+    let bytes = bundle::encode(&in_order_of_import(&export.facts)).map_err(Failure::System)?;
     let revoked = describe::some(&context.names(), &export.revoked, MAX_SHOWN);
     let mut summary = format!("This bundle of {} bytes revokes {revoked}.", bytes.len());
     if export.left_out > 0 {
@@ -149,7 +157,7 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
     let mut importer = Importer::new(context.client()?, context.output, yes);
     let mut vouchers = Vec::new();
     for (place, argument) in (1..).zip(arguments) {
-        let taken = import_one(context, &mut importer, argument, yes).inspect_err(|_| {
+        let taken = import_all(context, &mut importer, argument, yes).inspect_err(|_| {
             if arguments.len() > 1 {
                 context
                     .output
@@ -193,16 +201,38 @@ enum AttestationOutcome {
     NotCounted,
 }
 
-fn import_one(
+/// What an argument of `import` holds.
+struct Source {
+    reader: bundle::Reader<Box<dyn BufRead>>,
+    /// Its length in bytes, or 0 if that is not known.
+    size: u64,
+    /// A ticket is one bundle, and only that one has been shown to the user.
+    may_hold_several: bool,
+}
+
+fn import_all(
     context: &Context,
     importer: &mut Importer,
     argument: &str,
     yes: bool,
-) -> Result<Option<AttestationOutcome>> {
-    let (source, size) = open(context, argument, yes)?;
+) -> Result<Vec<AttestationOutcome>> {
+    let (mut next, mut outcomes) = (Some(open(context, argument, yes)?), Vec::new());
+    while let Some(source) = next.take() {
+        let outcome;
+        (outcome, next) = import_one(context, importer, source)?;
+        outcomes.extend(outcome);
+    }
+    Ok(outcomes)
+}
+
+/// Also returns what follows this bundle.
+fn import_one(
+    context: &Context,
+    importer: &mut Importer,
+    Source { mut reader, size, may_hold_several }: Source,
+) -> Result<(Option<AttestationOutcome>, Option<Source>)> {
     let progress = ProgressDisplay::start("Importing");
     let mut done = 0;
-    let mut reader = bundle::Reader::new(source).map_err(|_| not_a_bundle())?;
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
@@ -227,6 +257,8 @@ fn import_one(
         progress.set(done, size.max(done));
     }
     let network = context.folder.network()?;
+    let next = may_hold_several.then(|| reader.split_off_next(network)).flatten();
+    let next = next.map(|reader| Source { reader, size: size.saturating_sub(done), may_hold_several });
     let signer =
         reader.attestation().and_then(|(contents, voucher)| bundle::signer(network, &contents, &voucher));
     importer.finish_bundle(signer, &progress)?;
@@ -234,15 +266,15 @@ fn import_one(
     let (Some(start), Some((contents, voucher)), 0) =
         (start, reader.attestation(), importer.summary.refused + importer.summary.pending)
     else {
-        return Ok(None);
+        return Ok((None, next));
     };
     let end = BundleEnd { start, contents, voucher: Some(VoucherBytes(voucher)) };
     let caught_up = importer.client.catch_up_from_bundle(&end)?.caught_up;
-    Ok(Some(if caught_up { AttestationOutcome::Counted } else { AttestationOutcome::NotCounted }))
+    Ok((Some(if caught_up { AttestationOutcome::Counted } else { AttestationOutcome::NotCounted }), next))
 }
 
-/// The bundle's bytes, and their number if it is known.
-fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead>, u64)> {
+fn open(context: &Context, argument: &str, yes: bool) -> Result<Source> {
+    let read = |bytes: Box<dyn BufRead>| bundle::Reader::new(bytes).map_err(|_| not_a_bundle());
     let text = if ticket::kind(argument).is_some() {
         input::text(argument)?
     } else {
@@ -250,7 +282,7 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead
         let (mut source, size) = facts::open(path).at(path)?;
         // One byte tells a bundle from a ticket, and a pipe may not have more yet.
         if source.fill_buf().at(path)?.starts_with(&bundle::MAGIC[..1]) {
-            return Ok((source, size));
+            return Ok(Source { reader: read(source)?, size, may_hold_several: true });
         }
         input::text_in(source, path)?
     };
@@ -263,7 +295,7 @@ fn open(context: &Context, argument: &str, yes: bool) -> Result<(Box<dyn BufRead
     } else {
         return Err(not_a_bundle());
     };
-    Ok((Box::new(Cursor::new(bytes)), 0))
+    Ok(Source { reader: read(Box::new(Cursor::new(bytes)))?, size: 0, may_hold_several: false })
 }
 
 /// Unlike any other revocation, this one is not in force anywhere yet.

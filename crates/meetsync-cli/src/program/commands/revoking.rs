@@ -154,12 +154,17 @@ fn not_revoked(names: &KeyNames, old: &Key) -> String {
 /// For a revocation that was not signed just now.
 pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
     let (EarlierKeys { to_end, left }, names) = (earlier_keys(client, revoked), context.names());
+    let tell = |what: String| {
+        let text = format!("{} is revoked. {what}", names.label(&revoked));
+        // With `--json` no advice is printed, and this must not be missed.
+        if context.output.json { tracing::warn!("{text}") } else { context.output.advise(&text) }
+    };
     for old in to_end.iter().chain(&left) {
-        context.output.advise(&format!("{} is revoked. {}", names.label(&revoked), not_revoked(&names, old)));
+        tell(not_revoked(&names, old));
     }
     let later = describe_later(&names, &later_keys(client, revoked));
     if !later.is_empty() {
-        context.output.advise(&format!("{} is revoked. {}", names.label(&revoked), later.join("\n")));
+        tell(later.join("\n"));
     }
 }
 

@@ -80,6 +80,8 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
         team: lacksPlace && !listing.value ? null : team.value.trim(),
         role: role.value,
       };
+      // `enroll` would fall back on the very name that was erased, and a label is for good.
+      if (!terms.label && (asked || (inherits && was.label))) throw new Error("give it a name, such as an asset tag");
       if (new TextEncoder().encode(terms.label ?? "").length > MAX_LABEL_BYTES) throw new Error("the name is too long");
       checkScope(terms.scope, own);
       const new_team = terms.team !== null && (await checkTeam(terms.team, own, was, newTeam));

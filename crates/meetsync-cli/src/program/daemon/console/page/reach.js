@@ -64,10 +64,13 @@ async function laterKeys(key) {
   ];
 }
 
-export const showRevoked = (key, earlierKeys = []) =>
+// Without `earlierKeys`, they could not be read before the revocation.
+export const showRevoked = (key, earlierKeys) =>
   step("It is revoked", async () => {
     const { revocations } = await get("reach", { key });
-    const later = await laterKeys(key);
+    const left = earlierKeys
+      ? [earlierKeys.length > 0 && [earlierKeysWarning(), keyList(earlierKeys)], await laterKeys(key)]
+      : await keysLeft([key]);
     const done = () => {
       close();
       // The first page lists no subkeys, and only the revocations that concern this device.
@@ -76,8 +79,7 @@ export const showRevoked = (key, earlierKeys = []) =>
     return [
       keyList([key]),
       banner("good", "This device no longer trusts it", "The others do, until the news reaches them."),
-      earlierKeys.length > 0 && [earlierKeysWarning(), keyList(earlierKeys)],
-      later,
+      left,
       el("h3", "What to do now"),
       steps(
         "Bring this device onto the same Wi-Fi or hotspot as your teammates'. Each one that it meets passes the news on.",
@@ -107,7 +109,7 @@ export const askToImport = ({ kind, revokes, ticket }) =>
       return [
         el("p", "This device knows of it already."),
         keyList(revokes),
-        await earlierKeysLeft(revokes),
+        await keysLeft(revokes),
         actions(cancel("Close")),
       ];
     const preview = ({ key, role }) => (role ? whatFalls(key) : keyList([key]));
@@ -133,16 +135,23 @@ export const askToImport = ({ kind, revokes, ticket }) =>
 // A store that is being repaired can tell nothing of a key, but keeps its revocation.
 const summariesOrKeys = (keys) => summaries(keys).catch(() => keys.map((key) => ({ key })));
 
-// A device that was stolen before it heard of its new key still holds the one before.
-async function earlierKeysLeft(keys) {
-  const earlier = new Set();
+// A device that was stolen before it heard of its new key holds both that and the one before.
+async function keysLeft(keys) {
+  const [earlier, later] = [new Set(), []];
+  let isComplete = true;
   for (const { key, standing } of await summariesOrKeys(keys)) {
-    if (standing !== "revoked") continue;
-    const { to_end, left } = await get("earlier-keys", { key }).catch(() => ({ to_end: [], left: [] }));
-    for (const old of [...to_end, ...left]) earlier.add(old);
+    if (standing && standing !== "revoked") continue;
+    const found = await get("earlier-keys", { key }).catch(() => undefined);
+    if (!found) isComplete = false;
+    else for (const old of [...found.to_end, ...found.left]) earlier.add(old);
+    later.push(await laterKeys(key));
   }
   const toRow = (old) => row(who(old), undefined, button("link", "Revoke…", () => askToRevoke(old)));
-  return earlier.size > 0 && [earlierKeysWarning(), rows([...earlier].map(toRow))];
+  return [
+    earlier.size > 0 && [earlierKeysWarning(), rows([...earlier].map(toRow))],
+    !isComplete && banner("warn", "Its earlier keys could not be read", "It may have one that is not revoked."),
+    later,
+  ];
 }
 
 const showImported = (keys, { refusals }) =>
@@ -154,6 +163,6 @@ const showImported = (keys, { refusals }) =>
         row(who(key), undefined, standing && (standing === "revoked" ? badge("bad", "Revoked") : badge("plain", "Not revoked"))),
       ),
     ),
-    await earlierKeysLeft(keys),
+    await keysLeft(keys),
     actions(cancel("Done")),
   ]);

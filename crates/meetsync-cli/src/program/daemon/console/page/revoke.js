@@ -77,16 +77,17 @@ export const askToRevoke = (key) =>
 export async function confirmRevocation(plan, cosignatures) {
   const { key } = plan;
   // Nothing about earlier keys may hold up this revocation.
-  const earlier = await get("earlier-keys", { key }).catch(() => ({ to_end: [], left: [] }));
+  const earlier = await get("earlier-keys", { key }).catch(() => undefined);
   async function work() {
     await post("revocations", { key, plan, cosignatures });
+    if (!earlier) return void showRevoked(key);
     const { to_end, left } = earlier.to_end.length
       ? await post("earlier-keys", { key, keys: earlier.to_end }).catch(() => earlier)
       : earlier;
     showRevoked(key, [...to_end, ...left]);
   }
   return [
-    earlier.to_end.length > 0 && [el("h3", "Its earlier keys are revoked with it"), keyList(earlier.to_end)],
+    earlier?.to_end.length > 0 && [el("h3", "Its earlier keys are revoked with it"), keyList(earlier.to_end)],
     confirmation({
       statements: ["This is the right device, and I know that this cannot be undone."],
       tone: "bad",
