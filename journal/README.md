@@ -472,8 +472,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [750](bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
 | [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
+| [753](bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; the rest not tried |
 | [754](bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
+| [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | open: not tried |
+| [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
@@ -483,3 +486,4 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed, for the latest 224 |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed, but for bare keys |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | **open**: not tried |
+| [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |

@@ -5,7 +5,8 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
-use meetsync::fact::{Key, SignError, Signature, Signer};
+use meetsync::fact::{Key, SecretKey, SignError, Signature, Signer};
+use zeroize::Zeroizing;
 
 use super::KeyError;
 
@@ -17,17 +18,20 @@ const NO_FLAGS: [u8; 4] = [0; 4];
 /// OpenSSH's own limit.
 const MAX_ANSWER_BYTES: u32 = 256 << 10;
 
-/// A key whose secret never enters this process. Each signature is a new connection, so the agent may drop the key
-/// and be given it again.
+/// A key that signs only in the agent. Each signature is a new connection, so the agent may drop the key and be given
+/// it again.
 pub struct AgentKey {
     key: Key,
     socket: PathBuf,
+    /// An agent cannot open what was sealed to its key.
+    opener: Option<SecretKey>,
 }
 
 impl AgentKey {
     /// In the agent at `SSH_AUTH_SOCK`.
     pub fn find(key: Key) -> Result<Self, KeyError> {
-        let agent = Self { key, socket: std::env::var_os("SSH_AUTH_SOCK").unwrap_or_default().into() };
+        let socket = std::env::var_os("SSH_AUTH_SOCK").unwrap_or_default().into();
+        let agent = Self { key, socket, opener: None };
         let answer = agent.ask(&[REQUEST_IDENTITIES]).map_err(|error| KeyError::NoAgent(key, error))?;
         // A count, and then a key and a comment for each.
         let [IDENTITIES_ANSWER, _, _, _, _, list @ ..] = &answer[..] else {
@@ -38,6 +42,11 @@ impl AgentKey {
         } else {
             Err(KeyError::NotInAgent(key))
         }
+    }
+
+    /// With the same key's secret, if that is at hand, to open what was sealed to it.
+    pub fn opening_with(self, opener: Option<SecretKey>) -> Self {
+        Self { opener, ..self }
     }
 
     fn blob(&self) -> Vec<u8> {
@@ -69,6 +78,10 @@ impl Signer for AgentKey {
         signature_in(&self.ask(&request).map_err(unreachable)?).filter(holds).ok_or_else(|| {
             SignError::KeyStore("ssh-agent refused; unlock it, or load the key again with `ssh-add`".into())
         })
+    }
+
+    fn unseal(&self, sealed: &[u8]) -> Option<Zeroizing<Vec<u8>>> {
+        self.opener.as_ref()?.unseal(sealed)
     }
 }
 

@@ -110,7 +110,10 @@ impl KeyFile {
     ) -> Result<(Arc<dyn Signer>, Option<passphrase::Passphrase>), KeyError> {
         Ok(match self {
             Self::Public(key) => (Arc::new(AgentKey::find(*key)?), None),
-            Self::Encrypted(key, _) if let Ok(in_agent) = AgentKey::find(*key) => (Arc::new(in_agent), None),
+            Self::Encrypted(key, _) if let Ok(in_agent) = AgentKey::find(*key) => {
+                let given = passphrase::from_file().and_then(Result::ok);
+                (Arc::new(in_agent.opening_with(self.open_with(given.as_ref()))), None)
+            }
             _ => {
                 let (secret, passphrase) = self.open(path)?;
                 (Arc::new(secret), passphrase)

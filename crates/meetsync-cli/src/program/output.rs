@@ -108,6 +108,16 @@ pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(written.inspect_err(|_| _ = std::fs::remove_file(path)).at(path)?)
 }
 
+/// For a command that would otherwise find this out only after it has done what cannot be done twice.
+pub fn refuse_if_taken(path: Option<&Path>) -> Result<()> {
+    match path {
+        Some(path) if path.symlink_metadata().is_ok() => {
+            Ok(Err(io::Error::from(ErrorKind::AlreadyExists)).at(path)?)
+        }
+        _ => Ok(()),
+    }
+}
+
 /// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.
 pub struct ProgressDisplay(ProgressBar);
 

@@ -3,6 +3,7 @@
 import itertools
 import unittest
 
+from known_issues import known_issue
 from support import NO, YES, ProcessTest
 
 TEAM = "north/t"
@@ -49,6 +50,20 @@ class RescuedTwice(ProcessTest):
 
     def test_a_second_rescue_after_it_has_heard(self):
         self.assert_it_stays_out(True)
+
+
+class RescuedInVain(ProcessTest):
+    @known_issue(756, "it is not told")
+    def test_a_device_whose_new_chain_fell_before_it_heard(self):
+        root = self.founder().serve()
+        sam, ben = running(root, "sam", "admin"), running(root, "ben", "device")
+        asked = ben.ok("rescue", sam.ok("invite")["invitation"], "--yes")
+        sam.ok("enroll", asked["request"], "--role", "device", "--yes", "--even-if-stale")
+        sam.meet(root)
+        root.ok("revoke", sam.key, "--yes")
+        self.assertEqual(root.standing(asked["key"]), "cut_off")
+        ben.run("meet", root.address)
+        self.assertEqual(ben.standing(asked["key"]), "cut_off", "it is not told")
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ use super::settling::Dispute;
 use super::{Context, KeyNames, allowances, describe, naming, rosters};
 use crate::args::{Enroll, KeyName};
 use crate::failure::{Exit, Failure, Result};
-use crate::input;
+use crate::{input, output};
 
 /// What is known here of the key that a device had before it asked to be rescued.
 struct OldKey {
@@ -58,6 +58,7 @@ impl OldKey {
 }
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
+    output::refuse_if_taken(args.carry.qr_file.as_deref())?;
     let whole = input::request(&args.request)?;
     let (request, succession) = (&whole.request, whole.succession());
     let old = check(context, request, args)?;

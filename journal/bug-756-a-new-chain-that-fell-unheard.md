@@ -1,0 +1,20 @@
+# Bug 756: a device whose new chain falls before it has heard goes on saying "not enrolled"
+
+**Found by:** the check of the frozen promises, in one of 200 stories (`stories.py`, seed 5260084).
+
+## How it showed
+
+A device asked for a new key, and its sponsor enrolled that. A key above the sponsor was revoked before the device got the enrollment. In the story, a full subtree had kept it out.
+The device was then refused everywhere, kept its old secret, and advised meeting the sponsor. No answer was wrong.
+
+## Cause
+
+The device has no chain to show, so a peer treats it as a stranger, and tells it nothing.
+
+## Why it stays open
+
+No fix was tried. A peer would have to send a cut-off chain to a key that it refuses, which is a change of the protocol. A second `rescue` under a trusted admin cures it, and erases the old secret.
+
+## Test
+
+`test_a_device_whose_new_chain_fell_before_it_heard`, which is expected to fail.

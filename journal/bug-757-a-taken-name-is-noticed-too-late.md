@@ -1,0 +1,23 @@
+# Bug 757: an output file that exists is noticed only after the act
+
+**Found by:** a tester of the clients and connectors.
+
+## How it showed
+
+`verify --out FILE` spent the request's challenge, and then failed because the file was there. `--json enroll --qr-file FILE` enrolled the key and printed only an error.
+
+## Cause
+
+The file was first opened when there was something to write.
+
+## Fix
+
+Both refuse a name that is taken before they do anything. `revoke` still goes ahead and warns, since nothing may hold up a revocation.
+
+## Test
+
+`test_taken_names.py`.
+
+## What it cost
+
+Nothing.

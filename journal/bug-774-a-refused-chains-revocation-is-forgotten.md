@@ -1,0 +1,23 @@
+# Bug 774: a device refuses a carrier for its admin's revocation, and then forgets that
+
+**Found by:** a tester of the core.
+
+## How it showed
+
+A carrier held the revocation of its own admin, and met a tablet that had never heard of that admin. The tablet refused it, for the revocation on the chain that it showed. The admin's thief then called the tablet, got a full meeting, and was trusted. It took no fault.
+
+## Cause
+
+A chain that a peer shows was stored only if it was live. The revocation was then one of an unknown key, and was dropped.
+
+## Fix
+
+`admission::fall_shown`: the enrollments down to the highest revoked key are stored with its revocation, in one group, if no key above has fallen here. They count against the allowance as usual. A thief gains nothing: had it left the revocation out, those enrollments would have been taken anyway.
+
+## Test
+
+`test_the_tablet_learns_of_the_admin_only_from_the_chain`.
+
+## What it cost
+
+One commit in the first such meeting.
