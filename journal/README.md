@@ -480,7 +480,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to 32 new revocations in one import |
+| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | partly fixed |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed, but for a single bad sector |
 | [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed, for the latest 224 |

@@ -12,12 +12,12 @@ Whatever followed the end of a bundle was read as its attestation, and a bad att
 
 ## Fix
 
-`import` goes on with a bundle that begins within a kilobyte of the end of the last. A valid attestation is passed over first, since it can name a key that a thief chose to look like a bundle's start. A ticket is still one bundle. A read that fails just after a bundle's end is now an error.
+`import` goes on with the next bundle, past zeros and white space. Anything else after a bundle's end is an error, unless it has the length of an attestation. The first fix looked only a kilobyte ahead and ignored what it did not know, and an independent check lost a revocation behind padding, in a text, and by one flipped bit. A valid attestation is passed over first, since it can name a key that a thief chose to look like a bundle's start. A ticket is still one bundle. A read that fails just after a bundle's end is now an error.
 
 ## Test
 
-`JoinedBundles` in `test_relaying.py`.
+`JoinedBundles` and `Leftovers` in `test_relaying.py`.
 
 ## What it cost
 
-Nothing measurable.
+A bundle that is cut inside its attestation, or followed by junk, now exits with 2 after its facts are stored.

@@ -12,7 +12,7 @@ The file was first opened when there was something to write.
 
 ## Fix
 
-Both refuse a name that is taken before they do anything. `revoke` still goes ahead and warns, since nothing may hold up a revocation.
+Both refuse a name that is taken, or whose folder is missing, before they do anything. `revoke` still goes ahead and warns, since nothing may hold up a revocation.
 
 ## Test
 

@@ -12,11 +12,11 @@ The second request names the first key as the old one, and `was_dropped` looked 
 
 ## Fix
 
-A key that the roster in force does not list also counts as dropped if one of its `later_keys` does. The search for those is bounded. One that is not complete does not count as a removal, or any thief's flood would stop all rescues from giving a place.
+A key that the roster in force does not list also counts as dropped if one of its later keys does. That includes revoked ones, which the first fix missed, as an independent check found. The search for those is bounded. One that is not complete does not count as a removal, or any thief's flood would stop all rescues from giving a place.
 
 ## Test
 
-`test_a_second_rescue_before_it_has_heard_of_the_first`.
+`test_a_second_rescue_before_it_has_heard_of_the_first`, and `test_an_admin_whose_new_key_was_also_revoked`.
 
 ## What it cost
 

@@ -16,11 +16,11 @@ The program writes the latest 32 the other way round.
 
 ## What is left
 
-An importer that lacked more than 32 still takes the older ones for the latest. Turning all round was rejected: a full or damaged disk keeps only some, and those must be the most urgent. The code says which keys it revokes, and `--key` chooses.
+An importer that lacked more than 32 still takes the older ones for the latest. Turning all round was rejected: a full or damaged disk keeps only some, and those must be the most urgent. An independent check found the same after a meeting that brings several, which sends the latest first since it may be cut at any moment. That order stays. The code says which keys it revokes, and `--key` chooses.
 
 ## Test
 
-`UrgentAfterImport` in `test_relaying.py`. Its case of 33 is expected to fail.
+`UrgentAfterImport` in `test_relaying.py`. Its case of 33, and `test_nine_in_one_meeting`, are expected to fail.
 
 ## What it cost
 

@@ -14,9 +14,13 @@ A chain that a peer shows was stored only if it was live. The revocation was the
 
 `admission::fall_shown`: the enrollments down to the highest revoked key are stored with its revocation, in one group, if no key above has fallen here. They count against the allowance as usual. A thief gains nothing: had it left the revocation out, those enrollments would have been taken anyway.
 
+An independent check found that a carrier which had been handed over showed only its first fallen chain. It now shows up to eight.
+
 ## Test
 
-`test_the_tablet_learns_of_the_admin_only_from_the_chain`.
+`test_the_tablet_learns_of_the_admin_only_from_the_chain`, and `test_the_carrier_has_an_older_chain_that_fell_too`.
+
+`a_peer_that_shows_its_own_revocation_gets_no_meeting_though_that_is_not_stored` pinned the bug. Its replacement expects a valid revocation to be stored, and the old refusal for a forged one.
 
 ## What it cost
 

@@ -124,7 +124,7 @@ fn was_dropped_under_a_later_key(
     new: Key,
     device: &Device,
 ) -> Result<bool, Error> {
-    let (later, roster) = (device.later_keys(old)?.keys, trust.apparent_roster(team)?);
+    let (later, roster) = (device.later_keys_ever(old)?.keys, trust.apparent_roster(team)?);
     if later.len() > MAX_LATER_KEYS {
         return Ok(true);
     }

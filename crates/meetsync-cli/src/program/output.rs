@@ -110,12 +110,12 @@ pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// For a command that would otherwise find this out only after it has done what cannot be done twice.
 pub fn refuse_if_taken(path: Option<&Path>) -> Result<()> {
-    match path {
-        Some(path) if path.symlink_metadata().is_ok() => {
-            Ok(Err(io::Error::from(ErrorKind::AlreadyExists)).at(path)?)
-        }
-        _ => Ok(()),
+    let Some(path) = path else { return Ok(()) };
+    if path.symlink_metadata().is_ok() {
+        Err(io::Error::from(ErrorKind::AlreadyExists)).at(path)?;
     }
+    // Its folder must be there.
+    Ok(path.with_file_name(".").metadata().map(drop).at(path)?)
 }
 
 /// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.

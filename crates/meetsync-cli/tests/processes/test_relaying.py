@@ -81,5 +81,54 @@ class KeysLeft(ProcessTest):
         self.assertIn(moved["key"], root.run("--json", "import", paper, "--yes").stderr)
 
 
+class Leftovers(ProcessTest):
+    def assert_nothing_is_dropped_in_silence(self, join):
+        root = self.founder()
+        depot, keys = root.sponsor("depot"), [root.sponsor(name).key for name in ("one", "two")]
+        root.ok("export", self.home / "all")
+        depot.ok("import", self.home / "all")
+        for key in keys:
+            root.ok("revoke", key, "--yes")
+            root.ok("export", "--urgent", "--key", key, self.home / key)
+        ticket = root.run("export", "--urgent", "--key", keys[1]).stdout.encode()
+        (self.home / "joined").write_bytes(join(*((self.home / key).read_bytes() for key in keys), ticket))
+        if depot.run("import", self.home / "joined").returncode == YES:
+            self.assertEqual(depot.standing(keys[1]), "revoked", "it exits with 0 and drops a revocation")
+
+    def test_a_text_behind_a_packet(self):
+        self.assert_nothing_is_dropped_in_silence(lambda one, two, ticket: one + ticket)
+
+    def test_one_flipped_bit_at_the_start_of_the_second(self):
+        self.assert_nothing_is_dropped_in_silence(lambda one, two, ticket: one + bytes([two[0] ^ 1]) + two[1:])
+
+    def test_packets_that_are_padded_to_two_kilobytes(self):
+        self.assert_nothing_is_dropped_in_silence(lambda one, two, ticket: one.ljust(2048, b"\0") + two)
+
+    def test_control_two_whole_packets(self):
+        self.assert_nothing_is_dropped_in_silence(lambda one, two, ticket: one + two)
+
+
+class UrgentAfterAMeeting(ProcessTest):
+    def assert_the_latest_is_passed_on(self, meets_each_time):
+        root = self.founder().serve()
+        relay = root.sponsor("relay").serve()
+        keys = [root.sponsor(f"tablet{number}").key for number in range(9)]
+        relay.meet(root)
+        for key in keys:
+            root.ok("revoke", key, "--yes")
+            if meets_each_time:
+                relay.meet(root)
+        relay.meet(root)
+        held = [keys.index(key) for key in relay.ok("export", "--urgent")["revoked"]]
+        self.assertIn(8, held, "the latest is left out")
+
+    @known_issue(763, "the latest is left out")
+    def test_nine_in_one_meeting(self):
+        self.assert_the_latest_is_passed_on(meets_each_time=False)
+
+    def test_control_one_in_each(self):
+        self.assert_the_latest_is_passed_on(meets_each_time=True)
+
+
 if __name__ == "__main__":
     unittest.main()

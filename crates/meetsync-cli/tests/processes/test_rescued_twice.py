@@ -66,5 +66,37 @@ class RescuedInVain(ProcessTest):
         self.assertEqual(ben.standing(asked["key"]), "cut_off", "it is not told")
 
 
+class RescuedAndRevoked(ProcessTest):
+    def assert_it_stays_out(self, role, is_revoked):
+        root = self.founder().serve()
+        sam, alma = running(root, "sam", "admin"), running(root, "alma", "admin")
+        ben = running(alma, "ben", role)
+        alma.ok("roster", "sign", TEAM, sam.key, ben.key, "--even-if-stale")
+        meet_all(root, sam, alma, ben)
+        root.ok("revoke", alma.key, "--yes")
+        meet_all(root, sam)
+        terms = "--yes", "--role", role, "--scope", TEAM
+        first = ben.ok("rescue", sam.ok("invite")["invitation"], "--yes")
+        sam.ok("enroll", first["request"], *terms)
+        sam.meet(root)
+        sam.ok("roster", "remove", TEAM, first["key"])
+        if is_revoked:
+            sam.ok("revoke", first["key"], "--yes")
+        sam.meet(root)
+        second = ben.ok("rescue", sam.ok("invite", "--guardian", root.key)["invitation"], "--yes")
+        said = sam.run("enroll", second["request"], *terms)
+        sam.meet(root)
+        self.assertEqual(sam.run("check", second["key"], "--team", TEAM).returncode, NO, f"it is back: {said.stderr}")
+
+    def test_an_admin_whose_new_key_was_also_revoked(self):
+        self.assert_it_stays_out("admin", is_revoked=True)
+
+    def test_control_it_was_only_removed(self):
+        self.assert_it_stays_out("admin", is_revoked=False)
+
+    def test_control_a_device(self):
+        self.assert_it_stays_out("device", is_revoked=True)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -34,6 +34,9 @@ class TakenName(ProcessTest):
     def test_an_enroll_that_prints_only_an_error_has_signed_nothing(self):
         self.assert_the_exit_is_true("taken")
 
+    def test_nor_has_one_whose_folder_is_missing(self):
+        self.assert_the_exit_is_true("missing/code")
+
     def test_control_enroll_with_a_free_name(self):
         self.assert_the_exit_is_true("free")
 

@@ -37,6 +37,16 @@ impl Device {
     /// The keys that the device with `key` has taken since, as far as sponsors have said. If that device is stolen, revoke
     /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
     pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
+        let (all, trust, mut keys) = (self.later_keys_ever(key)?, self.trust()?, Vec::new());
+        for later in all.keys {
+            keys.extend((!trust.is_revoked(&later)?).then_some(later));
+        }
+        Ok(LaterKeys { keys, ..all })
+    }
+
+    /// The same, with those that are revoked.
+    #[doc(hidden)]
+    pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
         let trust = self.trust()?;
         let Search { said, mut is_complete, .. } = Search::run(trust.view())?;
         let (mut found, mut searched, mut verified) = (vec![key], 0, 0);
@@ -53,11 +63,7 @@ impl Device {
                 }
             }
         }
-        let mut keys = Vec::new();
-        for later in found.into_iter().skip(1) {
-            keys.extend((!trust.is_revoked(&later)?).then_some(later));
-        }
-        Ok(LaterKeys { keys, is_complete })
+        Ok(LaterKeys { keys: found.split_off(1), is_complete })
     }
 }
 

@@ -6,8 +6,8 @@ use meetsync::fact::{Fact, Role, file};
 use meetsync::meeting::wire::{Message, WireSpan};
 use meetsync::store::address;
 use meetsync::{Error, Outcome, Side, Staleness};
-use meetsync_testkit::Network;
 use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::{Member, Network};
 
 use crate::by_hand::{Call, assert_ended_because, last_words, raw, tell};
 use crate::leading::facts_heard;
@@ -36,16 +36,20 @@ fn a_forged_enrollment_earns_no_meeting() {
 }
 
 #[test]
-fn a_peer_that_shows_its_own_revocation_gets_no_meeting_though_that_is_not_stored() {
+fn a_peer_that_shows_its_own_revocation_gets_no_meeting_whether_or_not_that_is_stored() {
     let net = Network::new();
     let (admin, victim) = (&net.teams[3][0], net.device(&net.teams[20][4], &[]));
-    let peer = net.enroll(admin, Role::Device);
-    let showing = |revoked| {
-        let chain = file::encode(peer.chain.iter().chain([&net.revoke(admin, revoked)]));
-        tell(&peer, &victim, vec![vec![Message::Chain(chain.into())]])
+    let [peer, other] = [(); 2].map(|()| net.enroll(admin, Role::Device));
+    let showing = |peer: &Member, revocation: Fact| {
+        let chain = file::encode(peer.chain.iter().chain([&revocation]));
+        tell(peer, &victim, vec![vec![Message::Chain(chain.into())]])
     };
-    assert_ended_because(showing(&peer), "says that it is revoked");
-    assert_eq!(showing(&net.teams[3][4]).reason, None);
+    assert_ended_because(showing(&peer, forged(&net.revoke(admin, &peer))), "says that it is revoked");
+    assert!(!is_revoked(&victim, &peer) && victim.trust().unwrap().grants(&peer.key()).unwrap().is_empty());
+    assert_eq!(showing(&peer, net.revoke(admin, &net.teams[3][4])).reason, None);
+
+    assert_ended_because(showing(&other, net.revoke(admin, &other)), "the peer is revoked");
+    assert!(is_revoked(&victim, &other));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use indicatif::HumanBytes;
 use itertools::Itertools;
 use meetsync::fact::Fact;
 use meetsync::ticket::{self, Ticket};
-use meetsync_admin::bundle::{self, Bundle, Paper};
+use meetsync_admin::bundle::{self, Bundle, BundleError, Paper};
 use meetsync_admin::{UrgentChoice, fact_file};
 use meetsync_cli::Client;
 use meetsync_cli::api::{BundleEnd, VoucherBytes};
@@ -210,14 +210,18 @@ struct Source {
     may_hold_several: bool,
 }
 
+/// An error here is reported only once the bundle before it has been finished.
+type Following = Option<Result<Source, BundleError>>;
+
 fn import_all(
     context: &Context,
     importer: &mut Importer,
     argument: &str,
     yes: bool,
 ) -> Result<Vec<AttestationOutcome>> {
-    let (mut next, mut outcomes) = (Some(open(context, argument, yes)?), Vec::new());
+    let (mut next, mut outcomes) = (Some(Ok(open(context, argument, yes)?)), Vec::new());
     while let Some(source) = next.take() {
+        let source = source.map_err(|error| stopped_at(&error, importer))?;
         let outcome;
         (outcome, next) = import_one(context, importer, source)?;
         outcomes.extend(outcome);
@@ -230,17 +234,14 @@ fn import_one(
     context: &Context,
     importer: &mut Importer,
     Source { mut reader, size, may_hold_several }: Source,
-) -> Result<(Option<AttestationOutcome>, Option<Source>)> {
+) -> Result<(Option<AttestationOutcome>, Following)> {
     let progress = ProgressDisplay::start("Importing");
     let mut done = 0;
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
     for part in reader.by_ref() {
-        let part = part.map_err(|error| {
-            let stored = importer.kept_so_far();
-            Failure::Usage(format!("{error}. What came before that point is kept: {stored}"))
-        })?;
+        let part = part.map_err(|error| stopped_at(&error, importer))?;
         // Only now, so that a bundle of one part needs no note.
         if let Some(last) = last.take() {
             taken.add(last, &mut importer.client);
@@ -257,8 +258,9 @@ fn import_one(
         progress.set(done, size.max(done));
     }
     let network = context.folder.network()?;
-    let next = may_hold_several.then(|| reader.split_off_next(network)).flatten();
-    let next = next.map(|reader| Source { reader, size: size.saturating_sub(done), may_hold_several });
+    let next = if may_hold_several { reader.split_off_next(network).transpose() } else { None };
+    let rest = |reader| Source { reader, size: size.saturating_sub(done), may_hold_several };
+    let next = next.map(|reader| reader.map(rest));
     let signer =
         reader.attestation().and_then(|(contents, voucher)| bundle::signer(network, &contents, &voucher));
     importer.finish_bundle(signer, &progress)?;
@@ -271,6 +273,10 @@ fn import_one(
     let end = BundleEnd { start, contents, voucher: Some(VoucherBytes(voucher)) };
     let caught_up = importer.client.catch_up_from_bundle(&end)?.caught_up;
     Ok((Some(if caught_up { AttestationOutcome::Counted } else { AttestationOutcome::NotCounted }), next))
+}
+
+fn stopped_at(error: &BundleError, importer: &Importer) -> Failure {
+    Failure::Usage(format!("{error}. What came before that point is kept: {}", importer.kept_so_far()))
 }
 
 fn open(context: &Context, argument: &str, yes: bool) -> Result<Source> {

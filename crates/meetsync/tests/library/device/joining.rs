@@ -110,7 +110,7 @@ fn every_knock_is_answered_alike_and_no_two_answers_are_the_same() {
 }
 
 #[test]
-fn two_devices_without_the_secret_meet_only_if_each_trusts_the_other() {
+fn two_devices_without_the_secret_swap_facts_only_if_each_trusts_the_other() {
     let [root, second, _] = roots();
     let pair = [invited(&root), invited(&second)];
     assert_eq!(meet(&pair[0], &pair[1]).map(|report| report.outcome), [Outcome::Complete; 2]);

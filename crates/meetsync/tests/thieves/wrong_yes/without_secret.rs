@@ -89,6 +89,7 @@ fn and_by_one_that_lacks_the_secret_too() {
             let [dialer, listener] = order([&tablet, &carrier]);
             assert_eq!(dock(dialer, listener).map(|report| report.outcome), [Outcome::Refused; 2]);
             assert_eq!(tablet.status().unwrap().stale, Some(Staleness::Excluded), "it was not told");
+            assert!(is_revoked(&tablet, &own[0]));
             assert!(net.teams[10..22].iter().all(|team| is_revoked(&carrier, &team[5])));
             assert_eq!([tablet.members_secret(), carrier.members_secret()], [None; 2]);
         });
