@@ -36,12 +36,12 @@ pub struct SuccessorRoster {
 pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
     let trust = device.trust()?;
     let roster = trust.apparent_roster(&team)?;
-    let listed_by = roster.as_ref().filter(|roster| roster.lists(&old)).map(|roster| roster.version);
+    let is_in_force = roster.as_ref().is_some_and(|roster| roster.lists(&old));
     let in_force = roster.map(|roster| roster.members).unwrap_or_default();
     let fallen = fallen_members(&trust, &team, &old)?;
-    let was_dropped = was_dropped(&trust, &team, &old, listed_by, device)?
-        || (listed_by.is_none() && was_dropped_under_a_later_key(&trust, &team, old, new, device)?);
-    let was_listed = (listed_by.is_some() || fallen.contains(&old)) && !was_dropped;
+    let was_dropped = was_dropped(&trust, &team, &old, is_in_force, device)?
+        || (!is_in_force && was_dropped_under_a_later_key(&trust, &team, old, new, device)?);
+    let was_listed = (is_in_force || fallen.contains(&old)) && !was_dropped;
     let mut members = vec![new];
     for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
         // An unknown key's enrollment may just not have come yet, nor a cut-off key's copy from a handover. Until it
@@ -57,16 +57,16 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
     Ok(SuccessorRoster { team, basis, members, was_listed, was_dropped, not_carried_over })
 }
 
-/// Whether a roster, live or fallen, lacks `key` although one of that version or a lower one lists it. If the roster
-/// in force lists it, in the version `listed_by`, no lower version counts.
+/// Whether a roster, live or fallen, lacks `key` although one of that version or a lower one lists it. That the roster
+/// in force lists a cut-off key clears nothing: a teammate's rescue carries it over from below a fallen removal.
 fn was_dropped(
     trust: &Trust,
     team: &Scope,
     key: &Key,
-    listed_by: Option<u64>,
+    is_in_force: bool,
     device: &Device,
 ) -> Result<bool, Error> {
-    if listed_by.is_some() && trust.looks_trusted(key)? {
+    if is_in_force && trust.looks_trusted(key)? {
         return Ok(false);
     }
     let (view, fall) = (trust.view(), fall_of(trust, key)?);
@@ -78,9 +78,6 @@ fn was_dropped(
     while let Some(chain) = rosters.next_chain()? {
         let is_live = trust.is_live(&chain)?;
         while let Some(Listing { version, at, .. }) = rosters.next_listing()? {
-            if Some(version) < listed_by {
-                break;
-            }
             read += 1;
             if read > MAX_ROSTERS_READ {
                 return Ok(true);
@@ -129,8 +126,8 @@ fn was_dropped_under_a_later_key(
         return Ok(true);
     }
     for key in later.iter().filter(|key| **key != new) {
-        let listed_by = roster.as_ref().filter(|roster| roster.lists(key)).map(|roster| roster.version);
-        if was_dropped(trust, team, key, listed_by, device)? {
+        let is_in_force = roster.as_ref().is_some_and(|roster| roster.lists(key));
+        if was_dropped(trust, team, key, is_in_force, device)? {
             return Ok(true);
         }
     }
