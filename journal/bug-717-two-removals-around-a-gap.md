@@ -2,7 +2,7 @@
 
 **Found by:** reading what [bug 562](bug-562-a-removal-below-a-gap.md) cost.
 
-**Open.** It is what the fix of [bug 650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) leaves.
+It is what the fix of [bug 650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) left.
 
 ## How it showed
 
@@ -12,12 +12,16 @@ As bug 650, but the admin signed version 3 herself, so no live version kept her 
 
 Her later rosters are copied with her removal, up to the gap. The leaver's removal came after the accept, and has no copy.
 
-## Why it stays open
+## Fix
 
-To stop at the gap was bug 562: her own removal is then lost. To copy only her removal lets it stand in for her later rosters, whose removals are lost in turn. Leaving out just those that list a member whom the fallen roster dropped might serve, on a device that still holds that roster. That was not built.
+If her rosters above some version only add members, and that version lists nobody whom her latest lacks, the copy starts there (`handover/late_copy.rs`). It stands in for those above and lets in fewer, so both removals are kept. No rival or live version may lie in its way. The rule reads no fallen roster, so the leaver's thief cannot steer it by a list.
 
-With copies that come in time, `handover status` waits for the leaver's last roster (bug 560).
+To stop at the gap was bug 562, and to copy only her removal would lose her later ones. If she removed someone after the addition, it is [bug 719](bug-719-a-removal-after-an-addition.md).
 
 ## Test
 
-`test_a_fallen_removal_above_an_old_one_that_only_she…` in `test_erased_and_copied.py` is expected to fail.
+`test_a_fallen_removal_above_an_old_one_that_only_she…` in `test_erased_and_copied.py`, which failed before and has lost its mark, and `a_late_copy_keeps_a_removal_without…` in `handover_history.rs`.
+
+## What it cost
+
+Fewer of her versions are copied. So after a conflict in her latest, a member whom they added is denied until it is settled, and further late conflicts reach an older roster sooner.

@@ -4,7 +4,6 @@ import unittest
 
 import test_restored_keys
 from cryptography.hazmat.primitives.serialization import load_ssh_private_key
-from known_issues import known_issue
 from support import YES, ProcessTest, comes_to_hold
 from test_earlier_keys import ask, enroll
 from test_handover_limits import TEAM, Region, meet_all, running
@@ -101,7 +100,6 @@ class Copies(Region):
     def test_a_fallen_removal_above_an_old_one_that_needs_no_copy(self):
         self.assert_a_fallen_removal_lasts(has_removed_before=True)
 
-    @known_issue(717, "a dropped member is allowed")
     def test_a_fallen_removal_above_an_old_one_that_only_she_has_kept(self):
         self.assert_a_fallen_removal_lasts(has_removed_before=True, is_kept_by_another=False)
 

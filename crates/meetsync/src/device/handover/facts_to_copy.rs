@@ -6,10 +6,11 @@ use std::ops::Bound;
 
 use itertools::Itertools;
 
+use super::late_copy;
 use crate::device::earlier_keys;
 use crate::fact::{Body, Date, Enrollment, Fact, FactId, Key, Notice, Role, Roster, Scope};
 use crate::store::address::notices_and_unknown;
-use crate::store::{Listing, Position, Subtree};
+use crate::store::{Position, Subtree};
 use crate::trust::edited::{self, Edits};
 use crate::trust::{Grant, Trust, readmission};
 use crate::{CallerError, Error};
@@ -319,7 +320,7 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
             chains_by_team.entry(team?).or_default().push(grant.subtree());
         }
     }
-    let (mut rosters, mut earlier) = (Vec::new(), Vec::new());
+    let (mut rosters, mut earlier) = (Vec::<Dated>::new(), Vec::new());
     for (team, chains) in chains_by_team {
         let mut scans: Vec<_> =
             chains.iter().map(|chain| trust.view().rosters_by(&team, chain)).try_collect()?;
@@ -352,8 +353,10 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
         // A gap under a cut-off chain may be a fallen roster, which dropped a member of those below it. So a copy
         // stops there, unless that would lose a removal. Then it takes all from there down.
         let first = earlier.len();
-        let needed =
-            if copied.contains(&highest) { highest_needed_for_a_removal(trust, &below)? } else { None };
+        let needed = match rosters.iter().rfind(|(one, _)| one.team == team && one.version == highest) {
+            Some((latest, _)) => late_copy::highest_needed(trust, &below, latest)?,
+            None => None,
+        };
         for (listing, is_live) in below {
             if (is_live || Some(listing.version) <= needed || copied.contains(&(listing.version + 1)))
                 && seen.insert((listing.version, listing.members))
@@ -365,23 +368,6 @@ fn current_rosters(trust: &Trust, grants: &[Grant]) -> Result<(Vec<Dated>, Vec<E
     }
     earlier.sort_by_key(|one| one.depth);
     Ok((rosters, earlier))
-}
-
-/// The version from which `rosters`, highest first, must be copied so that no removal is lost. One holds a removal if it
-/// has no live copy, and lacks a member of what would be in force in its place. Her later ones go with it, lest it stand
-/// in for them, but only up to the next live version, which stands in for those above.
-fn highest_needed_for_a_removal(trust: &Trust, rosters: &[(Listing, bool)]) -> Result<Option<u64>, Error> {
-    let live = rosters.iter().filter(|(_, is_live)| *is_live);
-    let live: HashSet<_> = live.map(|(one, _)| (one.version, one.members)).collect();
-    let mut highest_by_fallback = HashMap::new();
-    for (one, _) in rosters.iter().filter(|(one, _)| !live.contains(&(one.version, one.members))) {
-        let (fallback, drops) = trust.compare_with_fallback(&trust.view().roster_at(one.at)?.0)?;
-        let highest = *highest_by_fallback.entry(fallback).or_insert(one.version);
-        if drops {
-            return Ok(Some(highest));
-        }
-    }
-    Ok(None)
 }
 
 /// Whether a roster under a cut-off `chain` lists a key that a later one, which fell with it, had dropped. Whoever

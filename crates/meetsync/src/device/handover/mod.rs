@@ -8,6 +8,7 @@ mod chains;
 mod consent;
 mod facts_to_copy;
 mod given_up;
+mod late_copy;
 mod late_words;
 mod plan;
 

@@ -137,6 +137,29 @@ fn a_late_copy_keeps_a_removal_below_a_live_version_and_nothing_between_that_and
     }
 }
 
+/// Alma drops `a` below a gap, and has dropped `c` by version 6, which then comes into conflict.
+fn members_after_a_conflict_above_a_gap(lists: &[&str]) -> Vec<Key> {
+    let fleet = Fleet::new();
+    let own = [fleet.rosters(&fleet.alma, 2, lists), fleet.rosters(&fleet.alma, 6, &["b"])];
+    let newcomer = fleet.newcomer(&[fleet.rosters(&fleet.sam, 1, &["ab"]), own.concat()].concat(), true);
+    newcomer.add(&fleet.rosters(&fleet.sam, 6, &["d"]));
+    newcomer.trust().unwrap().apparent_roster(&scope(TEAM)).unwrap().unwrap().members
+}
+
+#[test]
+fn a_late_copy_keeps_a_removal_without_the_additions_that_were_dropped_in_a_gap() {
+    assert_eq!(members_after_a_conflict_above_a_gap(&["b", "bc", "bcd"]), [key("b")]);
+    assert!(!members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"]).contains(&key("a")));
+}
+
+#[test]
+#[should_panic(expected = "dropped in the gap")] // Known issue: bug 719.
+fn a_late_copy_keeps_both_removals_if_hers_came_after_the_addition() {
+    let members = members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"]);
+    assert!(!members.contains(&key("a")), "her own removal is lost");
+    assert!(!members.contains(&key("c")), "a member who was dropped in the gap is back");
+}
+
 #[test]
 fn a_removal_that_is_undone_later_is_flagged_and_a_new_member_is_not() {
     let fleet = Fleet::new();
