@@ -12,7 +12,7 @@ The leaver's thief put each of another admin's versions in conflict, with empty 
 
 ## Fix
 
-Another admin is passed over only if one of her last eight rosters is higher and not in conflict. Otherwise the team is among the `widened`, and `--yes` refuses.
+Another admin is passed over only if one of her last eight rosters is higher and not in conflict. Otherwise the team is among the `widened`, and `--yes` refuses. Since [bug 718](bug-718-a-low-version-waits-for-a-conflict.md), a higher version is not enough either.
 
 ## Test
 

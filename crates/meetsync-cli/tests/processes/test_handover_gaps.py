@@ -95,6 +95,14 @@ class Thief(Region):
     def test_control_in_one_accept(self):
         self.assert_its_member_stays_out(accepts_between=False)
 
+    def test_a_low_version_and_an_honest_conflict_long_after(self):
+        self.sam.ok("roster", "sign", TEAM, self.member, "--version", 2)
+        self.gather(self.sam)
+        self.dana.ok("roster", "sign", TEAM, self.dropped, "--version", 1)
+        self.accept_unseen_and_revoke()
+        self.root.ok("roster", "sign", TEAM, self.spare[0], "--version", 2, "--yes")
+        self.assert_denied(self.dropped)
+
 
 class Words(Region):
     def assert_only_the_slip_is_flagged(self, together):

@@ -59,7 +59,8 @@ impl Trust<'_> {
     }
 
     /// Whether `roster` lists a key that the last live roster of another key than `signer` lacks, unless that key has
-    /// outdone it. Every signer counts, since a thief can have an admin of its own making sign one in between.
+    /// signed the same. A lower version counts, since a later conflict can put it in force. So does every signer,
+    /// since a thief can have an admin of its own making sign one in between.
     pub(crate) fn adds_to_anothers_roster(&self, roster: &Roster, signer: &Key) -> Result<bool> {
         let mut signers = LiveSigners::new(self, self.view.rosters(&roster.team)?);
         while let Some(is_live) = signers.advance()? {
@@ -69,7 +70,7 @@ impl Trust<'_> {
             {
                 let (theirs, _) = self.view.roster_at(last.at)?;
                 if roster.members.iter().any(|key| theirs.members.binary_search(key).is_err())
-                    && !self.has_outdone(signers.chain(), roster)?
+                    && !self.is_signed_under(signers.chain(), roster)?
                 {
                     return Ok(true);
                 }
@@ -78,16 +79,12 @@ impl Trust<'_> {
         Ok(false)
     }
 
-    /// Whether one of the last rosters under `chain` is higher than `roster`, and not in conflict.
-    fn has_outdone(&self, chain: &Subtree, roster: &Roster) -> Result<bool> {
+    /// Whether this very `roster` is signed under `chain` too.
+    fn is_signed_under(&self, chain: &Subtree, roster: &Roster) -> Result<bool> {
         let mut scan = self.view.rosters_by(&roster.team, chain)?;
-        for _ in 0..MAX_VERSIONS {
-            let Some(higher) = scan.next_listing()?.filter(|one| one.version > roster.version) else { break };
-            if !self.is_in_conflict(&roster.team, higher.version)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        scan.skip_down_to(roster.version)?;
+        let Some(one) = scan.next_listing()? else { return Ok(false) };
+        Ok(self.view.roster_at(one.at)?.0 == *roster)
     }
 
     /// The live version that would be in force if all above `roster`'s were in conflict, and whether `roster` lacks one
