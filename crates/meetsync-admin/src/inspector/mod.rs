@@ -97,7 +97,7 @@ impl<'a> Inspector<'a> {
 
     /// The revocations of roots, admins and devices, the last to arrive first.
     pub fn revocations(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<'_>, Error> {
-        let records = self.trust.view().latest_member_revocations()?;
+        let records = self.trust.view().all_member_revocations()?;
         Ok(records.filter_map(|record| {
             record.map(|record| record.fact.revocation().cloned()).map_err(Error::from).transpose()
         }))

@@ -1,0 +1,23 @@
+# Bug 721: after `compact`, `list revocations` leaves out stolen devices
+
+**Found by:** a tester of the operator's tools.
+
+## How it showed
+
+A tablet was revoked, and then its admin. After `compact` the list had only the admin, and said that it was complete. Both revocations were in force.
+
+## Cause
+
+The list used the index that meetings announce from, which takes a revocation for a member's only while an enrollment of its key is held.
+
+## Fix
+
+The list reads every key's first revocation (`View::all_member_revocations`). With no enrollment left, it goes by the flag that a compaction puts on a member's. The index and meetings are unchanged.
+
+## Test
+
+`test_compacted_list.py`. `test_after_it` failed before.
+
+## What it cost
+
+The list reads past the revocations of subkeys; not measured. What comes back from the second copy has that flag too, so after a wipe a subkey is listed until its enrollment is back. A key whose enrollment is gone has no scope or label to filter by.
