@@ -20,7 +20,7 @@ They warn of that device, and go on to the next. It is tried again later.
 
 ## What it cost
 
-Nothing. That one device's earlier key still has to be revoked by hand, and only the log says so. A request that can be read but is damaged counts as none, with no warning. An error in signing or storing still ends the round, since the next would fail too.
+Nothing. That one device's earlier key still has to be revoked by hand, and only the log says so. `revoke` names it since [bug 722](bug-722-an-unreadable-request-hides-the-earlier-key.md). A request that can be read but is damaged counts as none, with no warning. An error in signing or storing still ends the round, since the next would fail too.
 
 ## The independent check
 

@@ -199,6 +199,11 @@ class EarlierKeys(ProcessTest):
         self.sol.serve()
         self.assert_revoked(*old_keys.values())
 
+    def test_an_unreadable_request_does_not_hide_the_earlier_key_from_revoke(self):
+        old_keys = self.two_moved_tablets()
+        new = self.make_a_request_unreadable()
+        self.assertEqual(self.sol.ok("revoke", new, "--yes")["earlier_keys"], [old_keys[new]])
+
     def test_nor_keeps_anothers_earlier_key_out_of_a_bundle(self):
         old_keys = self.two_moved_tablets()
         for new in old_keys:

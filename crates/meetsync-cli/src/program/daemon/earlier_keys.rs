@@ -26,13 +26,26 @@ pub struct Ending {
 }
 
 pub fn of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
+    let all = all_of(node, key).or_else(|error| {
+        // With an unreadable request, this device still knows as much as any other.
+        tracing::warn!(%error, "only the sponsor's word can name the earlier keys of {key:.8}");
+        let said = with_those_said(node, key, Vec::new())?;
+        if said.is_empty() { Err(error) } else { Ok(said) }
+    })?;
     // One that is unknown may be enrolled elsewhere, and a handover may bring back one that is cut off.
-    Ok(all_of(node, key)?.into_iter().filter(|old| !old.is_revoked).collect())
+    Ok(all.into_iter().filter(|old| !old.is_revoked).collect())
 }
 
 /// The latest first.
 pub fn all_of(node: &Node, key: Key) -> Result<Vec<EarlierKey>, FolderError> {
-    let mut found = in_kept_requests(node, key)?;
+    with_those_said(node, key, in_kept_requests(node, key)?)
+}
+
+fn with_those_said(
+    node: &Node,
+    key: Key,
+    mut found: Vec<EarlierKey>,
+) -> Result<Vec<EarlierKey>, FolderError> {
     for said in node.device.earlier_keys(key)? {
         if said.key != node.device.key() && found.iter().all(|old| old.key != said.key) {
             found.push(look_up(node, said.key, said.was_admin, None)?);
