@@ -79,6 +79,20 @@ class KnownKey(ProcessTest):
         root.ok("provision", self.home / "stick")
         self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
 
+    def test_nor_does_one_that_cannot_read_the_note(self):
+        root, request = self.request_of_a_cut_off_key(True)
+        root.ok("snapshot", self.home / "stick")
+        root.stop()
+        [note] = root.dir.glob("*/dropped-keys")
+        aside = note.rename(self.home / "note")
+        note.symlink_to(note.name)  # a loop, which not even the superuser can open
+        provisioned = root.run("provision", self.home / "stick")
+        self.assertEqual(provisioned.returncode, ERROR, "the note is lost")
+        self.assertIn("dropped-keys", provisioned.stderr)
+        aside.replace(note)
+        root.ok("provision", self.home / "stick")
+        self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
+
     def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
         root, request = self.request_of_a_cut_off_key(True)
         other = root.sponsor("other", "--role", "admin")

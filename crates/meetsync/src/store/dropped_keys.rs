@@ -2,11 +2,13 @@
 //! was cut off, and may be in a thief's hands, from a new one.
 
 use std::collections::HashSet;
+use std::io;
 
 use itertools::Itertools;
 
 use super::Store;
-use super::error::{Result, StoreError};
+use super::error::{Result, StoreError, unless_damaged};
+use super::files::read_whole;
 use crate::fact::Key;
 
 const NOTE: &str = "dropped-keys";
@@ -36,7 +38,7 @@ impl DroppedKeys {
         if self.0.is_empty() {
             return Ok(());
         }
-        let all = self.0.into_iter().chain(store.dropped_prefixes()).unique().take(MAX_KEYS).collect_vec();
+        let all = self.0.into_iter().chain(store.dropped_prefixes()?).unique().take(MAX_KEYS).collect_vec();
         // A compaction must not use the reserve, which is for revocations.
         if !store.has_room_for(size_of_val(&all[..]) as u64) {
             return Err(StoreError::Full);
@@ -49,17 +51,26 @@ impl Store {
     /// Those of `keys` of which a compaction has dropped an enrollment.
     pub(crate) fn dropped_among(&self, keys: &[Key]) -> Vec<Key> {
         let asked: HashSet<Prefix> = keys.iter().map(prefix).collect();
-        let found: HashSet<Prefix> =
-            self.dropped_prefixes().into_iter().filter(|one| asked.contains(one)).collect();
+        let found: HashSet<Prefix> = self
+            .dropped_prefixes()
+            .unwrap_or_default()
+            .into_iter()
+            .filter(|one| asked.contains(one))
+            .collect();
         keys.iter().copied().filter(|key| found.contains(&prefix(key))).collect()
     }
 
     /// For a store that is to replace `old`.
     pub(crate) fn carry_over_dropped(&self, old: &Store) -> Result<()> {
-        DroppedKeys(old.dropped_prefixes()).keep(self)
+        DroppedKeys(old.dropped_prefixes()?).keep(self)
     }
 
-    fn dropped_prefixes(&self) -> Vec<Prefix> {
-        self.read_note(NOTE).unwrap_or_default()
+    /// A note that cannot be read may be intact, so it must not be replaced as if it were empty.
+    fn dropped_prefixes(&self) -> Result<Vec<Prefix>> {
+        let bytes = unless_damaged(read_whole(&*self.disk, NOTE)).map_err(|error| {
+            let cure = "try again, or delete that file, after which a key that was cut off can pass for new";
+            io::Error::other(format!("the store's file {NOTE} cannot be read ({error}); {cure}"))
+        })?;
+        Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
     }
 }
