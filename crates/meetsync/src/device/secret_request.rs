@@ -8,6 +8,7 @@
 //! If the peer has no secret either, as when a team was provisioned from a snapshot, it answers with a
 //! **stand-in** secret that its own key has signed. The two meet under that, and neither keeps it. Only one of them
 //! need know the other as a member: a listener that does not know the dialer **asks back**, in place of an answer.
+//! That request could be a recording, so the dialer goes on only once the listener has shown that it could open the answer.
 //!
 //! A revoked or cut-off member never gets the secret, but must hear why, and may carry revocations. A holder of the
 //! secret answers it with a **parting** secret, which is a stand-in too. The holder has begun its meeting under the real
@@ -106,6 +107,7 @@ pub(super) struct Prelude {
     pub is_giver_unknown: bool,
     /// After an answer: the bytes that would begin the meeting again.
     awaited_token: Option<blake3::Hash>,
+    has_asked_back: bool,
     /// Why a request failed.
     pub refusal: Option<&'static str>,
 }
@@ -119,6 +121,8 @@ enum PreludeStage {
     AwaitingAnswer,
     /// It has sent its token, and skips the peer's frames up to a marker.
     AwaitingRestart,
+    /// It was asked back, and has answered.
+    AwaitingToken,
     TurnedAway,
     Over,
 }
@@ -136,6 +140,7 @@ impl Prelude {
             secret: None,
             is_giver_unknown: false,
             awaited_token: None,
+            has_asked_back: false,
             refusal: None,
         };
         if lacks_secret && side == Side::Dialer {
@@ -183,7 +188,7 @@ impl Prelude {
                 } else if is_enrolled(device) && asker_in(device, &request).is_some() {
                     // That shows no more than the request which any dialer gets from it.
                     self.ask_for_secret(device);
-                    self.awaited_token = None;
+                    (self.awaited_token, self.has_asked_back) = (None, true);
                     self.stage
                 } else {
                     PreludeStage::TurnedAway
@@ -195,8 +200,12 @@ impl Prelude {
             }
             PreludeStage::AwaitingAnswer => self.read_answer(device)?,
             PreludeStage::AwaitingRestart => self.read_restart()?,
+            PreludeStage::AwaitingToken => self.stage,
             _ => PreludeStage::Over,
         };
+        if self.stage == PreludeStage::AwaitingToken {
+            self.stage = self.read_token()?;
+        }
         let rest = std::mem::take(&mut self.received);
         if self.stage == PreludeStage::AwaitingRestart {
             self.received = rest;
@@ -250,7 +259,9 @@ impl Prelude {
             self.refusal = Some(NOT_KNOWN);
             return;
         };
-        if gift == Gift::ToBeginAgain {
+        if self.side == Side::Dialer && self.stage == PreludeStage::AwaitingAnswer {
+            self.awaited_token = Some(token(&secret, &answer));
+        } else if gift == Gift::ToBeginAgain {
             (self.awaited_token, self.refusal) = (Some(token(&secret, &answer)), Some(NOT_KNOWN));
         }
         (self.secret, self.unsent) = (Some(secret), Some(after_marker(answer)));
@@ -262,11 +273,14 @@ impl Prelude {
         let Some(start) = self.find_marker()? else { return Some(self.turned_away()) };
         let answer = self.take_after_marker(start, ANSWER_BYTES)?;
         let Some((gift, secret, is_known)) = take_answer(device, &answer) else {
+            // The dialer waits for a token.
+            self.unsent = self.has_asked_back.then(|| vec![0; blake3::OUT_LEN]).or(self.unsent.take());
             return Some(self.answer_if_asked_back(device, &answer));
         };
         (self.is_giver_unknown, self.refusal) = (!is_known, None);
-        let is_parting = gift == Gift::ToBeginAgain;
-        if is_parting {
+        // A dialer that was asked back has begun no meeting.
+        let is_parting = gift == Gift::ToBeginAgain && !self.has_asked_back;
+        if is_parting || self.has_asked_back {
             self.unsent = Some(token(&secret, &answer).as_bytes().to_vec());
         }
         self.secret = Some(secret);
@@ -277,8 +291,16 @@ impl Prelude {
     fn answer_if_asked_back(&mut self, device: &Device, request: &[u8]) -> PreludeStage {
         if self.side == Side::Dialer && is_enrolled(device) && asker_in(device, request).is_some() {
             self.answer(device, request);
+            return PreludeStage::AwaitingToken;
         }
-        if self.secret.is_some() { PreludeStage::Over } else { self.turned_away() }
+        self.turned_away()
+    }
+
+    fn read_token(&mut self) -> Option<PreludeStage> {
+        let sent = *self.received.first_chunk::<{ blake3::OUT_LEN }>()?;
+        self.received.drain(..blake3::OUT_LEN);
+        let is_token = self.awaited_token.take().is_some_and(|token| token == sent);
+        Some(if is_token { PreludeStage::Over } else { self.turned_away() })
     }
 
     fn read_restart(&mut self) -> Option<PreludeStage> {

@@ -197,3 +197,35 @@ fn a_trusted_one_gets_the_revocations_of_a_carrier_that_has_never_heard_of_it() 
     dock(&tablet, &device(&net, &net.teams[23][4], &[net.depose(1)]));
     assert!(is_revoked(&tablet, &net.teams[1][0]), "it was not told");
 }
+
+/// An outsider answers with a recorded knock, of a key that only one of two devices knows. Returns all that it can see.
+fn replay_a_knock(side: usize) -> [Vec<(usize, bool)>; 2] {
+    let net = Network::new();
+    let newcomer = net.enroll(&net.teams[23][0], Role::Device);
+    let recorded = without_secret(&net, &newcomer, &[]);
+    [vec![newcomer.enrollment()], Vec::new()].map(|known| {
+        let device = without_secret(&net, &net.teams[0][4], &known);
+        let knock = sessions([&recorded, &device])[0].transmit().unwrap();
+        let end = &mut sessions([&device, &device])[side];
+        let hear = |bytes: &[u8]| {
+            if !bytes.is_empty() {
+                end.receive(bytes);
+            }
+            (std::iter::from_fn(|| end.transmit()).concat().len(), end.is_over())
+        };
+        [&[][..], &knock, &[7; 31], &[7]].map(hear).to_vec()
+    })
+}
+
+#[test]
+fn a_recorded_knock_does_not_tell_two_dialers_apart() {
+    let [knowing, other] = replay_a_knock(0);
+    assert_eq!(knowing, other, "a recording tells them apart");
+}
+
+#[test]
+#[should_panic(expected = "a recording tells them apart")] // Known issue: bug 735.
+fn a_recorded_knock_does_not_tell_two_listeners_apart() {
+    let [knowing, other] = replay_a_knock(1);
+    assert_eq!(knowing, other, "a recording tells them apart");
+}

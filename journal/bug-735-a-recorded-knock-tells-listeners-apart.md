@@ -1,0 +1,17 @@
+# Bug 735: a recorded knock tells apart two listeners without the secret
+
+**Found by:** an independent check, beside bug [734](bug-734-a-recorded-knock-tells-dialers-apart.md). It is older than the fix of bug 497.
+
+**Open.**
+
+## How it showed
+An outsider with no invitation sends a recorded knock to a listener that lacks the secret. One that knows the recorded key sends an answer and the start of its handshake. Another sends only 178 bytes. No verdict changes.
+
+## Why it stays open
+The cure of bug 734 does not carry over: a dialer of an earlier release sends no token for a stand-in, and mixed releases must still swap revocations.
+A listener could send a decoy handshake to a key that it does not know, as one with the secret does in effect. That has to fit with knocking back, and there was no time to try it. A fix is likely possible.
+
+By reading, a recorded *answer* also shows whether a device is the one that it was for, until that restarts or gets the secret.
+
+## Test
+`a_recorded_knock_does_not_tell_two_listeners_apart` in `thieves/wrong_yes/without_secret.rs` is expected to fail.
