@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of bug [481](bug-481-a-revoked-thief-plants-revocations.md), which caused it.
 
-**Fixed.**
+**Fixed on the device that the carrier meets.** Its neighbours do not hear of a shelved revocation, which is open under bug 481.
 
 ## How it showed
 

@@ -34,6 +34,13 @@ pub struct Explanation {
     pub team: Option<TeamExplanation>,
 }
 
+impl Explanation {
+    /// Whether the key itself is revoked. Its standing does not say so while that revocation is on the shelf.
+    pub fn is_revoked(&self) -> bool {
+        self.standing == Standing::Revoked || self.revocation.as_ref().is_some_and(|of| of.key == self.key)
+    }
+}
+
 /// One way from a root down to a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -126,7 +133,11 @@ pub fn explain(device: &Device, key: &Key, team: Option<&Scope>) -> Result<Expla
     let grants = trust.grants(key)?.into_iter().take(MAX_LISTED);
     let chains: Vec<Chain> = grants.map(|grant| chain(&trust, device.charter(), &grant)).try_collect()?;
     let cut = chains.first().and_then(|chain| chain.links.iter().find_map(|link| link.revocation.clone()));
-    let revocation = revocation(&trust, key)?.or(cut);
+    let own = match standing {
+        Standing::CutOff | Standing::Unknown => device.ledger().shelved_revocation(key)?.and_then(details),
+        Standing::Trusted | Standing::Revoked => revocation(&trust, key)?,
+    };
+    let revocation = own.or(cut);
     let team = team.map(|team| explain_team(&trust, key, team)).transpose()?;
     let explanation =
         Explanation { key: *key, standing, stale, summary: String::new(), revocation, chains, team };
@@ -161,8 +172,11 @@ fn chain(trust: &Trust, charter: &Fact, grant: &Grant) -> Result<Chain> {
 }
 
 fn revocation(trust: &Trust, key: &Key) -> Result<Option<RevocationDetails>> {
-    let Some(fact) = trust.revocation(key)? else { return Ok(None) };
-    let Some(body) = fact.as_revocation() else { return Ok(None) };
+    Ok(trust.revocation(key)?.and_then(details))
+}
+
+fn details(fact: Fact) -> Option<RevocationDetails> {
+    let body = fact.as_revocation()?;
     let author = fact.author();
     let authority = match body.proof {
         Proof::Itself => Authority::Itself,
@@ -170,7 +184,7 @@ fn revocation(trust: &Trust, key: &Key) -> Result<Option<RevocationDetails>> {
         Proof::Guardians { .. } | Proof::Roots { .. } => Authority::Guardians,
     };
     let cosigners = body.cosignatures().iter().map(|cosignature| cosignature.signer).collect();
-    Ok(Some(RevocationDetails { id: fact.id(), key: *key, author, cosigners, authority, date: fact.date() }))
+    Some(RevocationDetails { id: fact.id(), key: body.key, author, cosigners, authority, date: fact.date() })
 }
 
 fn explain_team(trust: &Trust, key: &Key, team: &Scope) -> Result<TeamExplanation> {

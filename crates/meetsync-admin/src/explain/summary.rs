@@ -31,7 +31,7 @@ impl Words<'_> {
         let Self { explanation, name } = self;
         let key = name(&explanation.key);
         match (explanation.standing, &explanation.revocation, self.links()) {
-            (Standing::Revoked, Some(revocation), _) => format!(
+            (_, Some(revocation), _) if explanation.is_revoked() => format!(
                 "Key {key} is not trusted: it was {}. That is final. If the device is in safe hands, give it a \
                  new key and have an admin enroll that.",
                 self.revoked(revocation)

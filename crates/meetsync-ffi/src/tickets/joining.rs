@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, Label, Role, Scope};
 use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
-use meetsync::{EarlierKey, Identity, LaterKeys, Standing, Terms};
+use meetsync::{EarlierKey, Identity, LaterKeys, Terms};
 
 use crate::device::signing::when_stale;
 use crate::error::{MeetsyncError, Result};
@@ -60,7 +60,7 @@ impl Device {
     fn check_request(&self, request: &ticket::Request, even_if_revoked: bool) -> Result<Option<Key>> {
         let old_key = request.check(self.network(), self.key())?;
         if let Some(old) = old_key.filter(|_| !even_if_revoked)
-            && self.explain(old, None)?.standing == Standing::Revoked
+            && self.explain(old, None)?.is_revoked()
         {
             return Err(MeetsyncError::invalid(format!(
                 "the request comes from whoever has the revoked key {old:.8}, and that may be its thief; go on \

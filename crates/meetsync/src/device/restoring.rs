@@ -10,7 +10,10 @@ impl Device {
     /// Whether revocations, or the device's own chain, are waiting for the disk to take them. Nothing announces that
     /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
     pub fn is_waiting_for_disk(&self) -> bool {
-        self.check_process().is_ok() && (self.0.ledger.is_spare_in_use() || self.0.ledger.lacks_own_chain())
+        self.check_process().is_ok()
+            && (self.0.ledger.is_spare_in_use()
+                || self.0.ledger.lacks_own_chain()
+                || self.0.ledger.is_shelf_behind())
     }
 
     /// For a store that is to replace that of `old`: it gets the revocations that wait there for their keys' enrollments.
@@ -65,6 +68,11 @@ impl Device {
     pub(super) fn retry_unstored(&self) -> bool {
         let ledger = &self.0.ledger;
         let has_stored_chain = ledger.retry_own_chain();
+        if ledger.shelf_needs_maintenance()
+            && let Err(error) = ledger.store_paid()
+        {
+            tracing::warn!(%error, "could not store the revocations that are due from the shelf");
+        }
         // A failure here refuses every question, and so is reported there.
         if let Ok(trust) = self.trust() {
             ledger.unpack_spare(trust.view(), &unpack).ok();

@@ -3,6 +3,8 @@
 //! A live sponsor can enroll such a key again, so its revocation matters. But a thief may have enrolled thousands, so
 //! each fallen subtree has a small room for them, and none in the disk's reserve. The others go on the `shelf`.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
 
 use super::commit_builder::{AddOutcome, CommitBuilder, FactSource};
@@ -23,7 +25,7 @@ pub(crate) enum Shelving {
 }
 
 /// Whether `key` has a live enrollment, so that its revocation belongs in the store.
-pub(super) fn is_due(view: &View, key: &Key) -> Result<bool> {
+fn is_due(view: &View, key: &Key) -> Result<bool> {
     Ok(!view.is_revoked(key)? && !view.live_enrollments(key, EnrollmentFilter::ANY, 0)?.is_empty())
 }
 
@@ -46,8 +48,56 @@ impl Ledger {
         taken.inspect_err(|_| self.note_declined_orphans(&verified))
     }
 
+    /// A record that cannot be read does not count, so it is taken again from the next carrier.
     pub(crate) fn is_shelved(&self, key: &Key) -> bool {
-        self.shelf.revocation_of(key).is_some()
+        matches!(self.shelf.revocation_of(key), Ok(Some(_)))
+    }
+
+    /// Whether the shelf has the revocation of a key on `chain`, readable or not.
+    pub(crate) fn has_shelved_any(&self, chain: &[Key]) -> bool {
+        chain.iter().any(|key| self.shelf.has(key))
+    }
+
+    /// The revocation of `key` on the shelf. No standing shows it.
+    pub fn shelved_revocation(&self, key: &Key) -> Result<Option<Fact>> {
+        Ok(self.shelf.revocation_of(key)?.map(|fact| (*fact).clone()))
+    }
+
+    /// For a key that has a live enrollment, or is about to. If its revocation cannot be read, it counts as declined:
+    /// to fail the commit would let one bad sector stop every meeting that brings that enrollment.
+    pub(super) fn take_from_shelf(&self, key: &Key) -> Option<Verified> {
+        let revocation = self.shelf.revocation_of(key).ok().flatten();
+        if revocation.is_none() && self.shelf.has(key) {
+            Arc::make_mut(&mut self.declined.lock()).note_unreadable(*key);
+            self.shelf.review_soon();
+        }
+        revocation
+    }
+
+    pub(super) fn due_from_shelf(&self) -> Result<Vec<Verified>> {
+        self.shelf.review(self.options.clock.uptime(), || {
+            self.shelf.read_rest(self.store().disk());
+            // A commit under way may have missed a key on the shelf, so this waits for it.
+            let keys = self.shelf.keys();
+            if !keys.is_empty() {
+                drop(self.store().begin_write());
+            }
+            let (view, mut due) = (self.store().view()?, Vec::new());
+            for key in keys {
+                if is_due(&view, &key)? {
+                    due.extend(self.take_from_shelf(&key));
+                }
+            }
+            Ok(due)
+        })
+    }
+
+    pub(crate) fn is_shelf_behind(&self) -> bool {
+        self.shelf.review_at().is_some()
+    }
+
+    pub(crate) fn shelf_needs_maintenance(&self) -> bool {
+        self.shelf.review_at().is_some_and(|at| at <= self.options.clock.uptime())
     }
 
     /// Keeps the valid ones among some revocations of keys of which an enrollment is held.

@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use super::Ledger;
 use super::checking::Checked;
 use super::commit_builder::{CommitBuilder, FactSource};
-use super::cut_off::is_due;
 use crate::fact::{Fact, Key, NetworkId, Verified};
 use crate::platform::Disk;
 use crate::store::{Result, Subtree, View, busiest_subtree, read_note, write_note};
@@ -81,16 +80,12 @@ impl Ledger {
     /// Stores those here and on the shelf whose keys were enrolled out of sight, as by a snapshot. What the store does
     /// not take waits in the spare.
     pub(crate) fn store_paid(&self) -> Result<()> {
-        let view = self.store().view()?;
+        let (mut paid, view) = (self.due_from_shelf()?, self.store().view()?);
         let keys = self.unpaid.list.lock().keys().map(|(key, _)| *key).dedup().collect_vec();
-        let mut paid = Vec::new();
         for key in keys {
             if !view.is_revoked(&key)? && view.is_enrolled(&key)? {
                 paid.extend(self.unpaid.revocation_of(&key));
             }
-        }
-        for (key, revocation) in self.shelf.all() {
-            paid.extend(is_due(&view, &key)?.then_some(revocation));
         }
         if paid.is_empty() {
             return Ok(());
@@ -110,7 +105,9 @@ impl Ledger {
             add(&mut self.unpaid.list.lock(), place, &revocation);
         }
         self.write_unpaid();
-        self.shelf.add(self.store().disk(), old.shelf.all())?;
+        old.shelf
+            .all(old.store().disk())?
+            .process_results(|all| self.shelf.add(self.store().disk(), all))??;
         self.store_paid()
     }
 

@@ -208,7 +208,7 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     // Once the rescue is done the old key revokes itself, and showing the request again enrolls nobody.
     let is_done = !args.even_if_known
         && context.client()?.explain(request.consent.key, None)?.standing == Standing::Trusted;
-    if explanation.standing == Standing::Revoked && !args.even_if_revoked && !is_done {
+    if explanation.is_revoked() && !args.even_if_revoked && !is_done {
         return Err(Failure::Usage(format!(
             "the request comes from whoever has the revoked key {}, and that may be its thief. If the device is \
              back in safe hands, and in front of you, add --even-if-revoked",
@@ -221,7 +221,8 @@ fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<O
     let acted_as = enrollments.filter(|[_, own]| own.role == Role::Subkey).map(|[sponsor, _]| sponsor.key);
     let (scopes, acted_as) = (scopes.collect(), acted_as.collect());
     let named = context.folder.holder_of_nickname(old)?;
-    Ok(Some(OldKey { key: old, named, standing: explanation.standing, enrolled, scopes, acted_as }))
+    let standing = if explanation.is_revoked() { Standing::Revoked } else { explanation.standing };
+    Ok(Some(OldKey { key: old, named, standing, enrolled, scopes, acted_as }))
 }
 
 /// An admin's default scope, `inherited` or else the sponsor's `own`, must lie within every one that the old key had.

@@ -220,3 +220,69 @@ fn a_late_teammates_revocation_outlasts_the_loss_of_the_shelf() {
     complete(&depot, &device(&net, &net.teams[22][4], &[]));
     assert_no_yes(&depot, &lost);
 }
+
+/// A crowded depot has shelved the tablet's revocation, last of all, and no read gets that now.
+fn unreadable_record(net: &Network, disks: &Disks) -> (Device, Member) {
+    let (depot, lost, _) = crowded_depot(net, disks);
+    hand_over(net, &depot, 0, &lost);
+    disks.store.spoil("shelf", shelf_bytes(disks) as usize - 1);
+    (depot, lost)
+}
+
+fn enroll_elsewhere(net: &Network, depot: &Device, lost: &Member) {
+    give(depot, &[net.enroll_again(&net.teams[22][0], lost, Role::Device).enrollment()]);
+}
+
+#[test]
+fn a_failed_read_of_the_shelf_gives_no_yes_and_stops_no_commit() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost) = unreadable_record(&net, &disks);
+    enroll_again(&net, &depot, &lost);
+    assert_no_yes(&depot, &lost);
+    assert!(!is_revoked(&depot, &lost) && depot.is_waiting_for_disk());
+    give(&depot, &[net.depose(1)]);
+    assert!(is_revoked(&depot, &net.teams[1][0]));
+}
+
+#[test]
+fn maintenance_stores_what_a_commit_could_not_read_from_the_shelf() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost) = unreadable_record(&net, &disks);
+    enroll_elsewhere(&net, &depot, &lost);
+    disks.store.stop_failing();
+    net.clock.advance(std::time::Duration::from_secs(10));
+    assert!(depot.needs_maintenance());
+    maintain(&depot);
+    assert!(is_revoked(&depot, &lost) && !depot.is_waiting_for_disk());
+}
+
+#[test]
+fn a_commit_reads_what_the_start_could_not_read_from_the_shelf() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (_, lost) = unreadable_record(&net, &disks);
+    let depot = disks.start(&net, &net.teams[21][4]);
+    disks.store.stop_failing();
+    enroll_elsewhere(&net, &depot, &lost);
+    assert!(is_revoked(&depot, &lost));
+}
+
+#[test]
+fn a_bad_sector_of_the_shelf_hides_no_other_from_a_start() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (_, lost) = unreadable_record(&net, &disks);
+    disks.store.spoil("shelf", 0);
+    let depot = disks.start(&net, &net.teams[21][4]);
+    enroll_elsewhere(&net, &depot, &lost);
+    assert!(is_revoked(&depot, &lost));
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 481.
+fn a_record_that_is_unreadable_since_the_start_gives_no_yes() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (_, lost) = unreadable_record(&net, &disks);
+    let depot = disks.start(&net, &net.teams[21][4]);
+    enroll_again(&net, &depot, &lost);
+    complete(&depot, &device(&net, &net.teams[22][4], &[]));
+    assert_no_yes(&depot, &lost);
+}

@@ -32,6 +32,8 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
         rows([row(who(key), undefined, standingBadge(known.standing))]),
         actions(cancel("Close")),
       ];
+    // A standing does not show a revocation that is on the shelf.
+    if (old && (await get("explain", { key: old })).revocation?.key === old) was.standing = "revoked";
     const label = el("input", {
       value: (inherits ? was.label : null) ?? asked ?? name ?? "",
       placeholder: "Such as: Ana's tablet",
