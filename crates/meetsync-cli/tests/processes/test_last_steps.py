@@ -12,10 +12,11 @@ from support import ERROR, NO, YES, ProcessTest
 TEAM = "north/t"
 
 
-def with_fault(device, call, fault, *arguments):
-    """The exit code, and whether the command got as far as the fault."""
+def with_fault(device, call, fault, *arguments, only=None):
+    """The exit code, and whether the command got as far as the fault. That may be in `only` one file."""
     log = device.test.home / "trace"
     trace = ["strace", "-f", "-o", log, "-e", f"trace={call}", "-e", f"inject={call}:{fault}"]
+    trace += ["-P", only] if only else []
     done = subprocess.run([*trace, *device.command(*arguments)], stdin=subprocess.DEVNULL, capture_output=True)
     return done.returncode, "INJECTED" in log.read_text()
 
@@ -23,18 +24,16 @@ def with_fault(device, call, fault, *arguments):
 class Batch(ProcessTest):
     def test_a_key_that_was_dropped_after_a_run_that_was_cut_short_stays_out(self):
         (sheet := self.home / "sheet.csv").write_text(f"request,team\none,{TEAM}\ntwo,{TEAM}\n")
-        for when in range(1, 40):
-            root = self.founder(f"root{when}")
-            (folder := self.home / f"requests{when}").mkdir()
-            keys = []
-            for name in "one", "two":
-                device, request = root.request(f"{name}-{when}")
-                (folder / name).write_text(request)
-                keys.append(device.key)
-            batch = "enroll-all", folder, sheet, "--new-teams", "--even-if-stale", "--yes"
-            with_fault(root, "pwrite64", f"signal=KILL:when={when}", *batch)
-            if root.ok("list", "teams")["teams"]:
-                break
+        (folder := self.home / "requests").mkdir()
+        root, keys = self.founder(), []
+        for name in "one", "two":
+            device, request = root.request(name)
+            (folder / name).write_text(request)
+            keys.append(device.key)
+        batch = "enroll-all", folder, sheet, "--new-teams", "--even-if-stale", "--yes"
+        # The first commit is the roster's. strace counts for each thread, so no later call is a certain place.
+        with_fault(root, "fdatasync", "signal=KILL:when=1", *batch, only=root.dir / "store/facts-000000000000")
+        self.assertEqual(root.ok("list", "teams")["teams"][0]["roster"]["members"], sorted(keys))
         kept, dropped = keys
         self.assertEqual(root.standing(dropped), "unknown")
         root.ok("roster", "remove", TEAM, dropped, "--even-if-stale")
