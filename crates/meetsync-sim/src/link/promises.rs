@@ -206,7 +206,12 @@ impl Link {
             Message::Bye | Message::ShowChain => node.observer.check_shown(&facts),
             Message::Latest(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_asked = |key: &Key| end.traffic.is_asked(key);
-                node.observer.check_sent(&not_from_spare(), &known, &end.traffic.offered, is_asked)
+                // One that waits outside the store for a live enrollment goes only in answer.
+                let model = &node.observer.model;
+                let is_set_aside = |key: Key| is_asked(&key) && model.live_grants(key).next().is_none();
+                let mut stored = not_from_spare();
+                stored.retain(|fact| !fact.as_revocation().is_some_and(|body| is_set_aside(body.key)));
+                node.observer.check_sent(&stored, &known, &end.traffic.offered, is_asked)
             }),
             Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_wanted = |key: &Key| is_among(key, &end.traffic.orphans_wanted);

@@ -142,6 +142,13 @@ impl Shelf {
         Ok(self.parse(&buffer).filter(|(of, ..)| of == key).map(|(_, fact, _)| Verified::read_back(fact)))
     }
 
+    /// The revocation of a key that begins with `prefix`, if it can be read.
+    pub fn revocation_named(&self, prefix: &[u8; 8]) -> Option<Verified> {
+        let lowest = Key(std::array::from_fn(|at| prefix.get(at).copied().unwrap_or(0)));
+        let key = *self.contents.lock().places.range(lowest..).next()?.0;
+        key.0.starts_with(prefix).then(|| self.revocation_of(&key).ok())??
+    }
+
     /// Each revocation, with its key. They are read one by one.
     pub fn all(
         &self,

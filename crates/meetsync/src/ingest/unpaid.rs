@@ -44,11 +44,14 @@ impl Unpaid {
     }
 
     pub fn has_key_with(&self, prefix: &[u8]) -> bool {
+        self.key_with(prefix).is_some()
+    }
+
+    fn key_with(&self, prefix: &[u8]) -> Option<Key> {
         let lowest = Key(std::array::from_fn(|at| prefix.get(at).copied().unwrap_or(0)));
         let list = self.list.lock();
-        list.range((lowest, Subtree::default())..)
-            .next()
-            .is_some_and(|((key, _), _)| key.0.starts_with(prefix))
+        let ((key, _), _) = list.range((lowest, Subtree::default())..).next()?;
+        key.0.starts_with(prefix).then_some(*key)
     }
 
     pub fn revocation_of(&self, key: &Key) -> Option<Verified> {
@@ -60,6 +63,12 @@ impl Unpaid {
 }
 
 impl Ledger {
+    /// The revocation, here or on the shelf, of a key that begins with `prefix`.
+    pub(crate) fn revocation_set_aside(&self, prefix: &[u8; 8]) -> Option<Fact> {
+        let unpaid = self.unpaid.key_with(prefix).and_then(|key| self.unpaid.revocation_of(&key));
+        unpaid.or_else(|| self.shelf.revocation_named(prefix)).map(|fact| Fact::clone(&fact))
+    }
+
     /// Keeps the revocations of a declined group, if it gives their keys valid live chains. The caller holds the commit
     /// lock, so no other commit can enroll such a key meanwhile.
     /// Those keys must lie in the subtree that is `full`: a peer can put any fact into a group.

@@ -108,6 +108,10 @@ impl Unstored {
         !self.awaits_probe() && self.wanted.is_empty()
     }
 
+    pub fn is_serving(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+
     /// The next of those that the peer has asked for, in this probe or an earlier one.
     pub fn answer_probe(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<Message>> {
         self.has_heard_probe = self.has_named;

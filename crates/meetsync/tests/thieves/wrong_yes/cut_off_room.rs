@@ -181,6 +181,20 @@ fn the_shelf_outlasts_a_restart_and_damage_to_other_records_and_takes_none_twice
 }
 
 #[test]
+fn a_tight_disk_answers_a_live_enrollment_from_the_shelf_and_offers_nothing_else() {
+    let (net, disks) = (Network::new(), Disks::default());
+    let (depot, lost, junk) = crowded_depot(&net, &disks);
+    hand_over(&net, &depot, 0, &lost);
+    let peer = device(&net, &net.teams[20][4], &[]);
+    complete(&peer, &depot);
+    assert!(!is_revoked(&peer, &lost));
+    enroll_again(&net, &peer, &lost);
+    disks.store.leave_free(Settings::default().disk_reserve_bytes / 2);
+    dock(&peer, &depot);
+    assert!(is_revoked(&peer, &lost) && count_held(&peer, &junk) <= 64);
+}
+
+#[test]
 fn a_tight_disk_shelves_nothing_and_has_the_carrier_call_again() {
     let (net, disks) = (Network::new(), Disks::default());
     let (depot, lost, _) = crowded_depot(&net, &disks);

@@ -1,0 +1,25 @@
+# Bug 785: a revocation that a full subtree has set aside is never passed on
+
+**Found by:** a tester of the core.
+
+## How it showed
+
+A subtree is full at a carrier, which declines a key's enrollment and keeps its revocation in the `unpaid` list. A tablet that trusts the key meets it six times, even sends that enrollment, and goes on saying yes.
+
+## Cause
+
+Probes and enrollments were answered only from the store and the spare. The shelf of [bug 621](bug-621-puppets-among-the-first-enrolled.md) was not read either.
+
+## Fix
+
+`meeting/set_aside.rs` answers a probe for such a key, or an enrollment of it, from both lists, once in a meeting. Nothing is offered unasked, since a thief can fill them.
+One message of about 1 KiB goes ahead of the acknowledgement. Each further one waits until no fact of this side is under way, so that junk cannot fill the link as in [bug 700](bug-700-a-live-thiefs-junk-goes-first.md). No message is new.
+
+## Test
+
+`processes/test_set_aside.py`, and `a_tight_disk_answers_a_live_enrollment_from_the_shelf_…` in `thieves/wrong_yes/cut_off_room.rs`.
+
+## What it cost
+
+Two lookups in memory for each probed key and each enrollment received, and a round trip for about five answers. They go in the order of asking, so a short meeting may bring only a thief's. A peer that has stored those does not ask for them again.
+A peer that neither probes for the key nor sends its enrollment is not told, and bundles and the radio carry nothing from these lists.
