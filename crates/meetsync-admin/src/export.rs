@@ -79,7 +79,7 @@ pub fn export(device: &Device, after: u64) -> Result<ExportPart, Error> {
         && let Some(record) = records.next().transpose()?
     {
         let facts = if took_effect(&record)? {
-            accepted(&trust, record)?
+            accepted(device, &trust, record)?
         } else {
             accepted_revocation(&trust, &record)?
         };
@@ -95,20 +95,28 @@ pub fn export(device: &Device, after: u64) -> Result<ExportPart, Error> {
 
 pub fn export_orphans(device: &Device) -> Result<Vec<Fact>, Error> {
     device.trust()?;
-    Ok(device.ledger().orphans_to_carry(ORPHAN_BYTES)?)
+    let unstored = device.ledger().unstored_to_carry();
+    Ok([device.ledger().orphans_to_carry(ORPHAN_BYTES)?, unstored].concat())
 }
 
 pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExport, Error> {
+    // The spare is read before the store, so that one which is stored meanwhile is in either.
+    let unstored = device.trust().map(|_| device.ledger().unstored_to_carry())?;
     let trust = device.trust()?;
-    let named = |key: &Key| trust.revocation(key)?.ok_or(Error::Caller(CallerError::NotRevoked(*key)));
+    let named =
+        |key: &Key| held_revocation(device, &trust, key)?.ok_or(Error::Caller(CallerError::NotRevoked(*key)));
     let (mut facts, most) = match &choice.keys[..] {
         [] => {
             let latest = latest(device, &trust)?;
             let most = latest.len() + MAX_URGENT_ORPHANS;
-            (
-                latest.into_iter().chain(export_orphans(device)?).unique_by(Fact::revoked_key).collect_vec(),
-                most,
-            )
+            let orphans = device.ledger().orphans_to_carry(ORPHAN_BYTES)?;
+            let mut facts = latest.into_iter().chain(orphans).unique_by(Fact::revoked_key).collect_vec();
+            // A thief can fill the spare, so those take no place from a stored one.
+            let beyond = facts.split_off(most.min(facts.len()));
+            let mut facts = facts.into_iter().chain(unstored).unique_by(Fact::revoked_key).collect_vec();
+            let most = facts.len();
+            facts.extend(beyond);
+            (facts, most)
         }
         keys => (keys.iter().unique().map(named).try_collect()?, keys.len()),
     };
@@ -122,13 +130,19 @@ pub fn export_urgent(device: &Device, choice: &UrgentChoice) -> Result<UrgentExp
     Ok(UrgentExport { revoked: facts.iter().filter_map(Fact::revoked_key).collect(), facts, left_out })
 }
 
+/// The revocation of `key` in the store, or else in the spare.
+fn held_revocation(device: &Device, trust: &Trust, key: &Key) -> Result<Option<Fact>, Error> {
+    Ok(trust.revocation(key)?.or_else(|| device.ledger().revocation_in_spare(key)))
+}
+
 /// What is exported for a valid record: a live fact, with its key's revocation if it is an enrollment; or else the
 /// revocation that it is or carries, if that is accepted.
-fn accepted(trust: &Trust, record: Record) -> Result<Vec<Fact>, Error> {
+fn accepted(device: &Device, trust: &Trust, record: Record) -> Result<Vec<Fact>, Error> {
     let (view, fact) = (trust.view(), &record.fact);
     if fact.via().is_some() && trust.is_live(&view.chain_of(fact)?)? {
-        let revocation =
-            fact.as_enrollment().map_or(Ok(None), |enrollment| view.revocation(&enrollment.key))?;
+        let revocation = fact
+            .as_enrollment()
+            .map_or(Ok(None), |enrollment| held_revocation(device, trust, &enrollment.key))?;
         return Ok([record.fact].into_iter().chain(revocation).collect());
     }
     accepted_revocation(trust, &record)

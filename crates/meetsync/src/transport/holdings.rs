@@ -1,6 +1,6 @@
 //! The summary of a store that a schedule needs.
 
-use crate::fact::{FactId, MembersSecret};
+use crate::fact::{FactId, Key, MembersSecret};
 use crate::store::Position;
 use crate::store::address::Tier;
 use crate::store::sums::{Counts, Digest};
@@ -13,6 +13,8 @@ pub struct Holdings {
     pub(super) end: Position,
     /// The latest revocation of a root, an admin or a device.
     pub(super) last_revocation: Option<FactId>,
+    /// The roots, admins and devices whose revocations wait in the spare.
+    pub(super) unstored: Vec<Key>,
     pub(super) marks: Marks,
     pub(super) members_secret: Option<MembersSecret>,
 }
@@ -36,6 +38,7 @@ impl Device {
                 .next()
                 .transpose()?
                 .map(|record| record.fact.id()),
+            unstored: self.members_in_spare(view)?,
             marks: Marks {
                 count: view.sum(&span, &Counts::default())?.count,
                 digest: view.sum(&span, &Digest::default())?,

@@ -32,7 +32,8 @@ pub struct Broadcast {
     max_bytes: usize,
     turn: u64,
     /// One for each of the [recently revoked](View::recently_revoked) keys, and of the `news`. A key joins those lists
-    /// only once, so no replay starts a timer, and no thief can push out another's.
+    /// only once, so no replay starts a timer, and no thief can push out another's. Also one for each
+    /// key whose revocation waits in the spare.
     timers: HashMap<Key, Timer>,
     /// The first subtrees of the keys that were revoked since this began, while their timers run. The store's list
     /// never ages, so in an old network it has room for only a few of one team's.
@@ -85,7 +86,8 @@ impl Broadcast {
         let view = self.device.trust()?.view().clone();
         self.read_news(&view)?;
         let news = self.news.iter().filter_map(|first_subtree| first_subtree.last().copied());
-        let recent = view.recently_revoked()?.into_iter().chain(news).unique().collect_vec();
+        let unstored = self.device.members_in_spare(&view)?;
+        let recent = view.recently_revoked()?.into_iter().chain(news).chain(unstored).unique().collect_vec();
         self.follow(&view, &recent, false)?;
         self.turn += 1;
         // A handover or a second sponsor can bring a key back. Its timer goes on, and so still runs only once.

@@ -144,10 +144,10 @@ impl Device {
         Ok(())
     }
 
-    /// The stored revocation of `key`, and its substitute if it has one.
+    /// The revocation of `key` in the store or else in the spare, and its substitute if it has one.
     fn packed_revocations(&self, view: &View, key: &Key) -> Result<Vec<PackedRevocation>, Error> {
-        let stored = view.revocation(key)?.ok_or(CallerError::NotRevoked(*key))?;
-        let mut all = vec![packing::pack(view, &stored)?];
+        let held = view.revocation(key)?.or_else(|| self.0.ledger.revocation_in_spare(key));
+        let mut all = vec![packing::pack(view, &held.ok_or(CallerError::NotRevoked(*key))?)?];
         if let Some(bytes) = self.0.substitutes.get(key)
             && let UnpackOutcome::Revocation(_, _, substitute) = packing::unpack(view, &bytes)?
         {

@@ -27,7 +27,7 @@ use super::commit_builder::{CommitBuilder, FactSource};
 use crate::fact::{Fact, Key, Role, Verified};
 use crate::store::address::Tier;
 use crate::store::sums::Counts;
-use crate::store::{EnrollmentFilter, Result, SpareFile, StoreError, Subtree, View};
+use crate::store::{EnrollmentFilter, Result, SpareFile, StoreError, Subtree, View, in_fair_order};
 use crate::trust::validity;
 pub(super) use barred::start_of;
 pub(crate) use entries::Packing;
@@ -208,7 +208,7 @@ impl Ledger {
     }
 
     /// A revocation of `key` that waits here whole.
-    pub(crate) fn revocation_in_spare(&self, key: &Key) -> Option<Fact> {
+    pub fn revocation_in_spare(&self, key: &Key) -> Option<Fact> {
         self.spare.entries.lock().list.iter().find_map(|entry| match &entry.content {
             Content::Revocation(_, fact) if fact.revoked_key() == Some(*key) => Some(fact.clone()),
             _ => None,
@@ -234,6 +234,25 @@ impl Ledger {
             });
         }
         waiting
+    }
+
+    /// The same for a bundle: the operator's first, and the others shared down the tree.
+    pub fn unstored_to_carry(&self) -> Vec<Fact> {
+        let (acknowledged, others): (Vec<_>, _) =
+            self.unstored_revocations().into_iter().partition(|one| one.is_acknowledged);
+        let others = in_fair_order(others, 1, |one| (&one.payer, 1));
+        acknowledged.into_iter().chain(others).map(|one| one.fact).collect()
+    }
+
+    /// The roots, and the admins and devices that are live in `view`, whose revocations wait here whole.
+    pub(crate) fn members_in_spare(&self, view: &View) -> Result<Vec<Key>> {
+        let mut members = Vec::new();
+        for key in self.spare_contents().unwrap_or_default().iter().filter_map(Content::key).unique() {
+            if !view.is_revoked(&key)? && is_member(view, &key)? {
+                members.push(key);
+            }
+        }
+        Ok(members)
     }
 
     pub(crate) fn is_proved(&self, fact: &Fact) -> bool {
@@ -265,12 +284,8 @@ impl Ledger {
         let held = self.spare_contents().unwrap_or_default();
         let view = (held.len() + new.len() > self.spare.cap).then(|| self.store().view());
         let Some(Ok(view)) = view else { return BTreeSet::new() };
-        let is_member = |key: &Key| {
-            let highest = view.live_enrollments(key, EnrollmentFilter::ANY, 0);
-            highest.is_ok_and(|links| links.iter().any(|link| link.enrollment().role != Role::Subkey))
-        };
         let keys = held.iter().chain(new.iter().map(|entry| &entry.content)).filter_map(Content::key);
-        keys.filter(|key| view.roots().contains(key) || is_member(key)).collect()
+        keys.filter(|key| is_member(&view, key).unwrap_or(false)).collect()
     }
 
     /// Takes the room to bar each live admin and device, and so many more. Failing that, only the mark stands for them.
@@ -576,6 +591,14 @@ fn subtree_at_stake(view: &View, why: Why, revocation: &Fact) -> Result<Option<S
         return Ok(None);
     }
     Ok(view.first_subtree(&key)?.or((why >= Why::Declined).then(Subtree::default)))
+}
+
+fn is_member(view: &View, key: &Key) -> Result<bool> {
+    if view.roots().contains(key) {
+        return Ok(true);
+    }
+    let highest = view.live_enrollments(key, EnrollmentFilter::ANY, 0)?;
+    Ok(highest.iter().any(|link| link.enrollment().role != Role::Subkey))
 }
 
 fn is_revoked(view: &View, content: &Content) -> Result<bool> {

@@ -6,7 +6,7 @@ mod entry;
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::beacon::BeaconKey;
 use super::{Hint, Holdings};
+use crate::fact::Key;
 use crate::meeting::{Outcome, Report};
 use crate::platform::Clock;
 use crate::{Device, Error};
@@ -43,6 +44,9 @@ pub struct Schedule {
     dialing: BTreeMap<String, DialQueue>,
     longest_pause: Duration,
     holdings: Option<Holdings>,
+    /// The keys whose revocations have been in the spare. Each is news once, or a spare that overflows in every meeting
+    /// would cause the next.
+    unstored: BTreeSet<Key>,
     beacon_key: Option<BeaconKey>,
     advertising: Option<Advertising>,
     clock: Arc<dyn Clock>,
@@ -137,6 +141,7 @@ impl Schedule {
             dialing: BTreeMap::new(),
             longest_pause,
             holdings: None,
+            unstored: BTreeSet::new(),
             beacon_key: None,
             advertising: None,
             clock,
@@ -219,6 +224,10 @@ impl Schedule {
             before.as_ref().is_none_or(|before| differs(before, &holdings))
         };
         let has_revoked = differs(|a, b| a.last_revocation != b.last_revocation);
+        let known = self.unstored.len();
+        self.unstored.extend(&holdings.unstored);
+        // No beacon tells of those, so a peer with the same marks may lack them.
+        let has_declined = self.unstored.len() > known;
         let has_grown = differs(|a, b| a.end != b.end);
         let needs_new_beacon = differs(|a, b| a.marks != b.marks || a.members_secret != b.members_secret);
         if needs_new_beacon {
@@ -234,7 +243,7 @@ impl Schedule {
             {
                 sighting.hint = key.compare(beacon, &holdings.marks);
             }
-            if has_revoked && entry.hint() != Hint::Same {
+            if has_declined || (has_revoked && entry.hint() != Hint::Same) {
                 entry.bring_forward(now);
             } else if has_grown && entry.may_take_news() {
                 entry.bring_forward(now + SHORTEST_PAUSE);

@@ -34,6 +34,7 @@ fn holdings(facts: u64, revoked: &[u8]) -> Holdings {
     Holdings {
         end: facts + revoked.len() as u64,
         last_revocation: ids.clone().next_back(),
+        unstored: Vec::new(),
         marks: Marks { count: revoked.len() as u64, digest },
         members_secret: Some(MembersSecret::from_bytes([7; 32])),
     }
@@ -292,6 +293,19 @@ fn no_bit_of_a_beacon_outlasts_the_advertisement() {
         clock.pass(life);
     }
     assert!(ones.iter().all(|ones| (420..=580).contains(ones)), "{ones:?}");
+}
+
+#[test]
+fn a_revocation_that_comes_into_the_spare_again_is_no_news() {
+    let (mut schedule, _) = empty();
+    schedule.listed("a".into());
+    for (key, is_news) in [(1, true), (2, true), (1, false), (2, false)] {
+        schedule.update(Holdings { unstored: vec![crate::fact::Key([key; 32])], ..holdings(0, &[]) });
+        assert_eq!(matches!(schedule.next_task(), Next::Dial { .. }), is_news);
+        if is_news {
+            schedule.ended("a", None);
+        }
+    }
 }
 
 #[test]
