@@ -114,17 +114,18 @@ The facts, the store and the trust rules have changed little. The meeting was de
 ## Bugs
 
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../README.md#known-issues).
+**Forced** means that the file argues why no fix is possible. **Not tried** means that none was built, though the file may weigh some.
 Some numbers were never given out. [Some admitted limits](limits-that-are-no-bugs.md) turned out to be no bugs.
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed, up to the spare's bounds |
-| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed, up to the spare's bounds; some bound is forced |
-| [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | partly fixed |
+| [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed up to the spare's bounds (bug 2) |
+| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed up to the spare's bounds; some bound is forced |
+| [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed up to a bound; some bound is forced |
 | [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
 | [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
 | [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
-| [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed, for 224 revocations a call |
+| [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
 | [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
 | [9](bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
 | [10](bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
@@ -133,8 +134,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | fixed up to a bound; some bound is forced |
 | [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
 | [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
-| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | partly fixed |
-| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | fixed; the rest has honest twins, so that a refusal would need the operator |
+| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | fixed up to a bound; some bound is forced. The rest, after a raise, was not tried |
+| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed; the rest is forced, since each case has an honest twin |
 | [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
 | [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
 | [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | fixed up to a bound; some bound is forced |
@@ -142,13 +143,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [22](bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
 | [23](bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
 | [24](bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
-| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | fixed; the rest is forced |
+| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed; the rest is forced |
 | [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
 | [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
-| [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | fixed; a restored admin is forced, and a sponsor of an earlier release names no earlier key |
+| [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed; a restored admin is forced, and a sponsor of an earlier release names no earlier key |
 | [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
-| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | fixed; the rest is forced |
+| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed; the rest is forced |
 | [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
 | [33](bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
 | [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
@@ -171,7 +172,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [51](bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
 | [52](bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
 | [53](bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
-| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed |
+| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; forced for a key that is new to the device, and the rest not tried |
 | [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
 | [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
 | [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
@@ -187,7 +188,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [66](bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | fixed |
 | [67](bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
 | [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
-| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | fixed; the rest is forced |
+| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed; the rest is forced |
 | [70](bug-70-false-statements.md) | False statements in the documents | fixed, as far as bug 1 is |
 | [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
 | [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
@@ -198,13 +199,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | **open**: forced |
 | [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
 | [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
-| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: forced |
-| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | fixed; the rest is forced |
+| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
+| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed; the rest is forced |
 | [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
 | [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
 | [88](bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
 | [89](bug-89-the-last-positions.md) | The log could run past its last position | fixed |
-| [90](bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed; a fix of the rest was tried and undone |
+| [90](bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed; a fix of the rest was tried and undone. Parity in the log was not tried |
 | [91](bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
 | [95](bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
 | [98](bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
@@ -238,7 +239,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [137](bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
 | [138](bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
 | [139](bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
-| [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed |
+| [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; some bound is forced, and a better one was not tried |
 | [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
 | [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
 | [148](bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
@@ -318,18 +319,18 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [281](bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
 | [282](bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
 | [283](bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | fixed; for a snapshot a fix was tried and undone, since an honest fleet has the same folders |
+| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed; for a snapshot a fix was tried and undone, since an honest fleet has the same folders |
 | [285](bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
 | [290](bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
 | [291](bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
 | [292](bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
 | [293](bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
-| [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed |
+| [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed; for an urgent bundle, not tried |
 | [295](bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
 | [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
 | [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
 | [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed: right after the flood it is cut, and returns late |
+| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; right after the flood it is cut, and returns late: not tried |
 | [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
 | [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
 | [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
@@ -338,7 +339,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [310](bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
 | [311](bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
 | [312](bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
-| [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | partly fixed: not for a key that its peer does not know |
+| [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | partly fixed; for a key that its peer does not know, some case is forced, and the others were not tried |
 | [320](bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
 | [321](bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
 | [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |
@@ -357,7 +358,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed: not while an enrollment stays away |
+| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed; while an enrollment stays away, the plain rule is not sound, and a narrower one was not tried |
 | [372](bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -372,19 +373,19 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
 | [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
 | [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
-| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: no fix is sound while earlier releases are met |
+| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
 | [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
-| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | fixed if that carrier dials; otherwise **open** |
-| [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed |
-| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed by a bound: beyond it a teammate's is shelved, but not on a tight disk, only in one file, and it is not passed on: those are **open** |
+| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | fixed if that carrier dials; otherwise **open**: not tried |
+| [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` was not tried |
+| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed up to a bound, beyond which a teammate's is shelved. **Open** on a tight disk, if the shelf is lost, and for neighbours: not tried |
 | [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
 | [493](bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: no proof is left to send, and a thief can say the same |
-| [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | fixed if the carrier knows the device, or lacks the secret too and is known to it; otherwise **open** |
+| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: forced, since no proof is left to send. A fix was tried and undone |
+| [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | fixed if both are upgraded, and the carrier knows the device, or lacks the secret too and is known to it. Otherwise **open**: only an anonymous proof of membership would do, which was not tried |
 | [500](bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
 | [502](bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
@@ -398,7 +399,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [515](bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
 | [520](bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
 | [521](bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
-| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | partly fixed |
+| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | partly fixed; the rest not tried |
 | [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
 | [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
 | [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
@@ -409,31 +410,31 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [537](bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
 | [538](bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
 | [550](bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
-| [551](bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | **open** if nothing names that key |
+| [551](bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | partly fixed; **open** if nothing names that key: the only fix was tried for bug 284, and undone |
 | [552](bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
 | [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
-| [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | **open** if `request` is lost too |
+| [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | partly fixed; **open** if `request` is lost too: not tried |
 | [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
 | [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: a fix was tried and undone |
 | [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
 | [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
 | [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
-| [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | **open**: narrowed |
+| [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | fixed up to a bound; **open** beyond it, with a warning |
 | [564](bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
 | [565](bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
 | [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
 | [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
 | [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
-| [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: the one fix caused bug 561 |
+| [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: a fix was tried and undone, since it caused bug 561. One with a new kind of fact was not tried |
 | [570](bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
 | [580](bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
 | [581](bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
 | [582](bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
 | [583](bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
-| [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open** |
+| [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**: not tried |
 | [591](bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
-| [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed while that admin is trusted; otherwise **open** |
+| [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed while that admin is trusted; otherwise **open**: forced, unless a revoked thief may keep keys out for good |
 | [600](bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | fixed |
 | [601](bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | fixed |
 | [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
@@ -467,10 +468,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [684](bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
 | [700](bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
-| [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: needs a new format |
+| [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: not tried, since it needs a new format |
 | [717](bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | fixed; what is left is bug 719 |
 | [718](bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | fixed |
-| [719](bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | **open**: what is left of bug 717 |
+| [719](bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | **open**: no choice of copies helps, and signing a new list was not tried |
 | [720](bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed |
 | [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed |
 | [722](bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
@@ -479,25 +480,48 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
 | [734](bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
-| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: found too late for a fix |
+| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: not tried |
 | [750](bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
 | [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
-| [753](bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; the rest not tried |
+| [753](bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; otherwise **open**: not tried |
 | [754](bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
-| [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | open: not tried |
+| [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | **open**: not tried |
 | [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
 | [758](bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | partly fixed |
+| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to a bound, for an import of 32; **open** beyond it and after a meeting: not tried |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
-| [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed, but for a single bad sector |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed, for the latest 224 |
-| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed, but for bare keys |
+| [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed; for a single bad sector, not tried, and no test |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest not tried, and no test |
+| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | **open**: not tried |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed |
 | [786](bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
+
+### Limits that have no test
+
+These are left of fixed bugs, or lie beside open ones. No marked test shows them. The list has those that we know to matter most, and the files have smaller ones.
+
+| bug | what is left |
+| --- | --- |
+| | **A revoked key can be trusted** |
+| [770](bug-770-a-failing-disk-ends-every-meeting.md#what-is-left) | One bad sector of the log cuts each meeting that needs it, perhaps before a revocation has crossed |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
+| [772](bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
+| [785](bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
+| [760](bug-760-an-upgrade-follows-an-old-handover.md#what-it-cost) | A late copy can bring back the old key of a device that was rescued under an earlier release |
+| [178](bug-178-an-orphan-made-midway.md), [217](bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
+| [292](bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
+| [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
+| | **Work can be lost or undone** |
+| [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
+| [723](bug-723-an-unreadable-note-is-lost.md#what-it-cost) | While `dropped-keys` is unreadable, or once it is damaged, `enroll` takes a cut-off key for a new one |
+| [761](bug-761-a-new-key-undoes-a-removal-unflagged.md#what-it-cost) | An undone removal is not flagged if the new key's sponsor signs no roster of the team, or ran an earlier release |
+| | **Other limits** |
+| [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
+| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |

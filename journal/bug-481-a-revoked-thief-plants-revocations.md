@@ -42,7 +42,7 @@ Once the room is used, by the thief or by many honest revocations in a fallen re
 - A disk that is down to its reserve shelves nothing, and the carrier is told to call again. (By reading, it is not told if it names over 2,048 keys and none of its last list is wanted.) It cannot tell that key from one more puppet, and the reserve is bounded. `a_tight_disk_keeps_a_late_…`
 - The shelf is one file in `store/`. A wipe, a restore or damage loses what it held. A copy on the second disk would mend that, but was not built: it needs a cap of its own, or a thief could fill the disk of the second copy. `…_the_loss_of_the_shelf`
 - A record that no read has got since the start counts as lost until one does. Its key is not known, so the only refusal would be about every key that is enrolled later, for as long as one sector is bad. `a_record_that_is_unreadable_since_…`
-- Nothing is passed on from the shelf, and its holder still counts as a witness. So a neighbour that has met it says yes once a live sponsor enrolls the key again, until it meets the holder again. `Neighbour` in `processes/test_shelf.py`.
+- Nothing is offered from the shelf ([bug 785](bug-785-an-unpaid-revocation-is-never-passed-on.md) only answers a peer that trusts the key), and its holder still counts as a witness. So a neighbour that has met it says yes once a live sponsor enrolls the key again, until it meets the holder again. `Neighbour` in `processes/test_shelf.py`.
   The holder cannot tell that revocation from a puppet's. To pass all on is this bug again: 30,000 of them cost a poor link 750 meetings. To pass on some lets the thief choose which. To be no witness while the shelf is in use lets one revoked thief stop answers everywhere, since any sponsor can enroll the key.
   They could cross from shelf to shelf after all else, outside what makes a meeting complete. That would narrow the gap, and not close it while a thief's junk goes first. It is a new exchange, and was not tried.
 

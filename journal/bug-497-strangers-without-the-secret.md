@@ -20,6 +20,8 @@ Only a device that holds its own enrollment does either. A first try left that o
 No new message. Such a meeting takes a round trip more, or up to two if the listener knocks back, and the tablet's latest revocations do not cross in its first flight. An outsider with an invitation can read the tablet's offer of versions, and have a chain checked, within the limits for any stranger.
 
 ## What stays open
+Both devices need this release. With real daemons of `d65c0dc` or `5d26e6ab` on one side, two without the secret were refused if the earlier one did not know its peer, or dialed one that did not know it.
+
 A carrier that holds no enrollment of the knocker sees the same as in a knock by an outsider with an invitation: a key, signed by itself. The knocker has seen nothing of the carrier. They share no secret that the outsider lacks, so one must go first.
 - If the carrier does, it gives any such outsider a revocation, or a signature by which to follow it about.
 - If the knocker does, it gives any such outsider its chain, and so its team. It cannot seal that to a peer that it does not know.
