@@ -152,6 +152,7 @@ impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(what) => DiskError::Damaged(what).into(),
+            StoreError::Rewritten => DiskError::Io(std::io::Error::other(StoreError::REWRITTEN)).into(),
             StoreError::Full => DiskError::Full.into(),
             StoreError::Io(error) => DiskError::Io(error).into(),
             StoreError::TooNew(format) => DiskError::FormatTooNew(format).into(),

@@ -65,7 +65,7 @@ impl Host<'_> {
     pub(super) fn view(&self) -> store::Result<View> {
         let view = self.ledger.store().view()?;
         if self.generation.is_some_and(|generation| generation != view.generation()) {
-            return Err(StoreError::Damaged("it was repaired or compacted during the meeting".into()));
+            return Err(StoreError::Rewritten);
         }
         Ok(view)
     }

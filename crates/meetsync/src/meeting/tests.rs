@@ -36,3 +36,13 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
         assert_eq!(meeting.report.fault, fails.then_some(Fault::Disk));
     }
 }
+
+#[test]
+fn a_store_that_is_rewritten_in_the_middle_of_a_step_is_not_called_damaged() {
+    let fixture = Fixture::new();
+    let mut meeting = meeting(&fixture, Side::Dialer);
+    let host = Host { generation: Some(meeting.generation + 1), ..fixture.host() };
+    meeting.run_step(&host, |_| Ok(host.view().map(drop)?));
+    let reason = meeting.report.reason.unwrap();
+    assert!(reason.contains("rewritten") && !reason.contains("damaged"), "{reason}");
+}

@@ -6,6 +6,9 @@ pub enum StoreError {
     /// Something that was written came back changed. A read that fails says nothing of that: it is [`Self::Io`].
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// A compaction or a repair has moved the records. Only a meeting holds positions for long enough to mind.
+    #[error("{}", Self::REWRITTEN)]
+    Rewritten,
     #[error("the disk is full")]
     Full,
     #[error("the disk failed: {0}")]
@@ -18,6 +21,10 @@ pub enum StoreError {
     TooOld(u32),
     #[error("the folder is not empty")]
     NotEmpty,
+}
+
+impl StoreError {
+    pub(crate) const REWRITTEN: &str = "the store was rewritten during the meeting; meet it again";
 }
 
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -264,7 +264,7 @@ fn no_meeting_outlasts_a_rewriting_of_the_store() {
     let device = net.device(&net.teams[20][4], &[net.depose(5)]);
     let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
     device.compact(&mut |_, _| {}).unwrap();
-    assert_ended_because(call.listen().session.report(), "repaired meanwhile");
+    assert_ended_because(call.listen().session.report(), "rewritten during the meeting");
 }
 
 #[test]
