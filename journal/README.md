@@ -498,7 +498,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed; for a single bad sector, not tried, and no test |
 | [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest not tried, and no test |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
-| [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | **open**: not tried |
+| [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
 | [776](bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed |

@@ -10,7 +10,14 @@ The marks were agreed before the enrollment crossed, and a revocation is not sen
 The fix of bug 772 stays: before it, such a meeting was complete too, and the peer could say yes.
 
 ## Fix
-None yet, and not tried for lack of time. The receiver could send the revocation back as a late fact wherever the peer has said that it does not vouch for the key. The carrier would then store it or decline it.
+Promise 2 rules out `complete`: the peer now has a mark that the carrier lacks. So both reports count the subtree of the key's sponsor as unsettled. The meeting is partial, or cut if the sponsor is a root (`meeting/progress.rs`).
+The carrier knows what it took from its spare. The peer assumes it of a revocation that comes with its key's enrollment where the carrier has said that it is no witness. The wire and the agreements are unchanged.
+
+Sending the revocation back was rejected. The carrier would decline it, nobody catches up in a meeting in which a disk declines facts, and promise 5.5 says that a new device does catch up from such a carrier.
 
 ## Test
-`test_no_meeting_is_complete_that_leaves_it_in_the_spare`, marked. The simulator's judge has no excuse for it. It failed one of 1,500 seeds, where the peer already held the revocation as an orphan.
+`test_no_meeting_is_complete_that_leaves_it_in_the_spare` and `test_nor_does_the_carrier_call_it_complete`, and seed 78674 at the time.
+The simulator's judge of progress now lets such a meeting be incomplete on sound disks too, since the spare waits for maintenance (seed 9101815). Its judge of `complete` is unchanged.
+
+## What it cost
+A meeting may be called partial or cut although the carrier had stored the revocation, if it was no witness there for another reason or stored it meanwhile. The next one is complete.

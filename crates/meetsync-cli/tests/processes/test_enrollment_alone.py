@@ -3,13 +3,12 @@
 import resource
 import unittest
 
-from known_issues import known_issue
 from test_passing_on import PassingOn, in_spare, post, revocations, yeses
 from test_spare import enroll
 
 
 class EnrollmentWithoutItsRevocation(PassingOn):
-    def assert_no_yes(self, is_declined, is_known):
+    def assert_no_yes(self, is_declined, is_known, carrier_calls=False):
         # The others make the log longer than the spare.
         self.set_up(lost=0, junk=0, others=3000)
         self.carrier.stop()
@@ -22,7 +21,8 @@ class EnrollmentWithoutItsRevocation(PassingOn):
         facts = revocations(self.root, lost)
         self.carrier.api("POST", "/v1/facts", {"facts": facts})
         self.assertEqual(in_spare(self.carrier, facts), is_declined)
-        report = post(self.tablet, "meetings", address=self.carrier.address)
+        caller, called = (self.carrier, self.tablet) if carrier_calls else (self.tablet, self.carrier)
+        report = post(caller, "meetings", address=called.address)
         self.assertNotEqual(self.tablet.standing(lost[0]), "unknown")
         self.tablet.meet(self.root)
         self.assertEqual(yeses(self.tablet, lost), 0, "the enrollment crossed alone")
@@ -37,9 +37,12 @@ class EnrollmentWithoutItsRevocation(PassingOn):
     def test_the_peer_first_hears_of_the_key_from_the_carrier(self):
         self.assert_no_yes(is_declined=True, is_known=False)
 
-    @known_issue(773, "the carrier has not stored it")
     def test_no_meeting_is_complete_that_leaves_it_in_the_spare(self):
         report = self.assert_no_yes(is_declined=True, is_known=False)
+        self.assertNotEqual(report["outcome"], "complete", "the carrier has not stored it")
+
+    def test_nor_does_the_carrier_call_it_complete(self):
+        report = self.assert_no_yes(is_declined=True, is_known=False, carrier_calls=True)
         self.assertNotEqual(report["outcome"], "complete", "the carrier has not stored it")
 
     def test_the_enrollment_goes_on_the_chain_of_another_fact(self):

@@ -26,6 +26,8 @@ pub struct Traffic {
     pub handed_over: Vec<Key>,
     /// The subtrees for which its peer has said that it is no witness.
     pub unvouched: Vec<Vec<Key>>,
+    /// The keys that came with their enrollments and revocations in one message after that, so perhaps from the spare.
+    pub maybe_unstored: BTreeSet<Key>,
     /// What its peer has said that it only repeats.
     pub hearsay: Option<Hearsay>,
     pub is_refused: bool,
@@ -144,6 +146,11 @@ impl Link {
                 revocations: facts.iter().filter(matters).cloned().collect(),
                 revoked: model.revoked.iter().filter(is_named).copied().collect(),
             });
+        }
+        if !traffic.unvouched.is_empty() {
+            let is_enrolled =
+                |key: &Key| facts.iter().filter_map(Fact::as_enrollment).any(|terms| terms.key == *key);
+            traffic.maybe_unstored.extend(facts.iter().filter_map(Fact::revoked_key).filter(is_enrolled));
         }
         traffic.asked.extend(asked);
         if matches!(message, Message::Announcement(_)) {
