@@ -500,6 +500,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
+| [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
 | [776](bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed |
 | [786](bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |

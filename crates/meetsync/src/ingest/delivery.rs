@@ -1,5 +1,7 @@
 //! Takes facts from a peer: live facts that fit their allowances, and the revocations of trusted keys.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 
 use super::checking::{Checked, CheckedGroups, Searched, enrollment_of};
@@ -110,7 +112,13 @@ impl Ledger {
                 pause();
             }
             let committed = self.commit_some(rest, searched.clone(), prefetch.as_ref());
-            match if on_failure == OnDiskFailure::Decline { full_if_failed(committed) } else { committed } {
+            let committed =
+                if on_failure == OnDiskFailure::Decline { full_if_failed(committed) } else { committed };
+            if matches!(committed, Err(StoreError::Full)) && !self.store().is_low_on_space() {
+                let mut at = self.declined_with_room_at.lock();
+                *at = Some(self.options.clock.uptime());
+            }
+            match committed {
                 // The room that is left may still hold the revocations.
                 Err(StoreError::Full) if rest.iter().any(|group| !group.tree.is_empty()) => {
                     for group in rest.iter_mut().filter(|group| !group.tree.is_empty()) {
@@ -146,6 +154,12 @@ impl Ledger {
         let dropped = checked.iter().flat_map(|group| &group.set_aside);
         self.await_facts(left.chain(dropped.map(|fact| (&**fact, &anywhere))))?;
         Ok(deliveries)
+    }
+
+    /// Whether the disk has declined a peer's facts at `uptime` or later, although it showed room: it fails, or has a
+    /// quota. That peer then holds back all but revocations, so anything may be missing.
+    pub(crate) fn has_declined_with_room_since(&self, uptime: Duration) -> bool {
+        self.declined_with_room_at.lock().is_some_and(|at| at >= uptime)
     }
 
     /// Keeps the revocations of the groups that the disk declined, and of those that have no delivery.

@@ -78,7 +78,7 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
         ". Free some space, and bring it near a device that has the revocation. If this stays, too many came at once: run meetsync declare-current --handed-in-again once it has them.",
       ];
     case "no_room":
-      if (!subtree) return "Its disk is too full to take a fact that could change this answer. Free some space.";
+      if (!subtree) return "Its disk is too full to take a fact that could change this answer. Free some space. If it shows room, it has failed or is over a quota: mend that, and then meet a peer.";
       return [
         "The subtree of ",
         keyLink(subtree),

@@ -1,0 +1,23 @@
+# Bug 775: a disk that refused writes but showed room went on allowing a removed member
+
+**Found by:** a tester of the core.
+
+## How it showed
+The root removed a member from 100 teams. After six meetings with the root, a tablet over its quota still allowed him in 40. With a failing disk one roster was enough, until the fix of [bug 770](bug-770-a-failing-disk-ends-every-meeting.md).
+
+## Cause
+Only 64 declined facts are awaited, and a peer holds back all but revocations once one is declined. The rule that covers the rest went by the free space alone.
+
+## Fix
+The ledger notes when the disk last declined a peer's facts although it showed room. No answer that needs room rests on a meeting that had begun by then (`with_room` in `device/answers.rs`). A restart ends all agreements, so nothing is saved.
+
+Refusing until a write succeeds was rejected. A small write can fit where the rosters do not, and in a quiet network none may ever come.
+
+## Test
+`test_refused_writes.py`. The simulator's judge now allows `no_room` for the disk if facts were on offer to a faulty disk since the start.
+
+## What it cost
+After one failed write, answers about teams and unknown keys wait for the next meeting.
+
+## What is left
+A later meeting with a peer that lacks the removals too lets it answer again, but for the 64 awaited facts. It is then behind like that witness, as after room is made on a full disk.
