@@ -12,7 +12,7 @@ The check for a last roster without a copy covers only the leaver's own chains. 
 
 ## Fix
 
-`handover status` also waits for each admin below the leaver who outlives her, until her highest roster of each team has a copy under a chain of hers without the leaver (`Trust::yet_to_copy_latest`). She signs the earlier ones with it.
+`handover status` also waits for each admin below the leaver who outlives her, until her highest roster of each team has a copy under a chain of hers without the leaver. She need not have signed the earlier ones with it, which was [bug 724](bug-724-status-looks-only-at-her-latest-roster.md).
 
 ## Test
 
@@ -20,4 +20,4 @@ The check for a last roster without a copy covers only the leaver's own chains. 
 
 ## What it cost
 
-One more scan of each team's signers; not measured. Such an admin must meet someone before the handover is complete, or be revoked. If she has only an ordinary second sponsor, she must now consent too.
+One more scan of each team's signers; not measured. Such an admin must meet someone before the handover is complete, or be revoked. If she has only an ordinary second sponsor, she must now consent too ([bug 725](bug-725-status-waits-for-the-successor-herself.md)).

@@ -240,7 +240,7 @@ impl Look<'_> {
                 }
                 // A plain preview does not show these, and must not wait for a thief's many signers.
                 if self.reads_times == HANDOVER_READS_TIMES {
-                    for signer in self.before.yet_to_copy_latest(&team, &self.found.preview.key)? {
+                    for signer in self.before.yet_to_copy_rosters(&team, &self.found.preview.key)? {
                         self.note_unless_falling(signer)?;
                     }
                     if self.after.lacks_any_copy(&team, &chains)? {

@@ -4,9 +4,9 @@ import os
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from support import YES, comes_to_hold
+from support import NO, YES, comes_to_hold
 from test_bundles import enroll_and_revoke
-from test_handover_limits import TEAM, Region, brought_back, meet_all
+from test_handover_limits import TEAM, Region, brought_back, meet_all, running
 
 
 class Status(Region):
@@ -55,6 +55,75 @@ class Status(Region):
 
     def test_control_a_lower_version(self):
         self.assert_it_ends_after_a_withdrawn_roster(version=2**63)
+
+
+class OnlyTheLatest(Region):
+    def assert_her_removal_lasts(self, has_copied):
+        alma = self.admin(self.dana, "alma", TEAM)
+        self.sam.ok("roster", "sign", TEAM, self.dropped, self.member)
+        self.gather(self.sam, alma)
+        alma.ok("roster", "remove", TEAM, self.dropped)
+        self.gather(self.sam, alma)
+        self.consent(alma)
+        alma.stop()
+        self.accept()
+        self.omar.ok("export", self.home / "news")
+        if has_copied:
+            self.gather(alma.serve())
+        alma.ok("import", self.home / "news")
+        alma.ok("roster", "add", TEAM, self.spare[0], "--even-if-stale")
+        alma.ok("export", self.home / "back")
+        self.root.ok("import", self.home / "back")
+        self.sam.ok("roster", "add", TEAM, self.spare[1])  # out of range
+        meet_all(self.root, self.omar)
+        if not has_copied and self.root.run("handover", "status", self.dana.key).returncode:
+            self.gather(alma.serve())  # it waits for her, as it should
+        self.revoke_the_leaver(*[alma] * (alma.daemon.poll() is None))
+        self.assert_denied(self.dropped)
+
+    def test_she_hears_by_a_bundle_and_signs_while_stale(self):
+        self.assert_her_removal_lasts(has_copied=False)
+
+    def test_control_she_has_met_someone(self):
+        self.assert_her_removal_lasts(has_copied=True)
+
+
+class Deputy(Region):
+    def assert_it_ends(self, has_signed):
+        root, dana = self.root, self.dana
+        pia, tablet = self.admin(dana, "pia", "north"), running(dana, "tablet")
+        self.gather(pia)
+        (pia if has_signed else dana).ok("roster", "sign", TEAM, self.member)
+        self.gather(pia)
+        dana.ok("roster", "add", TEAM, self.spare[0])
+        request = pia.ok("join", root.ok("invite")["invitation"], "--keep-key", "--yes")["request"]
+        root.ok("enroll", request, "--role", "admin", "--scope", "north", "--yes", "--even-if-known")
+        self.gather(pia, tablet)
+        tablet.ok("handover", "consent", pia.ok("invite")["invitation"], "--yes")
+        self.gather(pia, tablet)
+        for _ in range(2):
+            accepting = pia.asking("handover", "accept", dana.key)
+            if accepting.wait_for("Go on?"):
+                accepting.answer("y")
+            self.assertEqual(accepting.exit(), YES, accepting.said)
+            self.gather(pia, tablet)
+        if has_signed:
+            status = root.run("handover", "status", dana.key)
+            self.assertEqual(status.returncode, NO, "her roster has no copy")
+            self.assertIn("the admin who enrolled it from above", status.stdout, "it names no cure that works")
+            pia.ok("handover", "consent", root.ok("invite")["invitation"], "--yes")
+
+        def is_complete():
+            self.gather(pia, tablet)
+            return root.run("handover", "status", dana.key).returncode == YES
+
+        self.assertTrue(comes_to_hold(is_complete), "it is never complete")
+
+    def test_a_deputy_who_once_signed_a_roster(self):
+        self.assert_it_ends(has_signed=True)
+
+    def test_control_she_has_signed_none(self):
+        self.assert_it_ends(has_signed=False)
 
 
 class Thief(Region):

@@ -5,9 +5,9 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use super::signers::LiveSigners;
-use super::{InForce, Trust};
+use super::{Grant, InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
-use crate::store::{Listing, Result, RosterScan, Subtree};
+use crate::store::{Result, RosterScan, Subtree};
 
 /// No admin is shown more versions in conflict than this.
 const MAX_VERSIONS: usize = 8;
@@ -146,35 +146,33 @@ impl Trust<'_> {
         Ok(!lacking.is_empty())
     }
 
-    /// The admins below `leaver` who have not signed their highest roster of `team` again under a chain without it.
+    /// The admins below `leaver` who have not signed each of their rosters of `team` again under a chain without it.
+    /// A copy of the latest shows nothing of the others, since a new roster is signed under all chains at once.
     #[doc(hidden)]
-    pub fn yet_to_copy_latest(&self, team: &Scope, leaver: &Key) -> Result<Vec<Key>> {
+    pub fn yet_to_copy_rosters(&self, team: &Scope, leaver: &Key) -> Result<Vec<Key>> {
         let (mut signers, mut found) = (LiveSigners::new(self, self.view.rosters(team)?), Vec::new());
         while let Some(is_live) = signers.advance()? {
             let Some(&signer) = signers.chain().last() else { continue };
-            if is_live
-                && signer != *leaver
-                && signers.chain().contains(leaver)
-                && let Some(latest) = signers.rosters.next_listing()?
-                && !self.has_own_copy(team, &latest, &signer, leaver)?
-            {
-                found.push(signer);
+            if !is_live || signer == *leaver || !signers.chain().contains(leaver) {
+                continue;
             }
-        }
-        Ok(found)
-    }
-
-    fn has_own_copy(&self, team: &Scope, roster: &Listing, signer: &Key, leaver: &Key) -> Result<bool> {
-        for grant in self.live_grants(signer)?.iter().filter(|grant| !grant.chain.contains(leaver)) {
-            let mut scan = self.view.rosters_by(team, &grant.subtree())?;
-            scan.skip_down_to(roster.version)?;
-            while let Some(one) = scan.next_listing()?.filter(|one| one.version == roster.version) {
-                if one.members == roster.members {
-                    return Ok(true);
+            let mut lacking = HashSet::new();
+            while let Some(one) = signers.rosters.next_listing()? {
+                lacking.insert((one.version, one.members));
+            }
+            let grants = self.live_grants(&signer)?;
+            for chain in grants.iter().filter(|one| !one.chain.contains(leaver)).map(Grant::subtree).unique()
+            {
+                let mut copies = self.view.rosters_by(team, &chain)?;
+                while !lacking.is_empty()
+                    && let Some(one) = copies.next_listing()?
+                {
+                    lacking.remove(&(one.version, one.members));
                 }
             }
+            found.extend((!lacking.is_empty()).then_some(signer));
         }
-        Ok(false)
+        Ok(found)
     }
 
     /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any

@@ -251,6 +251,18 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
         names.look_up(&Vec::from_iter(keys.iter().copied()));
         lines.extend(keys.iter().map(|key| format!("  {}", names.label(key))));
     }
+    if preview.surviving > 0 && to_take_over.iter().any(|key| *key != leaver) {
+        lines.push(
+            "If the successor itself has yet to consent, it does so to an invitation of the admin who enrolled it \
+             from above. That needs no accept."
+                .into(),
+        );
+    }
+    if !to_sign_again.is_empty() {
+        lines.push(
+            "An admin on an earlier release may not sign all its rosters again until it is upgraded.".into(),
+        );
+    }
     if to_take_over.contains(&leaver) {
         lines.push(
             "The leaver's last roster of a team is not copied, and a late conflict could undo it. Run \
