@@ -28,5 +28,5 @@ The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) was turned down, si
 
 ## The independent check
 
-With real processes the guard outlasted a kill and a repair, but not a provision: bug [295](bug-295-a-provision-forgets-the-dropped-keys.md). A note that is overwritten with junk is lost without a word, as said above, and stops nothing.
+With real processes the guard outlasted a kill and a repair, but not a provision: bug [295](bug-295-a-provision-forgets-the-dropped-keys.md). A note that is overwritten with junk was lost without a word, as said above, until [bug 726](bug-726-enroll-goes-without-the-note.md).
 Only read: the console enrolls by the same command, and a compaction never resumes, so no keys are lost that way.

@@ -20,4 +20,4 @@ Both now fail, and name the file and the cure: try again, or delete it.
 
 ## What it cost
 
-A file that stays unreadable stops both until a person deletes it. While it cannot be read, `enroll` still goes without it: the same answer names keys for the console and other commands, which it must not stop. A note that fails its checksum is still lost.
+A file that stays unreadable stops both until a person deletes it. `enroll` still went without it, and a note that failed its checksum was still lost: that was [bug 726](bug-726-enroll-goes-without-the-note.md).

@@ -21,7 +21,11 @@ impl Client {
         let mut dropped = Vec::new();
         for keys in keys.chunks(api::MAX_FACTS) {
             let keys = api::SummariesRequest { keys: keys.to_vec(), team: None };
-            dropped.extend(self.post::<api::KeySummaries>("/v1/summaries", keys)?.dropped);
+            let answer: api::KeySummaries = self.post("/v1/summaries", keys)?;
+            if let Some(error) = answer.dropped_error {
+                return Err(api::ErrorCode::Failed.because(error).into());
+            }
+            dropped.extend(answer.dropped);
         }
         Ok(dropped)
     }

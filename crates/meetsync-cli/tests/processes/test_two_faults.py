@@ -93,6 +93,26 @@ class KnownKey(ProcessTest):
         root.ok("provision", self.home / "stick")
         self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
 
+    def assert_a_harmed_note_is_not_an_empty_one(self, harm):
+        root, request = self.request_of_a_cut_off_key(True)
+        root.ok("snapshot", self.home / "stick")
+        [note] = root.dir.glob("*/dropped-keys")
+        harm(note)
+        enrolled = root.run("enroll", request, "--yes", "--even-if-stale")
+        self.assertEqual(enrolled.returncode, ERROR, "it is enrolled")
+        self.assertIn("dropped-keys", enrolled.stderr)
+        self.assertEqual(root.api("POST", "/v1/summaries", {"keys": [root.key]})[0], 200)
+        root.stop()
+        self.assertIn("dropped-keys", root.run("provision", self.home / "stick").stderr)
+        note.unlink()
+        root.sponsor("new")
+
+    def test_nor_does_enroll_go_without_an_unreadable_note(self):
+        self.assert_a_harmed_note_is_not_an_empty_one(lambda note: (note.unlink(), note.symlink_to(note.name)))
+
+    def test_nor_without_a_damaged_note(self):
+        self.assert_a_harmed_note_is_not_an_empty_one(lambda note: note.write_bytes(note.read_bytes()[1:]))
+
     def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
         root, request = self.request_of_a_cut_off_key(True)
         other = root.sponsor("other", "--role", "admin")

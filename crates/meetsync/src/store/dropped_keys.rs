@@ -2,12 +2,13 @@
 //! was cut off, and may be in a thief's hands, from a new one.
 
 use std::collections::HashSet;
+use std::fmt::Display;
 use std::io;
 
 use itertools::Itertools;
 
 use super::Store;
-use super::error::{Result, StoreError, unless_damaged};
+use super::error::{Result, StoreError};
 use super::files::read_whole;
 use crate::fact::Key;
 
@@ -49,15 +50,11 @@ impl DroppedKeys {
 
 impl Store {
     /// Those of `keys` of which a compaction has dropped an enrollment.
-    pub(crate) fn dropped_among(&self, keys: &[Key]) -> Vec<Key> {
+    pub(crate) fn dropped_among(&self, keys: &[Key]) -> Result<Vec<Key>> {
         let asked: HashSet<Prefix> = keys.iter().map(prefix).collect();
-        let found: HashSet<Prefix> = self
-            .dropped_prefixes()
-            .unwrap_or_default()
-            .into_iter()
-            .filter(|one| asked.contains(one))
-            .collect();
-        keys.iter().copied().filter(|key| found.contains(&prefix(key))).collect()
+        let found: HashSet<Prefix> =
+            self.dropped_prefixes()?.into_iter().filter(|one| asked.contains(one)).collect();
+        Ok(keys.iter().copied().filter(|key| found.contains(&prefix(key))).collect())
     }
 
     /// For a store that is to replace `old`.
@@ -65,12 +62,18 @@ impl Store {
         DroppedKeys(old.dropped_prefixes()?).keep(self)
     }
 
-    /// A note that cannot be read may be intact, so it must not be replaced as if it were empty.
+    /// Only a missing note is an empty one. To do without any other is for a person to decide.
     fn dropped_prefixes(&self) -> Result<Vec<Prefix>> {
-        let bytes = unless_damaged(read_whole(&*self.disk, NOTE)).map_err(|error| {
-            let cure = "try again, or delete that file, after which a key that was cut off can pass for new";
-            io::Error::other(format!("the store's file {NOTE} cannot be read ({error}); {cure}"))
-        })?;
-        Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
+        if self.disk.open(NOTE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+            return Ok(Vec::new());
+        }
+        let bytes = read_whole(&*self.disk, NOTE).map_err(unreadable)?;
+        postcard::from_bytes(&bytes).map_err(unreadable)
     }
+}
+
+/// Not [`StoreError::Damaged`], since no repair brings the note back.
+fn unreadable(error: impl Display) -> StoreError {
+    let cure = "try again, or delete that file, after which a key that was cut off can pass for new";
+    io::Error::other(format!("the store's file {NOTE} cannot be read ({error}); {cure}")).into()
 }

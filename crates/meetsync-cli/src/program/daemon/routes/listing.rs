@@ -30,11 +30,12 @@ pub async fn summaries(
             Some(team) => node.device.inspect()?.dropped_from(&team, &keys, &node.device.key())?,
             None => Vec::new(),
         };
-        Ok(KeySummaries {
-            keys: summaries,
-            dropped: node.device.dropped_by_compaction(&keys)?,
-            dropped_from_team,
-        })
+        // Most callers want only the names, and must get them.
+        let (dropped, dropped_error) = match node.device.dropped_by_compaction(&keys) {
+            Ok(dropped) => (dropped, None),
+            Err(error) => (Vec::new(), Some(error.to_string())),
+        };
+        Ok(KeySummaries { keys: summaries, dropped, dropped_error, dropped_from_team })
     })
     .await
 }

@@ -1,0 +1,23 @@
+# Bug 726: `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged
+
+**Found by:** reading what [bug 723](bug-723-an-unreadable-note-is-lost.md) left.
+
+## How it showed
+
+After a compaction, the file could not be opened, or failed its checksum. `enroll` then enrolled a stolen key that had been cut off, without `--even-if-known`.
+
+## Cause
+
+The look-up took any failure for an empty note, and `compact` and `provision` did the same with a damaged one.
+
+## Fix
+
+Only a missing note is empty. With any other failure, `enroll`, `enroll-all`, the bindings' enrollments, `compact` and `provision` fail, and name the file and the cure. `/v1/summaries` still gives its names, and the reason in `dropped_error`.
+
+## Test
+
+`test_nor_does_enroll_go_without_an_unreadable_note` and `test_nor_without_a_damaged_note` in `test_two_faults.py`. Both failed before.
+
+## What it cost
+
+Such a file stops those commands, also for a key that is new, until a person deletes it. The keys in it then pass for new, as on any device that never held them.
