@@ -476,6 +476,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed |
 | [722](bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
 | [723](bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
+| [724](bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
+| [725](bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
+| [726](bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed |
+| [727](bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: what is left of bug 722 |
 | [731](bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
 | [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
@@ -522,7 +526,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
 | | **Work can be lost or undone** |
 | [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
-| [723](bug-723-an-unreadable-note-is-lost.md#what-it-cost) | While `dropped-keys` is unreadable, or once it is damaged, `enroll` takes a cut-off key for a new one |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md#what-it-cost) | An undone removal is not flagged if the new key's sponsor signs no roster of the team, or ran an earlier release |
 | | **Other limits** |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |

@@ -20,4 +20,4 @@ The old removal is still copied, since version 3 can come into conflict too. But
 
 ## What it cost
 
-Nothing. With no live version between her removal and the gap, it is [bug 717](bug-717-two-removals-around-a-gap.md).
+If the live version falls later, and her latest comes into conflict, her old removal is in force with a member whom the live one had dropped. Before, her later roster stood in. That takes one event more than this bug did, so the fix stays: see [bug 719](bug-719-a-removal-after-an-addition.md#when-the-live-version-between-falls). With no live version between her removal and the gap, it is [bug 717](bug-717-two-removals-around-a-gap.md).

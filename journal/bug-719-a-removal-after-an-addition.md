@@ -18,6 +18,12 @@ No choice of copies helps: without version 4, the member whom she removed is bac
 
 With copies that come in time, `handover status` waits for the leaver's last roster (bug 560).
 
+## When the live version between falls
+
+An independent check found this cost of the fix of [bug 650](bug-650-an-old-removal-copies-a-list-below-a-gap.md). Her version 2 removed one member and added another, whom another admin's live version 3 dropped. She copied versions 2 and 6, but not 4. Then that admin was revoked and version 6 came into conflict, so version 2 let the member in. It mends itself once she has heard of that revocation and met someone, since she then copies version 4.
+
+Three rules were weighed, and none was built. Not to copy version 2 loses her removal. Always to copy version 4 was bug 650. To copy it only if it lists nobody whom her latest lacks would mend this case. But if version 4 added a member whom the fallen version 5 removed and version 6 put back, one conflict alone would let him in, where he is now denied. Only the fallen roster tells the two apart, and the leaver's thief can write that.
+
 ## Test
 
-`a_late_copy_keeps_both_removals_if_hers_came_after…` in `handover_history.rs` is expected to fail.
+`a_late_copy_keeps_both_removals_if_hers_came_after…` in `handover_history.rs` is expected to fail, and so is `test_the_live_version_between_falls_later` in `test_erased_and_copied.py`.

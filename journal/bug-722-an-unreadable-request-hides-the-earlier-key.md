@@ -20,4 +20,4 @@ It falls back on that word, as any other device does. So the earlier key is name
 
 ## What it cost
 
-Nothing. An entrusted revocation cannot be used until the file can be read. If an earlier release enrolled the key there is no word, and still only the warning.
+Nothing. An entrusted revocation cannot be used until the file can be read. If an earlier release enrolled the key there is no word, and still only the warning. Both are [bug 727](bug-727-an-unreadable-request-ends-no-earlier-key.md).

@@ -204,6 +204,14 @@ class EarlierKeys(ProcessTest):
         new = self.make_a_request_unreadable()
         self.assertEqual(self.sol.ok("revoke", new, "--yes")["earlier_keys"], [old_keys[new]])
 
+    @known_issue(727, "the old key is still trusted")
+    def test_a_sponsor_who_cannot_read_the_request_ends_the_earlier_key(self):
+        old_keys = self.two_moved_tablets()
+        new = self.make_a_request_unreadable()
+        self.assertEqual(self.sol.ok("revoke", new, "--yes")["not_revoked"], [old_keys[new]])
+        self.gather()
+        self.assertNotEqual(self.root.standing(old_keys[new]), "trusted", "the old key is still trusted")
+
     def test_nor_keeps_anothers_earlier_key_out_of_a_bundle(self):
         old_keys = self.two_moved_tablets()
         for new in old_keys:

@@ -4,6 +4,7 @@ import unittest
 
 import test_restored_keys
 from cryptography.hazmat.primitives.serialization import load_ssh_private_key
+from known_issues import known_issue
 from support import YES, ProcessTest, comes_to_hold
 from test_earlier_keys import ask, enroll
 from test_handover_limits import TEAM, Region, meet_all, running
@@ -134,6 +135,45 @@ class Copies(Region):
 
     def test_control_one_false_word(self):
         self.assert_the_new_key_is_named(false_words=1)
+
+
+class OldRemoval(Region):
+    def assert_the_member_stays_out(self, keeper_is_stolen):
+        alma, pia = self.admin(self.dana, "alma", TEAM), self.admin(self.root, "pia", TEAM)
+        self.sam.ok("roster", "sign", TEAM, self.member, self.spare[2])
+        self.gather(self.sam, alma, pia)
+        alma.ok("roster", "sign", TEAM, self.member, self.dropped, "--version", 2, "--yes")
+        self.gather(self.sam, alma, pia)
+        pia.ok("roster", "remove", TEAM, self.dropped)
+        self.gather(self.sam, alma, pia)
+        alma.ok("roster", "add", TEAM, self.omar.key)
+        self.consent(alma)
+        self.accept()
+        self.dana.ok("roster", "add", TEAM, self.sam.key)
+        for admin in alma, self.sam:
+            admin.meet(self.dana)
+        alma.ok("roster", "add", TEAM, self.spare[0])
+        self.sam.ok("roster", "add", TEAM, self.spare[1])  # out of range
+        self.omar.meet(self.root)
+        self.root.ok("revoke", self.dana.key, "--yes")
+        meet_all(self.root, self.omar)
+
+        def is_copied():
+            meet_all(self.root, self.omar, alma)
+            return self.root.run("check", self.spare[0], "--team", TEAM).returncode == YES
+
+        self.assertTrue(comes_to_hold(is_copied))
+        meet_all(self.root, self.omar, alma)
+        if keeper_is_stolen:
+            self.root.ok("revoke", pia.key, "--yes")
+        self.assert_denied(self.dropped)
+
+    @known_issue(719, "a dropped member is allowed")
+    def test_the_live_version_between_falls_later(self):
+        self.assert_the_member_stays_out(keeper_is_stolen=True)
+
+    def test_control_it_stays(self):
+        self.assert_the_member_stays_out(keeper_is_stolen=False)
 
 
 if __name__ == "__main__":
