@@ -35,6 +35,25 @@ fn two_wiped_devices_that_never_got_a_subtree_back_are_no_witnesses_for_it() {
     assert!(a.status().unwrap().confirmed);
 }
 
+#[test]
+fn a_full_tablet_does_not_end_the_doubt_about_its_team() {
+    let net = Network::new();
+    let (admin, thief) = (&net.teams[2][0], &net.teams[2][3]);
+    let with = |allowances| Settings { allowances, ..settings() };
+    let held = [net.enroll(admin, Role::Device).enrollment()];
+    let allowances = Allowances { device_bytes: 1, ..Allowances::default() };
+    let wiped = Device::open(net.platform(), net.teams[9][4].identity(), with(allowances)).unwrap();
+    give(&wiped, &net.enroll(admin, Role::Device).chain);
+    net.meet(&net.device(thief, &[net.enroll(thief, Role::Subkey).enrollment()]), &wiped, 30.0);
+    for team in [0, 23] {
+        let tight = with(Allowances { team_bytes: 1, ..Allowances::default() });
+        net.meet(&net.device_with(&net.teams[team][4], &held, tight), &wiped, 30.0);
+    }
+    assert!(!wiped.status().unwrap().confirmed, "no witness has handed the team back");
+    net.meet(&net.device(&net.teams[22][3], &held), &wiped, 30.0);
+    assert!(wiped.status().unwrap().confirmed);
+}
+
 /// They are more than a device remembers as full, and with 96 more than a meeting leaves out one by one.
 #[test]
 fn a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are() {
