@@ -467,6 +467,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [683](bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
 | [684](bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
 | [685](bug-685-a-full-tablet-speaks-for-its-team.md) | One full tablet ends a wiped device's doubt about its whole team | fixed |
+| [686](bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | fixed once the stores agree |
 | [687](bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
 | [700](bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |

@@ -25,4 +25,4 @@ One message of about 1 KiB goes for each `Probe`, and the peer answers each mess
 
 ## What it cost
 
-About 2 KiB cross in a round trip, so a full spare of usual revocations takes a dozen, and a short meeting may bring only part of it. The next goes on from there. Junk still gets those 2 KiB in each turn. There is no limit of 22 KiB any more. A peer of an earlier release still gets that much at once, but only of keys that it trusts, and so not again once it has stored them.
+About 2 KiB cross in a round trip, so a full spare of usual revocations takes a dozen, and a short meeting may bring only part of it. The next goes on from there. (Since [bug 686](bug-686-an-honest-spare-is-slow.md) that holds only until the stores agree.) Junk still gets those 2 KiB in each turn. There is no limit of 22 KiB any more. A peer of an earlier release still gets that much at once, but only of keys that it trusts, and so not again once it has stored them.

@@ -2,7 +2,8 @@
 //!
 //! Any of them may be a thief's junk, and any may be the one that matters. So only a few go ahead of the stored ones.
 //! An admitted peer is told the keys of the others, and asks for those that it trusts. What it has no use for, or has
-//! taken before, then costs only its name. It asks again after each message, so these never fill the link.
+//! taken before, then costs only its name. It asks again after each message, so these fill the link only once
+//! the stores agree.
 
 use std::collections::VecDeque;
 
@@ -49,6 +50,7 @@ pub struct Unstored {
     /// The peer has said `Paced`. An earlier release never does, and asks only once.
     is_paced: bool,
     has_said_paced: bool,
+    has_burst: bool,
     /// How often this side has asked for more from the peer's spare.
     times_asked: usize,
 }
@@ -72,6 +74,7 @@ impl Unstored {
             served_bytes: 0,
             is_paced: false,
             has_said_paced: false,
+            has_burst: false,
             times_asked: 0,
         })
     }
@@ -121,15 +124,29 @@ impl Unstored {
         while !self.wanted.is_empty()
             && if self.is_paced { messages.is_empty() } else { self.served_bytes < UNPACED_BYTES }
         {
-            let packed =
-                pack_next(&host.view()?, &mut self.wanted, self.served_bytes < UNSTORED_WHOLE_BYTES)?;
-            self.served_bytes += packed.len();
-            messages.push(Message::Latest(packed.into()));
+            messages.push(self.serve_next(host)?);
         }
         if !self.is_paced {
             self.wanted.clear();
         }
         Ok(messages)
+    }
+
+    /// Many of those at once, and only once. The peer answers each message with a probe, so as many stay under way.
+    pub fn burst(&mut self, host: &Host) -> Result<Vec<Message>> {
+        let (mut messages, end) = (Vec::new(), self.served_bytes + UNPACED_BYTES);
+        if !self.wanted.is_empty() && !std::mem::replace(&mut self.has_burst, true) {
+            while !self.wanted.is_empty() && self.served_bytes < end {
+                messages.push(self.serve_next(host)?);
+            }
+        }
+        Ok(messages)
+    }
+
+    fn serve_next(&mut self, host: &Host) -> Result<Message> {
+        let packed = pack_next(&host.view()?, &mut self.wanted, self.served_bytes < UNSTORED_WHOLE_BYTES)?;
+        self.served_bytes += packed.len();
+        Ok(Message::Latest(packed.into()))
     }
 
     /// Whether to ask for more, now that a message has come which may be from the peer's spare.

@@ -101,6 +101,19 @@ fn a_flood_in_the_store_does_not_hold_up_the_spare() {
     });
 }
 
+/// The link is fast, and lasts seven round trips.
+#[test]
+fn an_honest_spare_crosses_in_few_round_trips() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (history, waiting) = lost(&net, &net.teams[1][0], Role::Device, 200);
+        let tablet = device(&net, &net.teams[0][4], &history);
+        let carrier = carrier(&net, &history, &[], &waiting);
+        net.meet_at(Duration::from_micros(1), order([&tablet, &carrier]), 0.35, || false);
+        assert_eq!(count_held(&tablet, &waiting), waiting.len());
+    });
+}
+
 /// The exchange then begins only once the chains have been shown.
 #[test]
 fn the_spare_reaches_a_peer_that_the_carrier_has_not_heard_of() {
