@@ -490,20 +490,20 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: not tried |
 | [750](bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
-| [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
+| [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | partly fixed; for leftovers as long as an attestation **open**: not tried |
 | [753](bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; otherwise **open**: not tried |
 | [754](bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
 | [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | **open**: not tried |
 | [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
 | [758](bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
-| [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
-| [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
+| [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
+| [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |
 | [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
 | [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to a bound, for an import of 32; **open** beyond it and after a meeting: not tried |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed; for a single bad sector, not tried, and no test |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest not tried, and no test |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. What the fix caused is **open**: not tried |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
@@ -523,13 +523,11 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
 | [772](bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
-| [760](bug-760-an-upgrade-follows-an-old-handover.md#what-it-cost) | A late copy can bring back the old key of a device that was rescued under an earlier release |
 | [178](bug-178-an-orphan-made-midway.md), [217](bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
 | [292](bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
 | [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
 | | **Work can be lost or undone** |
 | [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
-| [761](bug-761-a-new-key-undoes-a-removal-unflagged.md#what-it-cost) | An undone removal is not flagged if the new key's sponsor signs no roster of the team, or ran an earlier release |
 | | **Other limits** |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
 | [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |

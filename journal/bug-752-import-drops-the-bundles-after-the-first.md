@@ -21,3 +21,8 @@ Whatever followed the end of a bundle was read as its attestation, and a bad att
 ## What it cost
 
 A bundle that is cut inside its attestation, or followed by junk, now exits with 2 after its facts are stored.
+
+## What is left
+
+The second fix let junk behind one file keep the later files out. `import` now takes those, and then fails.
+Leftovers that have exactly the length of an attestation pass for a bad one, which is only advice. To fail on every bad attestation would also fail a whole bundle with one flipped bit in its signature. `test_a_text_that_is_as_long_as_an_attestation` is expected to fail.

@@ -12,11 +12,11 @@ The file was first opened when there was something to write.
 
 ## Fix
 
-Both refuse a name that is taken, or whose folder is missing, before they do anything. `revoke` still goes ahead and warns, since nothing may hold up a revocation.
+Both make the file and remove it again before they do anything. An independent check got past the first fix, which only looked at the name. `revoke` still goes ahead and warns, since nothing may hold up a revocation.
 
 ## Test
 
-`test_taken_names.py`.
+`test_taken_names.py` and `FileThatCannotBeMade`.
 
 ## What it cost
 

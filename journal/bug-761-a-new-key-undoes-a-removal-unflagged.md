@@ -22,3 +22,6 @@ A member whose device had earlier keys is searched for a second time, and a live
 
 `status` reads the words of up to 32 signers of a team that has several, and reads the history twice if a member has moved.
 A new key is not linked to the old one if its sponsor signs no roster of the team, or ran a release that signs no such word. Whoever lists it has then added a new key by hand.
+
+An independent check found a false flag when an earlier key's sponsor signed her first roster. The words of earlier keys' sponsors are now read too (`test_an_earlier_sponsor_signs_her_first_roster`).
+Two cases are expected to fail, and no fix of them was tried: `test_another_admin_lists_the_new_key`, and `test_it_is_rescued`, in which a rescue gives the device its place again after its new sponsor was revoked.

@@ -21,3 +21,5 @@ A key that the roster in force does not list also counts as dropped if one of it
 ## What it cost
 
 One search for later keys in each proposal of a roster, which reads about one fact for each device; not measured.
+
+If a first rescue's key was revoked and a later roster left it out, the second rescue needs `--team`, although nobody removed the device.

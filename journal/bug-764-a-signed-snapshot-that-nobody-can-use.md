@@ -21,3 +21,5 @@ It reads every record and the whole index before it writes anything (`store/snap
 ## What it cost
 
 A snapshot takes as long as reading the store, and a compaction or a repair waits meanwhile. Damage that comes to a snapshot afterwards still makes `provision` refuse it.
+
+In the first fix the request's own thread did the repair. If that failed, nothing tried again, as an independent check found. It now only waits for the daemon's worker (`test_snapshot_repair.py`).

@@ -10,13 +10,16 @@ Only a full disk declined a peer's facts. Any other error ended the meeting, and
 
 ## Fix
 - In a meeting, a commit that the disk fails is declined as by a full disk, and the meeting goes on (`ingest/delivery.rs`). Other callers still get the error.
-- Once a read has failed, a new meeting tries both ends of the log. While neither can be read, it is the meeting of a device that cannot read its store (`meeting/unreadable.rs`). Such a device also passes on the latest revocations that it still has in memory.
+- Once a failed read has cut a meeting, a new meeting tries both ends of the log. While neither can be read, it is the meeting of a device that cannot read its store (`meeting/unreadable.rs`). Such a device also passes on the latest revocations that it still has in memory, and announces them, since an earlier release takes nothing else from it.
+- A refuser whose disk has declined a revocation does not give the ending that says that all are stored.
+
+An independent check found two regressions in the first fix. Any failed read ended full meetings, so a subkey's revocation stayed behind, and an earlier release got none. And a refuser that could write nothing told the carrier that all were stored.
 
 ## Test
-`test_failing_disk.py`. The simulator's judge now sees a fault that struck while such a meeting was made, as it sees one during the meeting.
+`test_failing_disk.py`, `test_reads_fail.py` and `test_false_receipt.py`. The simulator's judge now sees a fault that struck while such a meeting was made, as it sees one during the meeting.
 
 ## What it cost
-Both sides report "a disk is full or fails", and only the log names the error. While the log cannot be read, there is no full meeting even if memory holds all that it needs.
+Both sides report "a disk is full or fails", and only the log names the error. After such a cut there is no full meeting until the log can be read, and an earlier release gets only the announced revocations.
 
 ## What is left
 The meeting in which the first read fails is still cut. So is each that needs a single bad sector of the log, unless only a commit does. Listening after any failed read was rejected: a thief could have that sector read at will, and so keep the device from all full meetings.

@@ -9,13 +9,15 @@ A carrier held one revocation: of a subkey that it had not enrolled, or of a dev
 The final revocations are those of enrolled admins and devices. A refuser asks for the others by name, but a device that cannot read its store can ask for nothing.
 
 ## Fix
-The handover ends with those of the latest 224 stored revocations, of whatever key, that it does not have yet (`meeting/unreadable.rs`). They come last, so they push nothing out.
+The handover ends with those of the latest 224 stored revocations, of whatever key, that it does not have yet (`meeting/unreadable.rs`). They come last in a call. If one cannot be read, the others go without them: in the first fix a bad sector there stopped the whole handover, as an independent check found.
 
 ## Test
-`test_under_repair.py`.
+`test_under_repair.py` and `test_bad_sector_on_carrier.py`.
 
 ## What it cost
 Up to 224 more revocations in such a call, within the limits that it had. They take places and bare keys in the hearer's spare, as part of the carrier's share.
 
 ## What is left
 One with 224 later revocations behind it stays for a meeting after the repair, and a thief can make those. So may one that finds the places taken by the carrier's spare. A fair draw from all was not tried: it reads every mark for a caller that has shown no chain.
+
+The fix also lets old revocations of subkeys fill the hearer's spare. A new one in a later call is then cut down to its key: that device gives no yes, but does not pass it on. The fix was kept, since the old bug gave a yes on that device itself. `test_224_old_revocations_of_subkeys` is expected to fail.

@@ -25,3 +25,5 @@ An independent check found that a carrier which had been handed over showed only
 ## What it cost
 
 One commit in the first such meeting.
+
+A device of an earlier release still forgets such a revocation.

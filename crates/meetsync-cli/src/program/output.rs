@@ -109,13 +109,10 @@ pub fn write_new(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 /// For a command that would otherwise find this out only after it has done what cannot be done twice.
-pub fn refuse_if_taken(path: Option<&Path>) -> Result<()> {
+pub fn check_can_write(path: Option<&Path>) -> Result<()> {
     let Some(path) = path else { return Ok(()) };
-    if path.symlink_metadata().is_ok() {
-        Err(io::Error::from(ErrorKind::AlreadyExists)).at(path)?;
-    }
-    // Its folder must be there.
-    Ok(path.with_file_name(".").metadata().map(drop).at(path)?)
+    write_new(path, &[])?;
+    Ok(std::fs::remove_file(path).at(path)?)
 }
 
 /// A spinner, which becomes a bar once the size of the work is known. It shows only on a terminal.

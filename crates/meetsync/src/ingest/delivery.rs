@@ -204,7 +204,7 @@ pub(super) fn full_if_failed<T>(committed: Result<T>) -> Result<T> {
 }
 
 impl Delivery {
-    pub(super) fn is_declined(&self) -> bool {
+    pub(crate) fn is_declined(&self) -> bool {
         self.obstacle == Some(Obstacle::Refused(Refusal::DiskFull))
     }
 

@@ -136,8 +136,8 @@ pub struct Hearing {
     is_unanswered: bool,
     /// After that nothing more is asked for, so a thief can have only one message verified in vain.
     has_failed: bool,
-    /// The disk has declined the revocation of a cut-off key. That may not even be in the spare.
-    has_declined: bool,
+    /// The disk has declined a revocation. That may not even be in the spare.
+    pub has_declined: bool,
 }
 
 #[derive(Default)]
@@ -239,6 +239,7 @@ impl Hearing {
         let (mut heard, mut passed_over) = (Heard::default(), sent.clone());
         for (key, delivery) in eager::take_revocations(host, facts.iter().cloned())? {
             self.has_failed |= admission::is_forged(&delivery) && !host.view()?.is_revoked(&key)?;
+            self.has_declined |= delivery.is_declined();
             heard.new += delivery.new as u64;
             passed_over.remove(&prefix(&key.0));
         }

@@ -18,13 +18,13 @@ use super::stages::Stage;
 use super::{Failure, Host, Meeting, Result, admission, unstored};
 use crate::fact::{Fact, Key, file};
 use crate::ingest::Packing;
-use crate::store::Subtree;
+use crate::store::{self, Record, Subtree};
 
 /// The side that cannot read.
 #[derive(Default)]
 pub struct Listening {
     /// The store is sound, and only its disk fails reads. So what it has in memory can be passed on too.
-    is_outage: bool,
+    pub is_outage: bool,
     has_said_bye: bool,
     /// Set by the first chain that the peer shows, to `None` if that proves nothing.
     carrier: Option<Option<Subtree>>,
@@ -39,7 +39,8 @@ fn handover(host: &Host, salt: &[u8; 32]) -> Result<Vec<Message>> {
     stored.truncate(admission::that_fit(stored.iter()).len());
     let mut all = [few, stored, others].concat();
     let handed: BTreeSet<Key> = all.iter().filter_map(Fact::revoked_key).collect();
-    all.extend(latest_except(host, &handed)?);
+    // A bad sector under one of these must not hold up the others.
+    all.extend(latest_except(host, &handed).unwrap_or_default());
     let (mut messages, mut bytes) = (admission::that_fit(all.iter()), 0);
     let beyond = Vec::from_iter(all[messages.len()..].iter().take(MAX_HANDED_BEYOND).take_while(|fact| {
         bytes += file::entry_bytes(fact);
@@ -68,8 +69,13 @@ impl Listening {
 /// The latest stored revocations, up to the first that cannot be read.
 fn still_readable(host: &Host) -> Vec<Fact> {
     let Ok(view) = host.view() else { return Vec::new() };
-    let latest = view.latest_member_revocations().into_iter().flatten().take(MAX_FINAL_REVOCATIONS);
-    latest.map_while(|record| record.ok()?.fact.revocation().cloned()).collect()
+    let [of_members, of_any] =
+        [view.latest_member_revocations().ok().map(readable), view.latest_revocations().ok().map(readable)];
+    of_members.into_iter().flatten().interleave(of_any.into_iter().flatten()).unique_by(Fact::id).collect()
+}
+
+fn readable(records: impl Iterator<Item = store::Result<Record>>) -> Vec<Fact> {
+    records.take(MAX_FINAL_REVOCATIONS).map_while(|record| record.ok()?.fact.revocation().cloned()).collect()
 }
 
 impl Meeting {

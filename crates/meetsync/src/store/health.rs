@@ -1,7 +1,7 @@
 //! Tracks whether the store is damaged. Once any read finds damage, the store answers nothing until it has
 //! been repaired.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
@@ -37,7 +37,7 @@ pub struct Health {
     damage: OnceLock<String>,
     on_damage: OnceLock<DamageHandler>,
     is_silent: bool,
-    /// A read has failed, and nobody has looked since whether the whole log does.
+    /// A failed read has cut a meeting, and nobody has looked since whether the whole log does.
     pub has_failed_read: AtomicBool,
 }
 
@@ -75,9 +75,6 @@ impl Health {
 
     /// Returns `result`, and records the damage if it reports any.
     pub fn watch<T>(&self, result: Result<T>) -> Result<T> {
-        if let Err(StoreError::Io(_)) = &result {
-            self.has_failed_read.store(true, Ordering::Relaxed);
-        }
         if let Err(StoreError::Damaged(what)) = &result
             && self.record(what)
         {

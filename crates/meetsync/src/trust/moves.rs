@@ -32,7 +32,7 @@ pub fn parse(fact: &Fact) -> Option<(Key, Vec<Key>)> {
 pub struct Moves(HashMap<Key, Vec<Key>>);
 
 impl Moves {
-    /// Those that led to one of `keys`, as the team's live signers and the `others` have said.
+    /// Those that led to one of `keys`, as the team's live signers, the `others` and the earlier keys' sponsors have said.
     pub fn to(
         trust: &Trust,
         team: &Scope,
@@ -52,6 +52,16 @@ impl Moves {
         for key in keys {
             let (mut found, mut searched) = (vec![*key], 0);
             while let Some(&later) = found.get(searched) {
+                // A word must count whether or not its sponsor has signed a roster yet, or a flag would come late.
+                if searched > 0
+                    && sponsors.len() < 3 * MAX_FOLLOWED
+                    && let Some(grant) = trust.best_grant(&later)?
+                    && !grant.chain.is_empty()
+                    && !sponsors.contains(&grant.chain)
+                {
+                    edits.read(trust, &grant.chain)?;
+                    sponsors.push(grant.chain);
+                }
                 searched += 1;
                 for earlier in sponsors.iter().flat_map(|sponsor| edits.keys_before(sponsor, &later)) {
                     if found.len() <= MAX_FOLLOWED && !found.contains(earlier) {

@@ -35,7 +35,7 @@ pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }
     let not_hex =
         || Failure::usage("that is not a signed request; give what `meetsync sign` printed, or its file");
     let request = Hex(input::hex_bytes(&signed)?.ok_or_else(not_hex)?);
-    output::refuse_if_taken(out.as_deref())?;
+    output::check_can_write(out.as_deref())?;
     let decision = context.client()?.verify_request(&ToVerify { request, team, need })?;
     match &decision {
         Decision::Allowed { key, body, agreed } => {

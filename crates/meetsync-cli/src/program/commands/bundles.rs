@@ -155,9 +155,9 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
 
 pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit> {
     let mut importer = Importer::new(context.client()?, context.output, yes);
-    let mut vouchers = Vec::new();
+    let (mut vouchers, mut unread) = (Vec::new(), None);
     for (place, argument) in (1..).zip(arguments) {
-        let taken = import_all(context, &mut importer, argument, yes).inspect_err(|_| {
+        let taken = import_all(context, &mut importer, argument, yes, &mut unread).inspect_err(|_| {
             if arguments.len() > 1 {
                 context
                     .output
@@ -165,6 +165,11 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
             }
         });
         vouchers.extend(taken?);
+    }
+    // Only now, since junk behind one bundle must not keep the other files' revocations out.
+    if let Some((argument, error)) = unread {
+        let stored = importer.kept_so_far();
+        return Err(Failure::Usage(format!("{argument:.60}: {error}. All but that is kept: {stored}")));
     }
     let Importer { mut client, summary, .. } = importer;
     let mut text = summary.to_text();
@@ -213,15 +218,17 @@ struct Source {
 /// An error here is reported only once the bundle before it has been finished.
 type Following = Option<Result<Source, BundleError>>;
 
-fn import_all(
+/// Notes in `unread` the first argument in which something that is no bundle follows one.
+fn import_all<'a>(
     context: &Context,
     importer: &mut Importer,
-    argument: &str,
+    argument: &'a str,
     yes: bool,
+    unread: &mut Option<(&'a str, BundleError)>,
 ) -> Result<Vec<AttestationOutcome>> {
     let (mut next, mut outcomes) = (Some(Ok(open(context, argument, yes)?)), Vec::new());
     while let Some(source) = next.take() {
-        let source = source.map_err(|error| stopped_at(&error, importer))?;
+        let Ok(source) = source.map_err(|error| _ = unread.get_or_insert((argument, error))) else { break };
         let outcome;
         (outcome, next) = import_one(context, importer, source)?;
         outcomes.extend(outcome);

@@ -58,7 +58,7 @@ impl OldKey {
 }
 
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
-    output::refuse_if_taken(args.carry.qr_file.as_deref())?;
+    output::check_can_write(args.carry.qr_file.as_deref())?;
     let whole = input::request(&args.request)?;
     let (request, succession) = (&whole.request, whole.succession());
     let old = check(context, request, args)?;

@@ -195,7 +195,7 @@ impl Log {
         })
     }
 
-    /// Fails if a read has failed, and now neither end of the log can be read. One bad sector is not enough: most
+    /// Fails if a failed read has cut a meeting, and now neither end of the log can be read. One bad sector is not enough: most
     /// meetings can do without it, and a thief could have it read at will.
     pub fn check_readable(&self, end: Position) -> Result<()> {
         if self.health.has_failed_read.load(Ordering::Relaxed) {

@@ -187,10 +187,8 @@ fn is_whole_after_repair(device: &Device) -> Result<bool, Error> {
     const LONGEST_WAIT: Duration = Duration::from_secs(60);
     let start = Instant::now();
     while is_damaged(device) && start.elapsed() < LONGEST_WAIT {
-        // Another thread may have taken the repair.
-        if !device.maintain()? {
-            std::thread::sleep(Duration::from_millis(50));
-        }
+        // The daemon's worker repairs it. Only that tries again if the repair fails.
+        std::thread::sleep(Duration::from_millis(50));
     }
     Ok(device.status()?.caught_up)
 }
