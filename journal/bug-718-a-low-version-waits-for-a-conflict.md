@@ -21,3 +21,7 @@ An admin is passed over only if she has signed that very roster herself. Otherwi
 ## What it cost
 
 If another admin has removed someone whom the leaver once listed, a person must read the plan and accept, or a program must use the API. The leaver's honest roster looks just like the thief's.
+
+## What is left
+
+An independent check found that `--yes` still copies a thief's replay of another admin's old roster, which comes into force if that admin is revoked. No fix was tried. That case and the refusal of an honest history are expected to fail in `test_accepting_unseen.py`. The refusal's first text said falsely that the leaver had added members.

@@ -20,4 +20,8 @@ The list reads every key's first revocation (`View::all_member_revocations`). Wi
 
 ## What it cost
 
-The list reads past the revocations of subkeys; not measured. What comes back from the second copy has that flag too, so after a wipe a subkey is listed until its enrollment is back. A key whose enrollment is gone has no scope or label to filter by.
+The list reads past the revocations of subkeys; not measured. What comes back from the second copy has that flag too, so after a wipe a subkey is listed until its enrollment is back, which a cut-off one never is. A key whose enrollment is gone has no scope or label to filter by.
+
+## What is left
+
+An independent check found that a `provision` after the compaction leaves the tablet out again. No fix was tried. That and the listed subkey are expected to fail in `test_listed_revocations.py`.

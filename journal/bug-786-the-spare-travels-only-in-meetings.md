@@ -24,3 +24,5 @@ The fix of [bug 580](bug-580-the-spare-was-not-passed-on.md) covered meetings. E
 
 The schedule keeps 32 bytes for each such key until it ends. A bundle may have 256 more revocations, a thief's among them. An urgent export that is too small for the stored ones has none of the spare, unless `--key` names it.
 A neighbour that is first heard afterwards, with the same beacon, is not dialed at once.
+
+In the first fix, a bad sector under the enrollment of a key in the spare silenced the radio and stopped all dialing, as an independent check found. Such a key is now passed over (`test_bad_sector_and_spare.py`).

@@ -152,8 +152,8 @@ fn refuse_unseen_raise(names: &KeyNames, plan: &Takeover) -> Result<()> {
     match &with_several_terms(plan)[..] {
         [] if plan.widened.is_empty() => Ok(()),
         [] => Err(Failure::Usage(format!(
-            "the leaver's key has added members to another admin's roster of {}, or has signed one that is in \
-             conflict, as its thief might. Run this without --yes to look at them",
+            "a roster of {} by the leaver's key lists a member whom another admin's last one lacks, or is in conflict. \
+             That may be honest, or its thief's work. Run this without --yes to look at it",
             plan.widened.iter().take(MAX_SHOWN).join(", ")
         ))),
         keys => Err(Failure::Usage(format!(

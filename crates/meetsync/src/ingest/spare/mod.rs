@@ -245,14 +245,15 @@ impl Ledger {
     }
 
     /// The roots, and the admins and devices that are live in `view`, whose revocations wait here whole.
-    pub(crate) fn members_in_spare(&self, view: &View) -> Result<Vec<Key>> {
+    pub(crate) fn members_in_spare(&self, view: &View) -> Vec<Key> {
         let mut members = Vec::new();
         for key in self.spare_contents().unwrap_or_default().iter().filter_map(Content::key).unique() {
-            if !view.is_revoked(&key)? && is_member(view, &key)? {
+            // It may be here because of a bad sector, which must not keep back the news of other keys.
+            if view.is_revoked(&key).is_ok_and(|is| !is) && is_member(view, &key).unwrap_or(false) {
                 members.push(key);
             }
         }
-        Ok(members)
+        members
     }
 
     pub(crate) fn is_proved(&self, fact: &Fact) -> bool {
