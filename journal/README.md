@@ -467,7 +467,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [683](bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
 | [684](bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
 | [685](bug-685-a-full-tablet-speaks-for-its-team.md) | One full tablet ends a wiped device's doubt about its whole team | fixed |
-| [686](bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | fixed once the stores agree |
+| [686](bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | partly fixed; while the stores differ, not tried, and no test |
 | [687](bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
 | [700](bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
 | [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
@@ -482,7 +482,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [724](bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
 | [725](bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
 | [726](bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed |
-| [727](bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: what is left of bug 722 |
+| [727](bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: forced once the file is lost. A second copy was not tried |
 | [731](bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
 | [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
@@ -503,7 +503,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to a bound, for an import of 32; **open** beyond it and after a meeting: not tried |
 | [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed; for a single bad sector, not tried, and no test |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. What the fix caused is **open**: not tried |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
 | [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
 | [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
@@ -520,14 +520,19 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | --- | --- |
 | | **A revoked key can be trusted** |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md#what-is-left) | One bad sector of the log cuts each meeting that needs it, perhaps before a revocation has crossed |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
+| [686](bug-686-an-honest-spare-is-slow.md#what-it-cost) | While two stores differ, a short meeting on a poor link brings only part of a carrier's spare |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
 | [772](bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
+| [685](bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
+| [727](bug-727-an-unreadable-request-ends-no-earlier-key.md#why-it-stays-open) | If `before-KEY` is unreadable and an earlier release enrolled the key, nothing names the earlier key |
+| [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device of an earlier release still forgets the revocation on a chain that it refuses |
 | [178](bug-178-an-orphan-made-midway.md), [217](bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
 | [292](bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
 | [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
 | | **Work can be lost or undone** |
 | [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
+| [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
 | [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
