@@ -521,7 +521,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | | **A revoked key can be trusted** |
 | [770](bug-770-a-failing-disk-ends-every-meeting.md#what-is-left) | One bad sector of the log cuts each meeting that needs it, perhaps before a revocation has crossed |
 | [686](bug-686-an-honest-spare-is-slow.md#what-it-cost) | While two stores differ, a short meeting on a poor link brings only part of a carrier's spare |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
+| [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
 | [772](bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
 | [685](bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
