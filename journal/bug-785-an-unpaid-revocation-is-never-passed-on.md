@@ -24,3 +24,6 @@ The simulator's `CutOffSent` allowed no unstored revocation but the spare's. It 
 
 Two lookups in memory for each probed key and each enrollment received, and a round trip for about five answers. They go in the order of asking, so a short meeting may bring only a thief's. A peer that has stored those does not ask for them again.
 A peer that neither probes for the key nor sends its enrollment is not told, and bundles and the radio carry nothing from these lists.
+
+An independent check showed that a depot with a tight disk, which calls a tablet, answers for only 48 of 100 shelved keys however often it calls. They cross when the tablet calls. No fix was tried, and `test_more_keys_than_come_before_the_disk_declines_one` is expected to fail.
+It also found the simulator's `CutOffSent` looser than the rule: for a key that was asked about and has no live enrollment, it does not check that the sender was ever given the revocation.

@@ -35,7 +35,7 @@ pub struct Explanation {
 }
 
 impl Explanation {
-    /// Whether the key itself is revoked. Its standing does not say so while that revocation is on the shelf.
+    /// Whether the key itself is revoked. Its standing does not say so while that revocation is on the shelf, or in the spare.
     pub fn is_revoked(&self) -> bool {
         self.standing == Standing::Revoked || self.revocation.as_ref().is_some_and(|of| of.key == self.key)
     }
@@ -128,6 +128,8 @@ pub struct TeamExplanation {
 }
 
 pub fn explain(device: &Device, key: &Key, team: Option<&Scope>) -> Result<Explanation, Error> {
+    // The spare is read before the store, so that a revocation which is stored meanwhile is in either.
+    let declined = device.trust().map(|_| device.ledger().revocation_in_spare(key))?;
     let (trust, stale) = device.trust_and_staleness(key, team)?;
     let standing = trust.standing(key)?;
     let grants = trust.grants(key)?.into_iter().take(MAX_LISTED);
@@ -137,7 +139,7 @@ pub fn explain(device: &Device, key: &Key, team: Option<&Scope>) -> Result<Expla
         Standing::CutOff | Standing::Unknown => device.ledger().shelved_revocation(key)?.and_then(details),
         Standing::Trusted | Standing::Revoked => revocation(&trust, key)?,
     };
-    let revocation = own.or(cut);
+    let revocation = own.or(declined.and_then(details)).or(cut);
     let team = team.map(|team| explain_team(&trust, key, team)).transpose()?;
     let explanation =
         Explanation { key: *key, standing, stale, summary: String::new(), revocation, chains, team };

@@ -32,7 +32,7 @@ class DeclinedNews(ProcessTest):
         root.ok("revoke", stolen, "--yes")
         root.run("meet", carrier.address)
         self.assertNotEqual(carrier.run("check", stolen).returncode, 0)
-        is_dialed = comes_to_hold(lambda: tablet.standing(stolen) == "revoked", seconds=next_try - time.monotonic() - 1)
+        is_dialed = comes_to_hold(lambda: tablet.standing(stolen) == "revoked", seconds=min(10, next_try - time.monotonic() - 1))
         answer = tablet.run("check", stolen).stdout.strip()
         carrier.run("meet", tablet.address)
         self.assertEqual(tablet.standing(stolen), "revoked", "a meeting does carry it")

@@ -1,0 +1,45 @@
+"""An admin is asked to rescue a tablet whose revocation waits in its spare."""
+
+import re
+import resource
+import unittest
+
+from support import YES, ProcessTest
+from test_spare import enroll
+
+
+class RevocationInTheSpare(ProcessTest):
+    def rescue(self, is_failing):
+        root = self.founder().serve()
+        # Python ignores the signal for a file that is too large, and so the write only fails.
+        admin = root.sponsor("admin", "--role", "admin").serve(log="off", restore_signals=False)
+        tablet = root.sponsor("tablet")
+        stolen = tablet.key
+        # These make the log longer than the spare.
+        enroll(root, 3200)
+        admin.meet(root)
+        request = tablet.ok("rescue", admin.ok("invite")["invitation"], "--yes")["request"]
+        if is_failing:
+            resource.prlimit(admin.daemon.pid, resource.RLIMIT_FSIZE, (600_000, -1))
+        root.ok("revoke", stolen, "--yes")
+        root.run("meet", admin.address)
+        self.assertNotEqual(admin.run("check", stolen).returncode, YES)
+
+        # The first try holds the race open: the disk takes the revocation only some seconds after it is mended.
+        said = admin.run("enroll", request, "--yes").stderr
+        resource.prlimit(admin.daemon.pid, resource.RLIMIT_FSIZE, (-1, -1))
+        again = admin.run("enroll", request, "--yes").stderr
+        admin.run("meet", root.address)
+        verdicts = [root.run("check", key).returncode for key in re.findall(r"Signed: (\w{64})", again)]
+        self.assertNotIn(YES, verdicts, "rescued without --even-if-revoked")
+        self.assertIn("--even-if-revoked", said, "rescued without --even-if-revoked, had the disk been mended")
+
+    def test_control_a_sound_disk(self):
+        self.rescue(is_failing=False)
+
+    def test_the_disk_has_just_been_mended(self):
+        self.rescue(is_failing=True)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,23 @@
+# Bug 787: a tablet whose revocation waits in the spare is rescued without a warning
+
+**Found by:** an independent check of the fix of [bug 733](bug-733-a-shelved-key-is-rescued.md).
+
+## How it showed
+
+An admin's disk failed a write, so a stolen tablet's revocation waited in its spare. She mended the disk and at once enrolled the thief's rescue, without `--even-if-revoked`. The new key was trusted.
+
+## Cause
+
+`explain`, by which every rescue goes, looked at the store and the shelf, but not at the spare.
+
+## Fix
+
+It gives the revocation in the spare too. Nobody has attacked this fix.
+
+## Test
+
+`test_the_disk_has_just_been_mended`.
+
+## What it cost
+
+Nothing. If the spare has only the bare key, the rescue still goes ahead; that has no test.
