@@ -529,6 +529,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [727](bug-727-an-unreadable-request-ends-no-earlier-key.md#why-it-stays-open) | If `before-KEY` is unreadable and an earlier release enrolled the key, nothing names the earlier key |
 | [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device of an earlier release still forgets the revocation on a chain that it refuses |
 | [178](bug-178-an-orphan-made-midway.md), [217](bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
+| [787](bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
 | [292](bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
 | [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
 | | **Work can be lost or undone** |
