@@ -495,7 +495,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [754](bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
 | [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | **open**: not tried |
-| [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
+| [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed; for a disk that fills, **open**: not tried |
 | [758](bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
 | [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
 | [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |

@@ -32,6 +32,8 @@ class RepairThatFails(ProcessTest):
         # Time for a repair to fail. A snapshot may go on waiting for the next.
         with contextlib.suppress(subprocess.TimeoutExpired):
             finder.wait(3)
+        if command == "export":
+            self.assertEqual(finder.wait(60), ERROR)
         resource.prlimit(root.daemon.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
         return root
 

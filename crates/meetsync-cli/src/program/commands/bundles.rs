@@ -155,7 +155,7 @@ fn export_urgent(context: &Context, args: &Export) -> Result<Exit> {
 
 pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit> {
     let mut importer = Importer::new(context.client()?, context.output, yes);
-    let (mut vouchers, mut unread) = (Vec::new(), None);
+    let (mut vouchers, mut unread) = (Vec::new(), Vec::new());
     for (place, argument) in (1..).zip(arguments) {
         let taken = import_all(context, &mut importer, argument, yes, &mut unread).inspect_err(|_| {
             if arguments.len() > 1 {
@@ -167,9 +167,9 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
         vouchers.extend(taken?);
     }
     // Only now, since junk behind one bundle must not keep the other files' revocations out.
-    if let Some((argument, error)) = unread {
-        let stored = importer.kept_so_far();
-        return Err(Failure::Usage(format!("{argument:.60}: {error}. All but that is kept: {stored}")));
+    if !unread.is_empty() {
+        let (errors, others) = (unread.join("\n"), importer.summary.to_text());
+        return Err(Failure::Usage(format!("{errors}\nOf the rest: {}", others.trim_end())));
     }
     let Importer { mut client, summary, .. } = importer;
     let mut text = summary.to_text();
@@ -218,19 +218,22 @@ struct Source {
 /// An error here is reported only once the bundle before it has been finished.
 type Following = Option<Result<Source, BundleError>>;
 
-/// Notes in `unread` the first argument in which something that is no bundle follows one.
-fn import_all<'a>(
+/// Notes in `unread` if a whole bundle is followed by something that is none.
+fn import_all(
     context: &Context,
     importer: &mut Importer,
-    argument: &'a str,
+    argument: &str,
     yes: bool,
-    unread: &mut Option<(&'a str, BundleError)>,
+    unread: &mut Vec<String>,
 ) -> Result<Vec<AttestationOutcome>> {
     let (mut next, mut outcomes) = (Some(Ok(open(context, argument, yes)?)), Vec::new());
+    let mut is_first = true;
     while let Some(source) = next.take() {
-        let Ok(source) = source.map_err(|error| _ = unread.get_or_insert((argument, error))) else { break };
+        let Ok(source) = source.map_err(|error| unread.push(format!("{argument:.60}: {error}."))) else {
+            break;
+        };
         let outcome;
-        (outcome, next) = import_one(context, importer, source)?;
+        (outcome, next) = import_one(context, importer, source, std::mem::take(&mut is_first))?;
         outcomes.extend(outcome);
     }
     Ok(outcomes)
@@ -241,6 +244,7 @@ fn import_one(
     context: &Context,
     importer: &mut Importer,
     Source { mut reader, size, may_hold_several }: Source,
+    is_first: bool,
 ) -> Result<(Option<AttestationOutcome>, Following)> {
     let progress = ProgressDisplay::start("Importing");
     let mut done = 0;
@@ -248,7 +252,11 @@ fn import_one(
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
     for part in reader.by_ref() {
-        let part = part.map_err(|error| stopped_at(&error, importer))?;
+        let part = match part {
+            Err(error) if is_first => return Err(stopped_at(&error, importer)),
+            Err(error) => return importer.finish_bundle(None, &progress).map(|()| (None, Some(Err(error)))),
+            Ok(part) => part,
+        };
         // Only now, so that a bundle of one part needs no note.
         if let Some(last) = last.take() {
             taken.add(last, &mut importer.client);
