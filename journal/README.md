@@ -537,4 +537,5 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
 | [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
+| [773](bug-773-complete-with-a-revocation-in-the-spare.md), [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md), [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | The simulator's checks `Progress`, `Room` and `CutOffSent` excuse more than these rules allow |
 | [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
