@@ -512,6 +512,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials, **open**: not tried |
 | [786](bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
 | [787](bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed up to the spare's bounds |
+| [800](bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
+| [801](bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
+| [802](bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
+| [803](bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
 
 ### Limits that have no test
 

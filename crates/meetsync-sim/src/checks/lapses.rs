@@ -122,7 +122,7 @@ impl Observer {
     }
 
     /// More than are listed singly, live or not.
-    fn has_many_admins(&self, team: &Scope) -> bool {
+    pub(super) fn has_many_admins(&self, team: &Scope) -> bool {
         let enrollments = self.model.valid.values().filter_map(Fact::as_enrollment);
         enrollments.filter(|body| body.role == Role::Admin && body.scope.holds(team)).count()
             > self.caps.team_admins

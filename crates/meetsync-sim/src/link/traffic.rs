@@ -156,7 +156,7 @@ impl Link {
         if matches!(message, Message::Announcement(_)) {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
         }
-        if matches!(message, Message::Revocation(_)) {
+        if matches!(message, Message::Revocation(_) | Message::LastWords(LastWords::Revocations(_))) {
             traffic.handed_over.extend(facts.iter().filter_map(Fact::revoked_key));
         }
         if is_from_liar && message.carries_facts() {

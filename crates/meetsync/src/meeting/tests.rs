@@ -4,7 +4,7 @@ use super::*;
 use crate::store::address;
 
 fn meeting(fixture: &Fixture, side: Side) -> Meeting {
-    Meeting::new(&fixture.ledger, &fixture.link_key, &members_secret(), side, [3; 32], fixture.now, None)
+    Meeting::new(&fixture.ledger, &fixture.link_key, &members_secret(), side, [3; 32], || fixture.now, None)
 }
 
 #[test]

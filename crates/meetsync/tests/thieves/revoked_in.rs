@@ -1,5 +1,7 @@
 //! What a peer's account of its revoked keys in a full subtree can do, and its silence.
 
+use std::collections::VecDeque;
+
 use meetsync::fact::{Body, Role};
 use meetsync::meeting::wire::{Bound, Contents, Items, List, MarkMessage, Message, RevokedIn, WireSpan};
 use meetsync::store::address::Tier;
@@ -196,4 +198,34 @@ fn a_deputys_own_false_account_leaves_no_wait_once_it_is_revoked() {
     call.say([unnamed_below(admin)]);
     give(&device, &[net.revoke(admin, &thief)]);
     assert!(!waits(&net, &device, admin, Role::Device), "an honest key waits");
+}
+
+/// A peer that declines a fact before it has the empty account takes the sender for an earlier release, and awaits all.
+#[test]
+fn no_late_fact_goes_ahead_of_the_empty_account() {
+    let net = Network::new();
+    let ([admin, full, ..], device) = (&net.teams[4][..], tight_device(&net)) else { unreachable!() };
+    call(&net.teams[3][3], &device).say([raw(&full.subkeys(4))]);
+    let (lost, dialer) = (net.enroll(full, Role::Subkey), net.device(&net.teams[21][4], &[]));
+    give(&dialer, &[net.revoke(full, &lost)]);
+
+    let mut sessions = [dialer.meet(Side::Dialer).unwrap(), device.meet(Side::Listener).unwrap()];
+    for from in [0, 1] {
+        while let Some(bytes) = sessions[from].transmit() {
+            sessions[1 - from].receive(&bytes);
+        }
+    }
+    // The dialer's exchange has begun, and it has said nothing in it yet.
+    give(&dialer, &[lost.enrollment()]);
+    // A byte at a time, so that the facts are declined before anything that follows them has arrived.
+    let mut in_flight: [VecDeque<u8>; 2] = Default::default();
+    for from in [0, 1].into_iter().cycle().take(40_000) {
+        in_flight[from].extend(sessions[from].transmit().unwrap_or_default());
+        if let Some(byte) = in_flight[from].pop_front() {
+            sessions[1 - from].receive(&[byte]);
+        }
+    }
+    drop(sessions);
+    give(&device, &[admin.amend_on(1 << 20, full, |terms| terms.allowance_mb = 1).enrollment()]);
+    assert!(!waits(&net, &device, full, Role::Subkey));
 }

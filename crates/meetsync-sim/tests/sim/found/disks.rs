@@ -207,3 +207,51 @@ fn the_denial_of_an_unknown_key_outlasts_the_peers_full_disk() -> Checked {
     assert!(nodes[1].ask(&Question::Trusted(stranger))?);
     Ok(())
 }
+
+/// After a failed read a new meeting tries the log first. The peer cannot have been silent for that time.
+#[test]
+fn the_time_that_a_meeting_takes_to_try_the_log_is_not_held_against_the_peer() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    nodes[0].add(&script.news_from_all_but(GENESIS.member("root-1"), "news"))?;
+    nodes[0].add(&script.revocation("root-0", GENESIS.member("north")))?;
+    nodes[0].stop(DiskFault::Kill);
+    nodes[0].start(Device::open)?;
+    let clock = script.env.time.clone();
+    let outage = |reads, delay| Outage {
+        after: 0,
+        reads,
+        delay,
+        error: Some(ErrorKind::TimedOut),
+        clock: clock.clone(),
+    };
+    nodes[0].disk.disturb_reads(outage(1000, Duration::ZERO));
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?[0], Outcome::Cut);
+    let delay = Duration::from_secs(24);
+    nodes[0].disk.disturb_reads(outage(1, delay));
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+    assert_eq!(script.env.time.stalled(), delay);
+    Ok(())
+}
+
+/// Those beyond the first 224 come in another kind of message, and wait in the spare although they were once stored.
+#[test]
+fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Checked {
+    for seed in 0..12 {
+        let mut script = Script::new(seed);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        for (sponsor, role, count) in [("admin-a", Role::Device, 230), ("phone-a1", Role::Subkey, 200)] {
+            let enroll = |n| script.enroll(GENESIS.member(sponsor), &format!("{sponsor}-{n}"), role);
+            let facts = Vec::from_iter((0..count).flat_map(|n| script.revocation(sponsor, &enroll(n))));
+            nodes.iter_mut().try_for_each(|node| node.add(&facts))?;
+        }
+        nodes[1].corrupt(Corruption::MissingFile);
+        nodes[1].stop(DiskFault::Kill);
+        nodes[1].start(Device::open)?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        nodes[1].maintain(10)?;
+        nodes[0] = script.node("root-2")?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+    }
+    Ok(())
+}

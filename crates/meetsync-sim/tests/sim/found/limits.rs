@@ -261,3 +261,34 @@ fn a_notice_that_cuts_off_only_itself_is_forgiven_in_the_same_commit() -> Checke
     }
     Ok(())
 }
+
+/// It cannot list the rosters that decide, so any revocation that it awaits below an admin of the team may matter.
+#[test]
+fn a_team_with_too_many_admins_and_conflicts_waits_for_any_revocation_below_its_admins() -> Checked {
+    for conflicts in [1, 2] {
+        let mut script = Script::new(0);
+        script.caps.team_admins = 1;
+        let small = Allowances { team_bytes: 1000, ..Allowances::default() };
+        let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
+        let admin = GENESIS.member("admin-a");
+        for n in 0..300 {
+            let key = script.enroll(admin, &format!("lost-{n}"), Role::Device);
+            nodes[0].add(&script.revocation("admin-a", &key))?;
+        }
+        nodes[1].add(&script.ballast(admin, 800))?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        nodes[1].stop(DiskFault::Kill);
+        (nodes[1].settings.allowances, nodes[1].observer.allowances) = Default::default();
+        nodes[1].start(Device::open)?;
+        for (version, listed) in itertools::iproduct!(1..=conflicts, ["phone-a1", "phone-a2"]) {
+            let roster = Roster::new(scope("north/a"), version, [GENESIS.member(listed).key()]);
+            nodes[1].add(&[script.sign("root-0", Body::Roster(roster))])?;
+        }
+        for witness in ["root-2", "south"] {
+            nodes[0] = script.node(witness)?;
+            script.meet(&mut nodes, |_| Ok(()))?;
+        }
+        assert_eq!(nodes[1].ask(&Question::Roster(scope("north/a")))?, conflicts == 1);
+    }
+    Ok(())
+}

@@ -144,9 +144,12 @@ impl Exchange {
                 self.outbox.owe();
                 self.inbox.shown.unacknowledged.extend(released);
             }
-            // Acknowledgements count messages of facts, so those keep their order.
-            let first: Vec<_> =
-                self.outgoing.extract_if(.., |message| message.is_acknowledged()).chain(sent).collect();
+            // Acknowledgements count messages of facts, so those keep their order. The empty account stays ahead too,
+            // or a peer that declines one of the facts would take this side for an earlier release.
+            let stays_ahead = |message: &mut Message| {
+                message.is_acknowledged() || matches!(message, Message::RevokedIn(it) if it.is_empty())
+            };
+            let first: Vec<_> = self.outgoing.extract_if(.., stays_ahead).chain(sent).collect();
             self.outgoing.splice(..0, first);
         }
         if let Some(subtrees) = left_out {
