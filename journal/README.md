@@ -516,6 +516,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [801](bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
 | [802](bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
 | [803](bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
+| [804](bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
+| [805](bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
 
 ### Limits that have no test
 

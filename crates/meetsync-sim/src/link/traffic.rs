@@ -93,6 +93,7 @@ impl Link {
             Message::Facts(_)
                 | Message::Piece { .. }
                 | Message::Ack { .. }
+                | Message::KnownFull(_)
                 | Message::LeftOut(Omission::Full, _)
         );
         end.traffic.is_unaccounted |= is_from_liar && may_leave_out && !end.traffic.has_had_account;

@@ -255,3 +255,29 @@ fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Ch
     }
     Ok(())
 }
+
+/// The admin's revocation crosses first. The peer then drops the subkey's, which is no orphan at the carrier.
+fn meet_a_carrier_of_two_revocations(is_admins_in_spare: bool) -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-1")?, script.node("root-0")?];
+    let (admin, phone) = (GENESIS.member("admin-a"), GENESIS.member("phone-a1"));
+    let lost = script.enroll(phone, "lost", Role::Subkey);
+    nodes[0].add(&phone.chain)?;
+    nodes[1].add(&script.revocation("phone-a1", &lost))?;
+    if is_admins_in_spare {
+        nodes[1].disk.leave_free(0);
+    }
+    nodes[1].add(&script.revocation("north", admin))?;
+    script.meet(&mut nodes, |_| Ok(())).map(drop)
+}
+
+#[test]
+#[should_panic(expected = "root-1 lacks the revocation of")] // Known issue: bug 805.
+fn no_meeting_is_complete_in_which_the_spare_cuts_off_a_revocation_on_its_way() {
+    assert_eq!(meet_a_carrier_of_two_revocations(true), Ok(()));
+}
+
+#[test]
+fn control_a_stored_revocation_leaves_none_behind_that_it_cuts_off() -> Checked {
+    meet_a_carrier_of_two_revocations(false)
+}

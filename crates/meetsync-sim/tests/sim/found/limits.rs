@@ -1,5 +1,7 @@
 //! Full subtrees, full disks and lists that overflow.
 
+use meetsync_sim::link::liar::Lie;
+
 use super::*;
 
 #[test]
@@ -289,6 +291,38 @@ fn a_team_with_too_many_admins_and_conflicts_waits_for_any_revocation_below_its_
             script.meet(&mut nodes, |_| Ok(()))?;
         }
         assert_eq!(nodes[1].ask(&Question::Roster(scope("north/a")))?, conflicts == 1);
+    }
+    Ok(())
+}
+
+/// Where both sides know a subtree to be full, it is left out before the liar has sent or acknowledged any fact.
+#[test]
+fn a_liar_that_drops_its_empty_account_and_says_that_it_is_full_may_cause_a_wait() -> Checked {
+    // It drops that in one meeting of eight.
+    for seed in 0..60 {
+        let mut script = Script::new(seed);
+        let small = Allowances { team_bytes: 1000, ..Allowances::default() };
+        let mut nodes = [script.node_with("root-0", small)?, script.node_with("root-1", small)?];
+        let admin = GENESIS.member("admin-a");
+        let lost = script.enroll(admin, "lost", Role::Device);
+        for (node, bytes) in nodes.iter_mut().zip([300, 301]) {
+            node.add(&[script.revocation("admin-a", &lost), script.ballast(admin, bytes)].concat())?;
+        }
+        script.meet(&mut nodes, |_| Ok(()))?;
+        let faults = LinkFaults { lie: Lie::Disorder, lying_end: Some(0), ..LinkFaults::default() };
+        let mut link = Link::open(&mut nodes, [0, 1], faults, &script.env, script.rng.fork())?.unwrap();
+        while link.is_open() && link.step(&mut nodes)? {}
+        drop(link);
+        nodes[1].stop(DiskFault::Kill);
+        (nodes[1].settings.allowances, nodes[1].observer.allowances) = Default::default();
+        nodes[1].start(Device::open)?;
+        let new = script.enroll(admin, "new", Role::Device);
+        nodes[1].add(&new.chain)?;
+        for witness in ["root-2", "south"] {
+            nodes[0] = script.node(witness)?;
+            script.meet(&mut nodes, |_| Ok(()))?;
+        }
+        nodes[1].ask(&Question::Trusted(new.key()))?;
     }
     Ok(())
 }
