@@ -27,3 +27,5 @@ An independent check found that a carrier which had been handed over showed only
 One commit in the first such meeting.
 
 A device of an earlier release still forgets such a revocation.
+
+The history checker then failed a run, in which a stranger called a revoked device and kept that device's own revocation. A shown chain has always had it, and the caller used to drop it. The judge now allows a revocation of a key on the called device's own chains.

@@ -94,7 +94,9 @@ def check_outsider(history, findings, run):
         deciding = {catalog.revocation_in(id) for each in above for id in catalog.revocations.get(each, ())}
         listings = [call for call in run.all_calls if call.op == "arrivals" and call.body]
         got = {id for call in listings for id in call.acknowledged()}
-        extra = got - catalog.with_names([*enrollments, *deciding, *catalog.enrollments[called]])
+        # A device that has fallen shows its chain with the revocation on it.
+        shown = {catalog.revocation_in(id) for each in set().union(*catalog.lineages(called)) for id in catalog.revocations.get(each, ())}
+        extra = got - catalog.with_names([*enrollments, *deciding, *catalog.enrollments[called], *shown])
         findings.require(not extra, OUTSIDERS, meeting, f"got {len(extra)} facts, such as {sorted(extra)[:3]}")
         # In earlier releases, a tight disk kept out the device's own chain, and with it the revocation.
         has_no_room = meeting.free < FULL_DISK_BYTES or run.is_old and meeting.free < TIGHT_DISK_BYTES and not got & set(enrollments)
