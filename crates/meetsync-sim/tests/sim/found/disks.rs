@@ -281,3 +281,27 @@ fn no_meeting_is_complete_in_which_the_spare_cuts_off_a_revocation_on_its_way() 
 fn control_a_stored_revocation_leaves_none_behind_that_it_cuts_off() -> Checked {
     meet_a_carrier_of_two_revocations(false)
 }
+
+/// Once the spare has dropped a revocation, each meeting goes through the new records, pending ones too.
+#[test]
+fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> Checked {
+    let mut script = Script::new(0);
+    script.caps.declined_revocations = 1;
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let lost = ["phone-b1", "phone-c1", "phone-c2"].map(|name| GENESIS.member(name));
+    lost.iter().try_for_each(|key| nodes[0].add(&key.chain))?;
+    nodes[0].disk.leave_free(0);
+    lost.iter().try_for_each(|key| nodes[0].add(&script.revocation(&key.name, key)))?;
+    nodes[0].disk.make_room();
+    script.meet(&mut nodes, |_| Ok(()))?;
+
+    // A device may enroll no admin.
+    let thief = script.enroll(GENESIS.member("admin-a"), "thief", Role::Device);
+    let puppet = thief.enroll_on(0, &unenrolled("puppet"), Role::Admin, Scope::ALL, Guardians::default());
+    let roster = puppet.sign_on(0, Body::Roster(Roster::new(scope("south/c"), 9, [thief.key()])));
+    script.env.registry.register([&puppet.enrollment(), &roster]);
+    nodes[0].add(&[puppet.enrollment()])?;
+    nodes[0].add(&thief.chain)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    nodes[0].add(&[roster])
+}

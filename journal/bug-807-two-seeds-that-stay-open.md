@@ -1,0 +1,12 @@
+# Bug 807: two kinds of seed that stay open
+
+**Found by:** the simulator, too late for a fix to be tried. Neither shows a wrong yes.
+
+## A device catches up while a revocation stays in its spare
+Seed 75024099, and probably 75022797. A repaired device sends an enrollment with its key's revocation from the spare. Its witness held that revocation as an orphan, and does not send it back. The meeting is partial, as the fix of [bug 773](bug-773-complete-with-a-revocation-in-the-spare.md) has it, but the device catches up though its store lacks the revocation. The judge `CatchingUp` does not allow that. Either the judge must allow what the device itself has sent from its spare, or such a meeting must not catch it up.
+
+## A wait after a garbled account
+Seed 75020181. A liar garbles its empty `RevokedIn`, and its peer later refuses with `fact_awaited` in a subtree that was full. The protocol asks for such a wait, so the judge `Room` has probably missed that the subtree was full in that meeting, much as in [bug 804](bug-804-the-judge-misses-a-liar-that-is-full.md). That was not shown.
+
+## Test
+Both are marked in the simulator's `open_seeds.rs`, by their seeds, so any change of the library can flip them. A script for the first did not reproduce it, and none was written for the second.
