@@ -14,10 +14,12 @@ The look-up took any failure for an empty note, and `compact` and `provision` di
 
 Only a missing note is empty. With any other failure, `enroll`, `enroll-all`, the bindings' enrollments, `compact` and `provision` fail, and name the file and the cure. `/v1/summaries` still gives its names, and the reason in `dropped_error`.
 
+That went too far. In one of 40 runs of real daemons under random faults, damage to the note made a compaction fail. `compact` and `provision` now go on with a damaged note, and leave it damaged, so `enroll` still refuses.
+
 ## Test
 
-`test_nor_does_enroll_go_without_an_unreadable_note` and `test_nor_without_a_damaged_note` in `test_two_faults.py`. Both failed before.
+`test_nor_does_enroll_go_without_an_unreadable_note` and `test_nor_without_a_damaged_note` in `test_two_faults.py`. Both failed before. The second pinned the failing `provision`, and now demands that `enroll` refuses after it. `test_a_damaged_note_stops_no_compaction` fails with the first fix.
 
 ## What it cost
 
-Such a file stops those commands, also for a key that is new, until a person deletes it. The keys in it then pass for new, as on any device that never held them.
+Such a file stops enrolling, also for a key that is new, until a person deletes it. The keys in it then pass for new, as on any device that never held them.

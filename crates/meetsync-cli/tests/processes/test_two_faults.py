@@ -93,7 +93,7 @@ class KnownKey(ProcessTest):
         root.ok("provision", self.home / "stick")
         self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
 
-    def assert_a_harmed_note_is_not_an_empty_one(self, harm):
+    def assert_a_harmed_note_is_not_an_empty_one(self, harm, is_readable=False):
         root, request = self.request_of_a_cut_off_key(True)
         root.ok("snapshot", self.home / "stick")
         [note] = root.dir.glob("*/dropped-keys")
@@ -103,7 +103,12 @@ class KnownKey(ProcessTest):
         self.assertIn("dropped-keys", enrolled.stderr)
         self.assertEqual(root.api("POST", "/v1/summaries", {"keys": [root.key]})[0], 200)
         root.stop()
-        self.assertIn("dropped-keys", root.run("provision", self.home / "stick").stderr)
+        if is_readable:
+            root.ok("provision", self.home / "stick")
+            self.assertIn("dropped-keys", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
+            [note] = root.dir.glob("store/dropped-keys")
+        else:
+            self.assertIn("dropped-keys", root.run("provision", self.home / "stick").stderr)
         note.unlink()
         root.sponsor("new")
 
@@ -111,7 +116,19 @@ class KnownKey(ProcessTest):
         self.assert_a_harmed_note_is_not_an_empty_one(lambda note: (note.unlink(), note.symlink_to(note.name)))
 
     def test_nor_without_a_damaged_note(self):
-        self.assert_a_harmed_note_is_not_an_empty_one(lambda note: note.write_bytes(note.read_bytes()[1:]))
+        self.assert_a_harmed_note_is_not_an_empty_one(lambda note: note.write_bytes(note.read_bytes()[1:]), True)
+
+    def test_a_damaged_note_stops_no_compaction(self):
+        root, request = self.request_of_a_cut_off_key(True)
+        other = root.sponsor("other", "--role", "admin")
+        [note] = root.dir.glob("*/dropped-keys")
+        note.write_bytes(note.read_bytes()[1:])
+        other.meet(root)
+        other.sponsor("others")
+        other.meet(root)
+        root.ok("revoke", other.key, "--yes")
+        self.assertGreater(root.ok("compact", "--yes")["dropped_facts"], 0)
+        self.assertIn("dropped-keys", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
 
     def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
         root, request = self.request_of_a_cut_off_key(True)

@@ -8,8 +8,8 @@ use std::io;
 use itertools::Itertools;
 
 use super::Store;
-use super::error::{Result, StoreError};
-use super::files::read_whole;
+use super::error::{Result, StoreError, unless_damaged};
+use super::files::{read_whole, replace};
 use crate::fact::Key;
 
 const NOTE: &str = "dropped-keys";
@@ -39,7 +39,9 @@ impl DroppedKeys {
         if self.0.is_empty() {
             return Ok(());
         }
-        let all = self.0.into_iter().chain(store.dropped_prefixes()?).unique().take(MAX_KEYS).collect_vec();
+        // A damaged note stays as it is, so that no key passes for new until a person has deleted it.
+        let Some(earlier) = store.dropped_prefixes()? else { return Ok(()) };
+        let all = self.0.into_iter().chain(earlier).unique().take(MAX_KEYS).collect_vec();
         // A compaction must not use the reserve, which is for revocations.
         if !store.has_room_for(size_of_val(&all[..]) as u64) {
             return Err(StoreError::Full);
@@ -52,23 +54,27 @@ impl Store {
     /// Those of `keys` of which a compaction has dropped an enrollment.
     pub(crate) fn dropped_among(&self, keys: &[Key]) -> Result<Vec<Key>> {
         let asked: HashSet<Prefix> = keys.iter().map(prefix).collect();
-        let found: HashSet<Prefix> =
-            self.dropped_prefixes()?.into_iter().filter(|one| asked.contains(one)).collect();
+        let dropped = self.dropped_prefixes()?.ok_or_else(|| unreadable("it is damaged"))?;
+        let found: HashSet<Prefix> = dropped.into_iter().filter(|one| asked.contains(one)).collect();
         Ok(keys.iter().copied().filter(|key| found.contains(&prefix(key))).collect())
     }
 
     /// For a store that is to replace `old`.
     pub(crate) fn carry_over_dropped(&self, old: &Store) -> Result<()> {
-        DroppedKeys(old.dropped_prefixes()?).keep(self)
+        match old.dropped_prefixes()? {
+            Some(prefixes) => DroppedKeys(prefixes).keep(self),
+            // An empty file has no checksum, so it is a damaged note too.
+            None => replace(&*self.disk, NOTE, &[]),
+        }
     }
 
-    /// Only a missing note is an empty one. To do without any other is for a person to decide.
-    fn dropped_prefixes(&self) -> Result<Vec<Prefix>> {
+    /// `None` if the note is damaged. Only a missing one is empty: to do without any other is for a person to decide.
+    fn dropped_prefixes(&self) -> Result<Option<Vec<Prefix>>> {
         if self.disk.open(NOTE).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
-            return Ok(Vec::new());
+            return Ok(Some(Vec::new()));
         }
-        let bytes = read_whole(&*self.disk, NOTE).map_err(unreadable)?;
-        postcard::from_bytes(&bytes).map_err(unreadable)
+        let bytes = unless_damaged(read_whole(&*self.disk, NOTE)).map_err(unreadable)?;
+        Ok(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()))
     }
 }
 
