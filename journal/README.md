@@ -481,7 +481,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [723](bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
 | [724](bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
 | [725](bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
-| [726](bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed |
+| [726](bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed, but **open** if the damage passes after a compaction: not tried |
 | [727](bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: forced once the file is lost. A second copy was not tried |
 | [731](bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
 | [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |

@@ -23,3 +23,9 @@ That went too far. In one of 40 runs of real daemons under random faults, damage
 ## What it cost
 
 Such a file stops enrolling, also for a key that is new, until a person deletes it. The keys in it then pass for new, as on any device that never held them.
+
+## What is left
+
+An independent check found that the second fix leaves a gap, which the first did not have. A compaction adds nothing to a damaged note. If the sound file is then put back, it lacks that compaction's keys, and `enroll` signs one as new. By the code, one read that gives wrong bytes does the same.
+
+`test_a_key_dropped_while_the_note_was_damaged` shows it, and is marked. There was no time to try a fix. To empty a note that was read as damaged, as `provision` does, would cover the wrong read, but not the file that is put back.

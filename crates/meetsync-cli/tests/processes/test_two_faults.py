@@ -130,6 +130,22 @@ class KnownKey(ProcessTest):
         self.assertGreater(root.ok("compact", "--yes")["dropped_facts"], 0)
         self.assertIn("dropped-keys", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
 
+    @known_issue(726, "it is enrolled")
+    def test_a_key_dropped_while_the_note_was_damaged(self):
+        root, _ = self.request_of_a_cut_off_key(True)
+        other = root.sponsor("other", "--role", "admin")
+        other.meet(root)
+        stolen = other.sponsor("others")
+        other.meet(root)
+        root.ok("revoke", other.key, "--yes")
+        request = stolen.ok("join", root.ok("invite")["invitation"], "--keep-key", "--even-if-stale", "--yes")["request"]
+        [note] = root.dir.glob("*/dropped-keys")
+        sound = note.read_bytes()
+        note.write_bytes(sound[1:])
+        root.run("compact", "--yes")
+        note.write_bytes(sound)
+        self.assertEqual(root.run("enroll", request, "--yes", "--even-if-stale").returncode, ERROR, "it is enrolled")
+
     def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
         root, request = self.request_of_a_cut_off_key(True)
         other = root.sponsor("other", "--role", "admin")
