@@ -518,7 +518,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [803](bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
 | [804](bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
 | [805](bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
-| [806](bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed; a store that took such a fact is not cleaned |
+| [806](bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed; a store that took such a fact is not cleaned. A false report of damage is **open**: not tried |
 | [807](bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
 
 ### Limits that have no test

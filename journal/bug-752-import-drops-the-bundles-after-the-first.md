@@ -24,5 +24,5 @@ A bundle that is cut inside its attestation, or followed by junk, now exits with
 
 ## What is left
 
-The second fix let junk behind one file keep the later files out. `import` now takes those, and then fails. The same goes for half a bundle behind a whole one, and the error names every such file and what else was refused (`test_broken_tail.py`). Nobody has attacked that last change.
+The second fix let junk behind one file keep the later files out. `import` now takes those, and then fails. The same goes for half a bundle behind a whole one, and the error names every such file and what else was refused (`test_broken_tail.py`). If a later file then fails too, the first is not named, as an independent check found: `test_the_next_file_is_cut_short_too` is expected to fail.
 Leftovers that have exactly the length of an attestation pass for a bad one, which is only advice. To fail on every bad attestation would also fail a whole bundle with one flipped bit in its signature. `test_a_text_that_is_as_long_as_an_attestation` is expected to fail.

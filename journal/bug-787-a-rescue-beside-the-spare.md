@@ -12,7 +12,7 @@ An admin's disk failed a write, so a stolen tablet's revocation waited in its sp
 
 ## Fix
 
-It gives the revocation in the spare too. Nobody has attacked this fix.
+It gives the revocation in the spare too.
 
 ## Test
 

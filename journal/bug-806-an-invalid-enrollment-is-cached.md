@@ -17,3 +17,8 @@ A pending record is never cached (`store/view.rs`). One that proves valid gets a
 
 ## What it cost
 Nothing. A store that has already taken such a fact is not searched for it: wipe that store.
+
+## What an independent check found
+
+It showed the bug on real processes (`test_a_puppet_signs_no_roster`), and found no other way into the cache in twelve cases.
+But `ingest/declined.rs` still reads the chains of pending records. If such an enrollment's `via` turns out to be a roster, a sound store is called damaged, and answers nothing until it is repaired and has met a peer. No fix was tried. `test_its_via_turns_out_to_be_a_roster` is expected to fail.
