@@ -520,6 +520,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [805](bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
 | [806](bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed; a store that took such a fact is not cleaned. A false report of damage is **open**: not tried |
 | [807](bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
+| [808](bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
+| [809](bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
 
 ### Limits that have no test
 

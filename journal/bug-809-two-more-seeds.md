@@ -1,0 +1,13 @@
+# Bug 809: two more seeds fail beside a disk that declines facts
+
+**Found by:** the simulator (seeds 76030178 and 76019399 at `ceefe362`).
+
+## How it shows
+- `RevocationKeptOut`: after a partial meeting, a device's store still trusts a key that its peer knows to be revoked. The trace shows that this very device sent that revocation, from its spare, and said that it was no witness for the key. No yes was seen. It may be a gap in the judge, as [bug 773](bug-773-complete-with-a-revocation-in-the-spare.md) left others, but that was not shown.
+- `Room`: a device refuses a roster with `no_room` for its whole disk, and the judge finds no cause. It is not traced. [Bug 775](bug-775-a-disk-that-shows-room-and-takes-nothing.md) widened that refusal.
+
+## Fix
+None was tried.
+
+## Test
+`a_carrier_is_not_found_to_trust_the_key_in_its_own_spare` and `a_refusal_for_the_whole_disk_has_a_cause` in the simulator's `open_seeds.rs`. They are marked by their seeds, so any change of the library can flip them.
