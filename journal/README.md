@@ -113,415 +113,415 @@ The facts, the store and the trust rules have changed little. The meeting was de
 
 ## Bugs
 
-Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../README.md#known-issues).
+Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../docs/known-issues.md).
 **Forced** means that the file argues why no fix is possible. **Not tried** means that none was built, though the file may weigh some.
 Some numbers were never given out. [Some admitted limits](limits-that-are-no-bugs.md) turned out to be no bugs.
 
 | bug | what happened | state |
 | --- | --- | --- |
-| [1](bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed up to the spare's bounds (bug 2) |
-| [2](bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed up to the spare's bounds; some bound is forced |
-| [3](bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed up to a bound; some bound is forced |
-| [4](bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
-| [5](bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
-| [6](bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
-| [7](bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
-| [8](bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
-| [9](bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
-| [10](bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
-| [11](bug-11-forked-processes.md) | A forked process went on using the device | fixed |
-| [12](bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | fixed |
-| [13](bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | fixed up to a bound; some bound is forced |
-| [14](bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
-| [15](bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
-| [16](bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | fixed up to a bound; some bound is forced. The rest, after a raise, was not tried |
-| [17](bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed; the rest is forced, since each case has an honest twin |
-| [18](bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
-| [19](bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
-| [20](bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | fixed up to a bound; some bound is forced |
-| [21](bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
-| [22](bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
-| [23](bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
-| [24](bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
-| [25](bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed; the rest is forced |
-| [26](bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
-| [27](bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
-| [28](bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed; a restored admin is forced, and a sponsor of an earlier release names no earlier key |
-| [29](bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
-| [30](bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
-| [31](bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed; the rest is forced |
-| [32](bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
-| [33](bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
-| [34](bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
-| [35](bug-35-enroll-asks-nothing-for-a-known-key.md) | `enroll` asked nothing for a key that was enrolled | fixed |
-| [36](bug-36-old-key-of-a-rescued-tablet.md) | The console offered a rescued tablet's old key for the tablet | fixed |
-| [37](bug-37-who-asks-a-guardian.md) | A guardian was not told that the asker is revoked | fixed |
-| [38](bug-38-forged-cosignatures.md) | A forged cosignature was shown as a guardian's | fixed |
-| [39](bug-39-a-consent-after-the-owner-was-asked.md) | A consent was signed on checks that had gone out of date | fixed |
-| [40](bug-40-a-team-runs-out-of-versions.md) | A thief left a team with no version to sign | fixed |
-| [41](bug-41-a-link-among-the-welcomes.md) | A link among the welcomes destroyed the admin's key | fixed |
-| [42](bug-42-two-commands-at-once.md) | Two commands at once lost a key, or nicknames | fixed |
-| [43](bug-43-join-on-a-wiped-root.md) | `join` wrote over a wiped root's credentials | fixed |
-| [44](bug-44-false-previews.md) | Previews were false | fixed |
-| [45](bug-45-a-snapshot-that-nobody-vouches-for.md) | A snapshot that nobody vouched for left a fleet stale for good | fixed |
-| [46](bug-46-unknown-arguments.md) | Unknown arguments were ignored | fixed |
-| [47](bug-47-a-stranger-ends-discovery.md) | A stranger ended the finding of peers | fixed |
-| [48](bug-48-a-stranger-takes-memory.md) | A stranger on the Wi-Fi took memory without bound | fixed |
-| [49](bug-49-a-task-dies-unnoticed.md) | A task of the daemon died unnoticed | fixed |
-| [50](bug-50-honest-devices-hang-up.md) | A stolen admin makes honest devices hang up on each other | fixed |
-| [51](bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
-| [52](bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
-| [53](bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
-| [54](bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; forced for a key that is new to the device, and the rest not tried |
-| [55](bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
-| [56](bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
-| [57](bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
-| [58](bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
-| [59](bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
-| [60](bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
-| [61](bug-61-strangers-hang-the-examples.md) | A stranger hung the example transports | fixed |
-| [62](bug-62-a-killed-found-or-join.md) | A killed `found` or `join` left a broken folder | fixed |
-| [62](bug-62-an-interrupted-import-provision-or-export.md) | An interrupted `import`, `provision` or `export` | fixed |
-| [63](bug-63-news-before-the-modem.md) | Revocations from before a modem was plugged in waited for hundreds of turns | fixed |
-| [64](bug-64-bluez-restarts.md) | After a quick restart of BlueZ, the service was not registered again | fixed |
-| [65](bug-65-false-reasons.md) | False reasons | fixed |
-| [66](bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | fixed |
-| [67](bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
-| [68](bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
-| [69](bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed; the rest is forced |
-| [70](bug-70-false-statements.md) | False statements in the documents | fixed, as far as bug 1 is |
-| [71](bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
-| [72](bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
-| [73](bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | fixed |
-| [74](bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
-| [75](bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
-| [76](bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
-| [78](bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | **open**: forced |
-| [81](bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
-| [82](bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
-| [83](bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
-| [85](bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed; the rest is forced |
-| [86](bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
-| [87](bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
-| [88](bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
-| [89](bug-89-the-last-positions.md) | The log could run past its last position | fixed |
-| [90](bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed; a fix of the rest was tried and undone. Parity in the log was not tried |
-| [91](bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
-| [95](bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
-| [98](bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
-| [99](bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | fixed |
-| [100](bug-100-caught-up-before-the-orphans.md) | A device caught up before the orphans had crossed | fixed |
-| [101](bug-101-a-declined-orphan.md) | An orphan that a full disk declined was forgotten | fixed |
-| [102](bug-102-a-notice-that-cuts-off-itself.md) | A notice that cut off only itself was not forgiven within its commit | fixed |
-| [103](bug-103-one-word-counts-twice.md) | One thief's word still counts twice | fixed |
-| [104](bug-104-four-fresh-seeds.md) | Four fresh seeds fail | fixed |
-| [105](bug-105-a-thief-uses-up-the-samples.md) | One thief used up what a meeting sends into all full subtrees | fixed |
-| [106](bug-106-the-list-of-unpaid-revocations.md) | A revocation that waited for its key was lost with one file, or pushed out by its thief | fixed |
-| [107](bug-107-two-hubs-confirm-each-other.md) | The recorder provisioned a device that a meeting could have confirmed | fixed |
-| [108](bug-108-a-kill-within-a-check.md) | The simulator's healing did not start a device that had died unseen | fixed |
-| [110](bug-110-one-fault-of-the-spare.md) | One fault of the spare brought revoked keys back | fixed |
-| [111](bug-111-one-word-for-two-things.md) | Declaring a moved folder current brought revoked keys back | fixed |
-| [112](bug-112-charged-to-the-thief.md) | A thief had a carrier's revocation charged to a share that it had used up | fixed |
-| [113](bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up | fixed |
-| [114](bug-114-an-idle-daemon-scrubs-late.md) | An idle daemon read nothing in its first hour | fixed |
-| [115](bug-115-a-provision-loses-a-revocation.md) | `provision` lost the revocation of a device's old key | fixed |
-| [116](bug-116-the-wrong-earlier-keys.md) | `revoke` missed an earlier key, or ended an admin's | fixed |
-| [117](bug-117-the-key-of-an-earlier-request.md) | A stolen tablet kept the key of an earlier request | fixed |
-| [118](bug-118-a-late-copy-undoes-a-removal.md) | A late copy put back a member whom the leaver had dropped | fixed |
-| [119](bug-119-a-question-for-another-connection.md) | A TLS handshake was asked about another's key | fixed |
-| [130](bug-130-provision-keeps-one-copy.md) | The revocations that `provision` brought had one copy | fixed |
-| [131](bug-131-provision-drops-a-held-revocation.md) | `provision` or a wipe threw away the revocation of a moved device's old key | fixed |
-| [132](bug-132-joining-twice.md) | A new tablet that joined twice counted as wiped | fixed |
-| [133](bug-133-a-relative-folder.md) | An app that changed its working directory wrote into the wrong folder | fixed |
-| [134](bug-134-clients-take-every-descriptor.md) | A thousand idle clients of the API shut out every carrier | fixed |
-| [135](bug-135-a-start-silences-the-radio.md) | Revocations from before a start waited hours for the radio | fixed |
-| [136](bug-136-a-failed-first-start.md) | A new tablet whose first start failed counted as wiped | fixed |
-| [137](bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
-| [138](bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
-| [139](bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
-| [145](bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; some bound is forced, and a better one was not tried |
-| [146](bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
-| [147](bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
-| [148](bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
-| [150](bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
-| [151](bug-151-the-console-and-an-admins-new-key.md) | The console revoked an admin's old key with no word of her new one | fixed |
-| [152](bug-152-a-held-revocation-with-one-copy.md) | The revocation of a moved device's old key was left with one copy | fixed |
-| [153](bug-153-a-mark-for-one-revocation.md) | Failed syncs and a restart left a mark for one revocation | fixed |
-| [154](bug-154-wiped-after-a-join.md) | A device that was wiped just after a `join` passed for new | fixed |
-| [155](bug-155-revoked-through-the-sponsors-api.md) | A revocation through the sponsor's own API left the earlier key | fixed |
-| [156](bug-156-a-crafted-request.md) | A crafted request made its sponsor sign without limit, or kept earlier keys alive | fixed |
-| [157](bug-157-an-unknown-asker-and-an-unknown-ward.md) | A guardian who knew neither the asker nor the ward was told nothing | fixed |
-| [160](bug-160-a-reply-of-two-moments.md) | The strict check asked for one moment for a roster and its conflicts | fixed |
-| [161](bug-161-a-via-that-came-back-unseen.md) | The judge missed notices that waited between a repair and the next listing | fixed |
-| [162](bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed |
-| [163](bug-163-cut-among-the-orphans.md) | The judge took a meeting that was cut among the orphans for one that had left a span open | fixed |
-| [165](bug-165-half-a-release-was-passed-on.md) | Half of a release was passed on as all | fixed |
-| [166](bug-166-a-lost-marker.md) | One lost file left acknowledged facts pending for good | fixed |
-| [167](bug-167-named-keys-were-forgotten.md) | The keys that the mark named were forgotten in the next run | fixed |
-| [168](bug-168-a-twin-that-stayed-behind.md) | A failed write to the spare's twin was not tried again | fixed |
-| [170](bug-170-a-signer-that-only-repeats.md) | A snapshot does not say whose word its signer repeats | fixed |
-| [171](bug-171-a-snapshot-makes-a-root-its-own.md) | A snapshot made its signer's root the device's own | fixed |
-| [172](bug-172-a-bundle-after-a-meeting.md) | A bundle began no wait if the device had met its signer | fixed |
-| [173](bug-173-a-second-copy-from-a-snapshot.md) | A second copy that was filled from a thief's snapshot counted as whole | fixed |
-| [175](bug-175-a-snapshot-enrolls-a-key-that-waits.md) | A snapshot enrolled a key whose revocation waited, and the device said yes | fixed |
-| [176](bug-176-one-team-for-each-admin.md) | Of an admin that signs for several teams, only one team's rosters were sent unasked | fixed |
-| [177](bug-177-unasked-rosters-hold-up-orphans.md) | A thief's rosters, sent unasked, held up the orphans in every meeting | fixed |
-| [178](bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
-| [179](bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | fixed |
-| [180](bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
-| [181](bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | fixed if the files keep their times; a fix of the rest was tried and undone |
-| [182](bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | fixed |
-| [183](bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
-| [184](bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
-| [185](bug-185-a-radio-timer-stopped-for-good.md) | The radio never sent the revocation of a key that came back under another sponsor | fixed |
-| [186](bug-186-a-root-was-not-entitled.md) | A root was told that it may not revoke a key | fixed |
-| [187](bug-187-a-raise-after-the-takeover.md) | `handover status` said that revoking costs nothing, though a raised allowance would fall | fixed |
-| [188](bug-188-lost-credentials.md) | A device that had lost `credentials` was told to join or found | fixed |
-| [189](bug-189-a-daemon-of-another-release.md) | A daemon of the earlier release was said not to have finished its answer | fixed |
-| [190](bug-190-a-search-that-never-lets-go.md) | After one short meeting, two devices fell behind for good | fixed |
-| [195](bug-195-a-thief-crowds-out-its-own-key.md) | A thief pushed its own key out of what a fresh key repeats | fixed |
-| [196](bug-196-a-wipe-forgets-whose-word-it-was.md) | A wipe forgets whose word a fresh key repeats | fixed |
-| [200](bug-200-one-unreadable-request.md) | One unreadable request kept other devices' earlier keys alive | fixed |
-| [201](bug-201-a-removed-working-directory.md) | A daemon lost its store when the folder that it was started in was removed | fixed |
-| [202](bug-202-a-flood-from-before-a-start.md) | After a start, a thief's flood goes on the radio before honest revocations | fixed |
-| [203](bug-203-a-handshake-over-quic.md) | A handshake over QUIC takes the place of another connection's question | fixed |
-| [205](bug-205-a-failed-release-without-its-marker.md) | A release that failed without its marker held up no answer | fixed |
-| [206](bug-206-an-outdated-marker.md) | The marker of an earlier release leaves acknowledged facts pending | fixed |
-| [207](bug-207-a-thief-uses-up-the-search.md) | A thief can use up the search for remnants | fixed |
-| [208](bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | fixed |
-| [209](bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | fixed |
-| [210](bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | fixed |
-| [211](bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | fixed |
-| [212](bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
-| [215](bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
-| [216](bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | fixed |
-| [217](bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | fixed |
-| [220](bug-220-a-refusal-for-a-fact-that-was-not-declined.md) | A device refuses as `fact_awaited` where the simulator knows of no declined fact | fixed |
-| [221](bug-221-a-thief-drops-out-further-on.md) | A thief's key dropped out of what is repeated, some fresh keys further on | fixed |
-| [222](bug-222-a-meeting-that-could-not-be-recorded.md) | A meeting that could not be recorded gave no cause | fixed |
-| [223](bug-223-a-backup-from-just-after-join.md) | A backup from just after `join` passed for a new device | fixed |
-| [224](bug-224-a-snapshot-of-the-same-machine.md) | A snapshot of the same machine began no wait for a second word | fixed |
-| [240](bug-240-a-new-share-at-each-restart.md) | Each restart gave a thief a new share of the spare | fixed |
-| [250](bug-250-old-records-without-a-manifest.md) | Without a manifest, a flipped bit cost a record of an earlier format | fixed |
-| [260](bug-260-a-thief-evicts-the-cut-searches.md) | A thief with 64 keys pushed out every search that had been cut | fixed |
-| [261](bug-261-a-queue-beyond-the-budget.md) | One meeting's queue could exceed the memory of all meetings | fixed |
-| [270](bug-270-an-import-during-a-repair.md) | `import` during a repair dropped the revocation | fixed |
-| [271](bug-271-an-honest-bundle-is-called-junk.md) | `import` refused an honest bundle, with a false reason | fixed |
-| [272](bug-272-a-thief-fills-the-qr-code.md) | Seven revocations by a thief filled the QR code | fixed |
-| [273](bug-273-bundles-leave-out-orphans.md) | Bundles left out the revocation of a key that is cut off | fixed |
-| [274](bug-274-old-revocations-push-a-crate-off-the-radio.md) | After 256 old revocations, the radio never sent most of a crate's | fixed |
-| [275](bug-275-finish-drops-what-has-arrived.md) | The bindings' `finish` dropped revocations that had arrived | fixed |
-| [276](bug-276-a-refused-neighbour-is-not-dialed.md) | A neighbour that had been refused was not dialed once it was enrolled | fixed |
-| [277](bug-277-a-conflict-with-an-unread-roster.md) | The judge called a true conflict made up, since nobody had read one of its rosters | fixed |
-| [278](bug-278-damage-passes-for-a-wrong-cursor.md) | Damage in the record at a cursor passed for a wrong cursor | fixed |
-| [279](bug-279-one-bit-and-the-past-is-lost.md) | One flipped bit could still make a device catch up again | fixed |
-| [280](bug-280-an-old-key-outlives-a-fallen-new-one.md) | An old key was kept if the present one was not trusted | fixed |
-| [281](bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
-| [282](bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
-| [283](bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed; for a snapshot a fix was tried and undone, since an honest fleet has the same folders |
-| [285](bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
-| [290](bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
-| [291](bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
-| [292](bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
-| [293](bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
-| [294](bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed; for an urgent bundle, not tried |
-| [295](bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
-| [296](bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
-| [297](bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
-| [298](bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; right after the flood it is cut, and returns late: not tried |
-| [300](bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
-| [301](bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
-| [302](bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
-| [303](bug-303-a-large-mark-ends-all-witnessing.md) | A mark over many enrollments ended all witnessing | fixed |
-| [304](bug-304-a-failing-file-kept-its-twin-empty.md) | A failing file of the spare kept its twin from being written | fixed |
-| [310](bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
-| [311](bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
-| [312](bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
-| [314](bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | partly fixed; for a key that its peer does not know, some case is forced, and the others were not tried |
-| [320](bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
-| [321](bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
-| [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |
-| [331](bug-331-a-wrong-clock-and-the-times-of-a-copy.md) | A wrong clock hid a copy, and made an original look like one | fixed |
-| [350](bug-350-some-of-the-sample-fitted.md) | One revoked key that fitted hid all that a peer held back | fixed |
-| [351](bug-351-the-roster-of-an-awaited-key.md) | The roster of an admin whose revocation had no place let keys in | fixed |
-| [352](bug-352-a-position-in-another-log.md) | A position in one log was taken for one in another | fixed |
-| [353](bug-353-a-wait-ended-with-an-earlier-one.md) | The wait below a tablet ended with an earlier one below its admin | fixed |
-| [354](bug-354-a-thief-repeats-honest-revocations.md) | A stolen tablet made the new keys of another team wait | fixed |
-| [355](bug-355-a-deputy-makes-its-admins-keys-wait.md) | A stolen deputy makes its admin's new keys wait | fixed |
-| [360](bug-360-the-voucher-of-a-request-is-erased.md) | A device erased the key that vouched for its open request | fixed |
-| [361](bug-361-a-revoked-request-ends-a-trusted-key.md) | The revocation of a key that was never enrolled ended the trusted one | fixed |
-| [362](bug-362-a-restored-key-ends-a-later-one.md) | A key from a backup ended a later one | fixed |
-| [363](bug-363-one-bundles-orphans-stop-the-next.md) | One bundle's orphans stopped the import of the next | fixed |
-| [364](bug-364-a-full-disk-is-blamed-on-the-paper.md) | A full disk was blamed on the paper | fixed |
-| [365](bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
-| [366](bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
-| [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed; while an enrollment stays away, the plain rule is not sound, and a narrower one was not tried |
-| [372](bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
-| [380](bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
-| [381](bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
-| [382](bug-382-held-enrollments-took-room-again.md) | Enrollments that were held took room to be barred again | fixed |
-| [390](bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
-| [391](bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |
-| [400](bug-400-a-backup-from-before-a-wipe.md) | The judge said that events were skipped, after a backup from before a wipe was put back | fixed |
-| [410](bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | fixed |
-| [411](bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | fixed |
-| [412](bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | fixed |
-| [420](bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | fixed |
-| [421](bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
-| [430](bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
-| [431](bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
-| [440](bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
-| [441](bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
-| [442](bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | fixed if that carrier dials; otherwise **open**: not tried |
-| [443](bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` was not tried |
-| [481](bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed up to a bound, beyond which a teammate's is shelved. **Open** on a tight disk, if the shelf is lost, and for neighbours: not tried |
-| [490](bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
-| [491](bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
-| [492](bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
-| [493](bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
-| [494](bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
-| [495](bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: forced, since no proof is left to send. A fix was tried and undone |
-| [497](bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | fixed if both are upgraded, and the carrier knows the device, or lacks the secret too and is known to it. Otherwise **open**: only an anonymous proof of membership would do, which was not tried |
-| [500](bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
-| [501](bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
-| [502](bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
-| [503](bug-503-a-handover-loses-a-flag.md) | A handover lost the flag on an undone removal | fixed |
-| [504](bug-504-the-console-takes-a-paper-and-names-no-earlier-key.md) | The console took a paper and named no earlier key | fixed |
-| [510](bug-510-an-app-is-not-told-of-an-admins-key.md) | An app was not told of a stolen admin's earlier key | fixed |
-| [511](bug-511-an-app-does-not-say-that-it-was-an-admin.md) | `revoke` ended an admin's earlier key, and her team, if her device was an app | fixed |
-| [512](bug-512-an-app-enrolls-a-known-key.md) | An app enrolled a cut-off key again, unasked | fixed |
-| [513](bug-513-an-app-sees-no-undone-removal.md) | An app never saw the flag on an undone removal | fixed |
-| [514](bug-514-a-tablet-that-has-moved.md) | Revoking a tablet that had moved did not name its new key | fixed |
-| [515](bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
-| [520](bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
-| [521](bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
-| [522](bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | partly fixed; the rest not tried |
-| [530](bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
-| [531](bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
-| [532](bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
-| [533](bug-533-a-batch-puts-back-a-dropped-key.md) | `enroll-all` put back a key that was dropped after a run that was cut short | fixed |
-| [534](bug-534-provision-fails-after-the-swap.md) | `provision` failed after it had changed the store | fixed |
-| [535](bug-535-signals-during-a-restart.md) | A restarting daemon lost SIGTERM, and died of SIGHUP | fixed |
-| [536](bug-536-serve-beside-a-command.md) | `serve` failed with `in_use` if a command had the folder | fixed |
-| [537](bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
-| [538](bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
-| [550](bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
-| [551](bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | partly fixed; **open** if nothing names that key: the only fix was tried for bug 284, and undone |
-| [552](bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
-| [553](bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
-| [554](bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | partly fixed; **open** if `request` is lost too: not tried |
-| [555](bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
-| [556](bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: a fix was tried and undone |
-| [560](bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
-| [561](bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
-| [562](bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
-| [563](bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | fixed up to a bound; **open** beyond it, with a warning |
-| [564](bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
-| [565](bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
-| [566](bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
-| [567](bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
-| [568](bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
-| [569](bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: a fix was tried and undone, since it caused bug 561. One with a new kind of fact was not tried |
-| [570](bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
-| [580](bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
-| [581](bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
-| [582](bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
-| [583](bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
-| [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**: not tried |
-| [591](bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
-| [592](bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
-| [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed while that admin is trusted; otherwise **open**: forced, unless a revoked thief may keep keys out for good |
-| [600](bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | fixed |
-| [601](bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | fixed |
-| [602](bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
-| [603](bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | fixed |
-| [604](bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | fixed |
-| [610](bug-610-the-spare-pushes-out-stored-revocations.md) | A thief's junk in the spare pushes stored revocations out of a handover | fixed |
-| [611](bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
-| [615](bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
-| [620](bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
-| [621](bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | fixed on the device that the carrier meets; that this passes nothing on from its shelf is **open**, under bug 481 |
-| [630](bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
-| [631](bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
-| [632](bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |
-| [633](bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
-| [634](bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | fixed |
-| [640](bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
-| [641](bug-641-the-judge-and-a-cut-off-release.md) | The judge said that cut-off facts came from a peer, when they had been pending | fixed, in the judge |
-| [650](bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | fixed |
-| [651](bug-651-an-erased-key-comes-back.md) | A key that `join` erased comes back from a backup, and ends the one in use | fixed, by undoing the fix of bug 556 |
-| [652](bug-652-copied-false-words-hide-a-new-key.md) | False words that a successor has copied hide the keys that he enrolls | fixed |
-| [653](bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |
-| [660](bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | fixed |
-| [661](bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |
-| [662](bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | fixed |
-| [670](bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself, if many are | fixed |
-| [671](bug-671-a-cut-off-roster-is-taken.md) | The judge took a roster from the device's own log for a peer's | fixed, in the judge |
-| [680](bug-680-catching-up-beside-the-spare.md) | The judge wanted facts that a revocation in the spare had cut off | fixed, in the judge |
-| [681](bug-681-a-warning-that-was-ahead-of-the-judge.md) | The judge held a warning against an older store | fixed, in the judge |
-| [682](bug-682-its-own-root-before-its-chain-is-stored.md) | The judge did not know a device's own root until its chain was stored | fixed, in the judge |
-| [683](bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
-| [684](bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
-| [685](bug-685-a-full-tablet-speaks-for-its-team.md) | One full tablet ends a wiped device's doubt about its whole team | fixed |
-| [686](bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | partly fixed; while the stores differ, not tried, and no test |
-| [687](bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
-| [700](bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
-| [715](bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
-| [716](bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: not tried, since it needs a new format |
-| [717](bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | fixed, but for bug 719. What the fix caused is **open**: not tried |
-| [718](bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | partly fixed; the rest **open**: not tried |
-| [719](bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | **open**: no choice of copies helps, and signing a new list was not tried |
-| [720](bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed. What the fix caused is **open**: not tried |
-| [721](bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | partly fixed; the rest **open**: not tried |
-| [722](bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
-| [723](bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
-| [724](bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
-| [725](bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
-| [726](bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed, but **open** if the damage passes after a compaction: not tried |
-| [727](bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: forced once the file is lost. A second copy was not tried |
-| [731](bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
-| [732](bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
-| [733](bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
-| [734](bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
-| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: not tried |
-| [750](bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
-| [751](bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
-| [752](bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | partly fixed; for leftovers as long as an attestation **open**: not tried |
-| [753](bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; otherwise **open**: not tried |
-| [754](bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
-| [755](bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
-| [756](bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | **open**: not tried |
-| [757](bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed; for a disk that fills, **open**: not tried |
-| [758](bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
-| [760](bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
-| [761](bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |
-| [762](bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to a bound, for an import of 32; **open** beyond it and after a meeting: not tried |
-| [764](bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
-| [770](bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed. What the fix caused is **open**: not tried. Nor was a single bad sector, which has no test |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
-| [772](bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
-| [773](bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | partly fixed; the rest **open**: not tried |
-| [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
-| [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
-| [776](bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
-| [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials, **open**: not tried |
-| [786](bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
-| [787](bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed up to the spare's bounds |
-| [800](bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
-| [801](bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
-| [802](bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
-| [803](bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
-| [804](bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
-| [805](bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
-| [806](bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed; a store that took such a fact is not cleaned. A false report of damage is **open**: not tried |
-| [807](bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
-| [808](bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
-| [809](bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
+| [1](bugs/bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed up to the spare's bounds (bug 2) |
+| [2](bugs/bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed up to the spare's bounds; some bound is forced |
+| [3](bugs/bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed up to a bound; some bound is forced |
+| [4](bugs/bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
+| [5](bugs/bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
+| [6](bugs/bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
+| [7](bugs/bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
+| [8](bugs/bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
+| [9](bugs/bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
+| [10](bugs/bug-10-own-chain-on-a-full-disk.md) | A device on a nearly full disk lacked its own chain | fixed |
+| [11](bugs/bug-11-forked-processes.md) | A forked process went on using the device | fixed |
+| [12](bugs/bug-12-the-copy-beside-a-failing-job.md) | A failing merge kept the second copy from being mended | fixed |
+| [13](bugs/bug-13-revocations-left-behind.md) | A revocation stays behind if its key has no live enrollment | fixed up to a bound; some bound is forced |
+| [14](bugs/bug-14-late-enrollments.md) | A yes on the word of a witness that held the revocation | fixed |
+| [15](bugs/bug-15-full-subtrees.md) | In a full subtree a revocation never crossed | fixed |
+| [16](bugs/bug-16-no-room.md) | A flood and two rosters of version 7 split the verdicts | fixed up to a bound; some bound is forced. The rest, after a raise, was not tried |
+| [17](bugs/bug-17-coming-back.md) | A restored, wiped or new device took the thief's word | partly fixed; the rest is forced, since each case has an honest twin |
+| [18](bugs/bug-18-restoring-a-backup.md) | Restoring a backup deleted the second copy | fixed |
+| [19](bugs/bug-19-a-cut-off-device-says-yes.md) | A device that knew itself to be cut off went on saying yes | fixed |
+| [20](bugs/bug-20-a-cut-off-carrier.md) | A cut-off carrier handed over only some of its revocations | fixed up to a bound; some bound is forced |
+| [21](bugs/bug-21-a-thiefs-snapshot.md) | `provision` took a revoked thief's snapshot | fixed |
+| [22](bugs/bug-22-a-question-races-with-catching-up.md) | A question that raced with catching up got a yes | fixed |
+| [23](bugs/bug-23-revoked-before-enrolled.md) | A revocation that came before its key's enrollment was not passed on | fixed |
+| [24](bugs/bug-24-a-no-that-is-true.md) | A no passed for a yes, in Python and in the shell | fixed |
+| [25](bugs/bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed; the rest is forced |
+| [26](bugs/bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
+| [27](bugs/bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
+| [28](bugs/bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed; a restored admin is forced, and a sponsor of an earlier release names no earlier key |
+| [29](bugs/bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
+| [30](bugs/bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
+| [31](bugs/bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed; the rest is forced |
+| [32](bugs/bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
+| [33](bugs/bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
+| [34](bugs/bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
+| [35](bugs/bug-35-enroll-asks-nothing-for-a-known-key.md) | `enroll` asked nothing for a key that was enrolled | fixed |
+| [36](bugs/bug-36-old-key-of-a-rescued-tablet.md) | The console offered a rescued tablet's old key for the tablet | fixed |
+| [37](bugs/bug-37-who-asks-a-guardian.md) | A guardian was not told that the asker is revoked | fixed |
+| [38](bugs/bug-38-forged-cosignatures.md) | A forged cosignature was shown as a guardian's | fixed |
+| [39](bugs/bug-39-a-consent-after-the-owner-was-asked.md) | A consent was signed on checks that had gone out of date | fixed |
+| [40](bugs/bug-40-a-team-runs-out-of-versions.md) | A thief left a team with no version to sign | fixed |
+| [41](bugs/bug-41-a-link-among-the-welcomes.md) | A link among the welcomes destroyed the admin's key | fixed |
+| [42](bugs/bug-42-two-commands-at-once.md) | Two commands at once lost a key, or nicknames | fixed |
+| [43](bugs/bug-43-join-on-a-wiped-root.md) | `join` wrote over a wiped root's credentials | fixed |
+| [44](bugs/bug-44-false-previews.md) | Previews were false | fixed |
+| [45](bugs/bug-45-a-snapshot-that-nobody-vouches-for.md) | A snapshot that nobody vouched for left a fleet stale for good | fixed |
+| [46](bugs/bug-46-unknown-arguments.md) | Unknown arguments were ignored | fixed |
+| [47](bugs/bug-47-a-stranger-ends-discovery.md) | A stranger ended the finding of peers | fixed |
+| [48](bugs/bug-48-a-stranger-takes-memory.md) | A stranger on the Wi-Fi took memory without bound | fixed |
+| [49](bugs/bug-49-a-task-dies-unnoticed.md) | A task of the daemon died unnoticed | fixed |
+| [50](bugs/bug-50-honest-devices-hang-up.md) | A stolen admin makes honest devices hang up on each other | fixed |
+| [51](bugs/bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
+| [52](bugs/bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
+| [53](bugs/bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
+| [54](bugs/bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; forced for a key that is new to the device, and the rest not tried |
+| [55](bugs/bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
+| [56](bugs/bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
+| [57](bugs/bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
+| [58](bugs/bug-58-many-snapshots.md) | The 500th snapshot failed | fixed |
+| [59](bugs/bug-59-a-strangers-picture.md) | A stranger's small picture crashed a command, or held it | fixed |
+| [60](bugs/bug-60-a-restart-ends-the-daemon.md) | A command during a restart ended the daemon, and so did SIGHUP | fixed |
+| [61](bugs/bug-61-strangers-hang-the-examples.md) | A stranger hung the example transports | fixed |
+| [62](bugs/bug-62-a-killed-found-or-join.md) | A killed `found` or `join` left a broken folder | fixed |
+| [62](bugs/bug-62-an-interrupted-import-provision-or-export.md) | An interrupted `import`, `provision` or `export` | fixed |
+| [63](bugs/bug-63-news-before-the-modem.md) | Revocations from before a modem was plugged in waited for hundreds of turns | fixed |
+| [64](bugs/bug-64-bluez-restarts.md) | After a quick restart of BlueZ, the service was not registered again | fixed |
+| [65](bugs/bug-65-false-reasons.md) | False reasons | fixed |
+| [66](bugs/bug-66-clock-terminal-and-tls.md) | A clock set back, a file's name, and a held handshake | fixed |
+| [67](bugs/bug-67-flaky-allowance-event.md) | A test raced the event stream | fixed |
+| [68](bugs/bug-68-five-doubtful-checks.md) | Five checks were wrong or in doubt | fixed |
+| [69](bugs/bug-69-what-was-ever-held.md) | The judges look only at what a device holds now (partly) | partly fixed; the rest is forced |
+| [70](bugs/bug-70-false-statements.md) | False statements in the documents | fixed, as far as bug 1 is |
+| [71](bugs/bug-71-a-handover-waits-for-the-wrong-key.md) | A handover's status waited for something that would never come | fixed |
+| [72](bugs/bug-72-a-team-that-has-had-many-admins.md) | A team that has had many admins was silenced from outside | fixed |
+| [73](bugs/bug-73-a-stall-while-a-link-opens.md) | The simulator misses a stall while a link opens | fixed |
+| [74](bugs/bug-74-an-answer-lapses-as-unconfirmed.md) | An answer lapses as unconfirmed | fixed |
+| [75](bugs/bug-75-events-that-seem-skipped.md) | The history checker says that events were skipped | fixed |
+| [76](bugs/bug-76-judges-and-pending-notices.md) | The history checker's judges did not count a notice that waits | fixed |
+| [78](bugs/bug-78-a-cut-meeting.md) | An older agreement gives a yes after a meeting that was cut | **open**: forced |
+| [81](bugs/bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
+| [82](bugs/bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
+| [83](bugs/bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
+| [85](bugs/bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed; the rest is forced |
+| [86](bugs/bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
+| [87](bugs/bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
+| [88](bugs/bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
+| [89](bugs/bug-89-the-last-positions.md) | The log could run past its last position | fixed |
+| [90](bugs/bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed; a fix of the rest was tried and undone. Parity in the log was not tried |
+| [91](bugs/bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
+| [95](bugs/bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
+| [98](bugs/bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
+| [99](bugs/bug-99-a-doubted-root-becomes-its-own.md) | A device stops doubting a root once it is left with a chain under that root | fixed |
+| [100](bugs/bug-100-caught-up-before-the-orphans.md) | A device caught up before the orphans had crossed | fixed |
+| [101](bugs/bug-101-a-declined-orphan.md) | An orphan that a full disk declined was forgotten | fixed |
+| [102](bugs/bug-102-a-notice-that-cuts-off-itself.md) | A notice that cut off only itself was not forgiven within its commit | fixed |
+| [103](bugs/bug-103-one-word-counts-twice.md) | One thief's word still counts twice | fixed |
+| [104](bugs/bug-104-four-fresh-seeds.md) | Four fresh seeds fail | fixed |
+| [105](bugs/bug-105-a-thief-uses-up-the-samples.md) | One thief used up what a meeting sends into all full subtrees | fixed |
+| [106](bugs/bug-106-the-list-of-unpaid-revocations.md) | A revocation that waited for its key was lost with one file, or pushed out by its thief | fixed |
+| [107](bugs/bug-107-two-hubs-confirm-each-other.md) | The recorder provisioned a device that a meeting could have confirmed | fixed |
+| [108](bugs/bug-108-a-kill-within-a-check.md) | The simulator's healing did not start a device that had died unseen | fixed |
+| [110](bugs/bug-110-one-fault-of-the-spare.md) | One fault of the spare brought revoked keys back | fixed |
+| [111](bugs/bug-111-one-word-for-two-things.md) | Declaring a moved folder current brought revoked keys back | fixed |
+| [112](bugs/bug-112-charged-to-the-thief.md) | A thief had a carrier's revocation charged to a share that it had used up | fixed |
+| [113](bugs/bug-113-no-catching-up-beside-bare-keys.md) | A thief's bare keys keep peers from catching up | fixed |
+| [114](bugs/bug-114-an-idle-daemon-scrubs-late.md) | An idle daemon read nothing in its first hour | fixed |
+| [115](bugs/bug-115-a-provision-loses-a-revocation.md) | `provision` lost the revocation of a device's old key | fixed |
+| [116](bugs/bug-116-the-wrong-earlier-keys.md) | `revoke` missed an earlier key, or ended an admin's | fixed |
+| [117](bugs/bug-117-the-key-of-an-earlier-request.md) | A stolen tablet kept the key of an earlier request | fixed |
+| [118](bugs/bug-118-a-late-copy-undoes-a-removal.md) | A late copy put back a member whom the leaver had dropped | fixed |
+| [119](bugs/bug-119-a-question-for-another-connection.md) | A TLS handshake was asked about another's key | fixed |
+| [130](bugs/bug-130-provision-keeps-one-copy.md) | The revocations that `provision` brought had one copy | fixed |
+| [131](bugs/bug-131-provision-drops-a-held-revocation.md) | `provision` or a wipe threw away the revocation of a moved device's old key | fixed |
+| [132](bugs/bug-132-joining-twice.md) | A new tablet that joined twice counted as wiped | fixed |
+| [133](bugs/bug-133-a-relative-folder.md) | An app that changed its working directory wrote into the wrong folder | fixed |
+| [134](bugs/bug-134-clients-take-every-descriptor.md) | A thousand idle clients of the API shut out every carrier | fixed |
+| [135](bugs/bug-135-a-start-silences-the-radio.md) | Revocations from before a start waited hours for the radio | fixed |
+| [136](bugs/bug-136-a-failed-first-start.md) | A new tablet whose first start failed counted as wiped | fixed |
+| [137](bugs/bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
+| [138](bugs/bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
+| [139](bugs/bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
+| [145](bugs/bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; some bound is forced, and a better one was not tried |
+| [146](bugs/bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
+| [147](bugs/bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
+| [148](bugs/bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
+| [150](bugs/bug-150-a-code-without-the-earlier-key.md) | The console's QR code left out a stolen tablet's earlier key | fixed |
+| [151](bugs/bug-151-the-console-and-an-admins-new-key.md) | The console revoked an admin's old key with no word of her new one | fixed |
+| [152](bugs/bug-152-a-held-revocation-with-one-copy.md) | The revocation of a moved device's old key was left with one copy | fixed |
+| [153](bugs/bug-153-a-mark-for-one-revocation.md) | Failed syncs and a restart left a mark for one revocation | fixed |
+| [154](bugs/bug-154-wiped-after-a-join.md) | A device that was wiped just after a `join` passed for new | fixed |
+| [155](bugs/bug-155-revoked-through-the-sponsors-api.md) | A revocation through the sponsor's own API left the earlier key | fixed |
+| [156](bugs/bug-156-a-crafted-request.md) | A crafted request made its sponsor sign without limit, or kept earlier keys alive | fixed |
+| [157](bugs/bug-157-an-unknown-asker-and-an-unknown-ward.md) | A guardian who knew neither the asker nor the ward was told nothing | fixed |
+| [160](bugs/bug-160-a-reply-of-two-moments.md) | The strict check asked for one moment for a roster and its conflicts | fixed |
+| [161](bugs/bug-161-a-via-that-came-back-unseen.md) | The judge missed notices that waited between a repair and the next listing | fixed |
+| [162](bugs/bug-162-a-witness-falls-after-the-status.md) | The judge held a status against a refusal that a revocation had caused since | fixed |
+| [163](bugs/bug-163-cut-among-the-orphans.md) | The judge took a meeting that was cut among the orphans for one that had left a span open | fixed |
+| [165](bugs/bug-165-half-a-release-was-passed-on.md) | Half of a release was passed on as all | fixed |
+| [166](bugs/bug-166-a-lost-marker.md) | One lost file left acknowledged facts pending for good | fixed |
+| [167](bugs/bug-167-named-keys-were-forgotten.md) | The keys that the mark named were forgotten in the next run | fixed |
+| [168](bugs/bug-168-a-twin-that-stayed-behind.md) | A failed write to the spare's twin was not tried again | fixed |
+| [170](bugs/bug-170-a-signer-that-only-repeats.md) | A snapshot does not say whose word its signer repeats | fixed |
+| [171](bugs/bug-171-a-snapshot-makes-a-root-its-own.md) | A snapshot made its signer's root the device's own | fixed |
+| [172](bugs/bug-172-a-bundle-after-a-meeting.md) | A bundle began no wait if the device had met its signer | fixed |
+| [173](bugs/bug-173-a-second-copy-from-a-snapshot.md) | A second copy that was filled from a thief's snapshot counted as whole | fixed |
+| [175](bugs/bug-175-a-snapshot-enrolls-a-key-that-waits.md) | A snapshot enrolled a key whose revocation waited, and the device said yes | fixed |
+| [176](bugs/bug-176-one-team-for-each-admin.md) | Of an admin that signs for several teams, only one team's rosters were sent unasked | fixed |
+| [177](bugs/bug-177-unasked-rosters-hold-up-orphans.md) | A thief's rosters, sent unasked, held up the orphans in every meeting | fixed |
+| [178](bugs/bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
+| [179](bugs/bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | fixed |
+| [180](bugs/bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
+| [181](bugs/bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | fixed if the files keep their times; a fix of the rest was tried and undone |
+| [182](bugs/bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | fixed |
+| [183](bugs/bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
+| [184](bugs/bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
+| [185](bugs/bug-185-a-radio-timer-stopped-for-good.md) | The radio never sent the revocation of a key that came back under another sponsor | fixed |
+| [186](bugs/bug-186-a-root-was-not-entitled.md) | A root was told that it may not revoke a key | fixed |
+| [187](bugs/bug-187-a-raise-after-the-takeover.md) | `handover status` said that revoking costs nothing, though a raised allowance would fall | fixed |
+| [188](bugs/bug-188-lost-credentials.md) | A device that had lost `credentials` was told to join or found | fixed |
+| [189](bugs/bug-189-a-daemon-of-another-release.md) | A daemon of the earlier release was said not to have finished its answer | fixed |
+| [190](bugs/bug-190-a-search-that-never-lets-go.md) | After one short meeting, two devices fell behind for good | fixed |
+| [195](bugs/bug-195-a-thief-crowds-out-its-own-key.md) | A thief pushed its own key out of what a fresh key repeats | fixed |
+| [196](bugs/bug-196-a-wipe-forgets-whose-word-it-was.md) | A wipe forgets whose word a fresh key repeats | fixed |
+| [200](bugs/bug-200-one-unreadable-request.md) | One unreadable request kept other devices' earlier keys alive | fixed |
+| [201](bugs/bug-201-a-removed-working-directory.md) | A daemon lost its store when the folder that it was started in was removed | fixed |
+| [202](bugs/bug-202-a-flood-from-before-a-start.md) | After a start, a thief's flood goes on the radio before honest revocations | fixed |
+| [203](bugs/bug-203-a-handshake-over-quic.md) | A handshake over QUIC takes the place of another connection's question | fixed |
+| [205](bugs/bug-205-a-failed-release-without-its-marker.md) | A release that failed without its marker held up no answer | fixed |
+| [206](bugs/bug-206-an-outdated-marker.md) | The marker of an earlier release leaves acknowledged facts pending | fixed |
+| [207](bugs/bug-207-a-thief-uses-up-the-search.md) | A thief can use up the search for remnants | fixed |
+| [208](bugs/bug-208-a-twin-hides-damage.md) | A twin that is behind hides damage to the spare | fixed |
+| [209](bugs/bug-209-a-bad-sector-of-the-spare.md) | A sector of the spare that cannot be read stops all answers | fixed |
+| [210](bugs/bug-210-a-cut-meeting-denies-an-unknown-key.md) | A meeting that is cut among the orphans lets a device deny an unknown key | fixed |
+| [211](bugs/bug-211-caught-up-during-the-second-round.md) | A device catches up while a second round of orphans is still crossing | fixed |
+| [212](bugs/bug-212-a-new-devices-witness-falls.md) | The judge let no new device catch up in a meeting that ended with its witness's revocation | fixed |
+| [215](bugs/bug-215-a-second-word-was-replaced.md) | A later meeting with the same witness took its second word away | fixed |
+| [216](bugs/bug-216-partial-before-the-orphans.md) | A meeting is called partial before any orphan has crossed | fixed |
+| [217](bugs/bug-217-cut-between-two-rounds.md) | A link that goes between two rounds of orphans leaves a meeting complete | fixed |
+| [220](bugs/bug-220-a-refusal-for-a-fact-that-was-not-declined.md) | A device refuses as `fact_awaited` where the simulator knows of no declined fact | fixed |
+| [221](bugs/bug-221-a-thief-drops-out-further-on.md) | A thief's key dropped out of what is repeated, some fresh keys further on | fixed |
+| [222](bugs/bug-222-a-meeting-that-could-not-be-recorded.md) | A meeting that could not be recorded gave no cause | fixed |
+| [223](bugs/bug-223-a-backup-from-just-after-join.md) | A backup from just after `join` passed for a new device | fixed |
+| [224](bugs/bug-224-a-snapshot-of-the-same-machine.md) | A snapshot of the same machine began no wait for a second word | fixed |
+| [240](bugs/bug-240-a-new-share-at-each-restart.md) | Each restart gave a thief a new share of the spare | fixed |
+| [250](bugs/bug-250-old-records-without-a-manifest.md) | Without a manifest, a flipped bit cost a record of an earlier format | fixed |
+| [260](bugs/bug-260-a-thief-evicts-the-cut-searches.md) | A thief with 64 keys pushed out every search that had been cut | fixed |
+| [261](bugs/bug-261-a-queue-beyond-the-budget.md) | One meeting's queue could exceed the memory of all meetings | fixed |
+| [270](bugs/bug-270-an-import-during-a-repair.md) | `import` during a repair dropped the revocation | fixed |
+| [271](bugs/bug-271-an-honest-bundle-is-called-junk.md) | `import` refused an honest bundle, with a false reason | fixed |
+| [272](bugs/bug-272-a-thief-fills-the-qr-code.md) | Seven revocations by a thief filled the QR code | fixed |
+| [273](bugs/bug-273-bundles-leave-out-orphans.md) | Bundles left out the revocation of a key that is cut off | fixed |
+| [274](bugs/bug-274-old-revocations-push-a-crate-off-the-radio.md) | After 256 old revocations, the radio never sent most of a crate's | fixed |
+| [275](bugs/bug-275-finish-drops-what-has-arrived.md) | The bindings' `finish` dropped revocations that had arrived | fixed |
+| [276](bugs/bug-276-a-refused-neighbour-is-not-dialed.md) | A neighbour that had been refused was not dialed once it was enrolled | fixed |
+| [277](bugs/bug-277-a-conflict-with-an-unread-roster.md) | The judge called a true conflict made up, since nobody had read one of its rosters | fixed |
+| [278](bugs/bug-278-damage-passes-for-a-wrong-cursor.md) | Damage in the record at a cursor passed for a wrong cursor | fixed |
+| [279](bugs/bug-279-one-bit-and-the-past-is-lost.md) | One flipped bit could still make a device catch up again | fixed |
+| [280](bugs/bug-280-an-old-key-outlives-a-fallen-new-one.md) | An old key was kept if the present one was not trusted | fixed |
+| [281](bugs/bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
+| [282](bugs/bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
+| [283](bugs/bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
+| [284](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed; for a snapshot a fix was tried and undone, since an honest fleet has the same folders |
+| [285](bugs/bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
+| [290](bugs/bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
+| [291](bugs/bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
+| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
+| [293](bugs/bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
+| [294](bugs/bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed; for an urgent bundle, not tried |
+| [295](bugs/bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
+| [296](bugs/bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
+| [297](bugs/bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
+| [298](bugs/bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
+| [299](bugs/bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; right after the flood it is cut, and returns late: not tried |
+| [300](bugs/bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
+| [301](bugs/bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
+| [302](bugs/bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
+| [303](bugs/bug-303-a-large-mark-ends-all-witnessing.md) | A mark over many enrollments ended all witnessing | fixed |
+| [304](bugs/bug-304-a-failing-file-kept-its-twin-empty.md) | A failing file of the spare kept its twin from being written | fixed |
+| [310](bugs/bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
+| [311](bugs/bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
+| [312](bugs/bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
+| [314](bugs/bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | partly fixed; for a key that its peer does not know, some case is forced, and the others were not tried |
+| [320](bugs/bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
+| [321](bugs/bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
+| [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |
+| [331](bugs/bug-331-a-wrong-clock-and-the-times-of-a-copy.md) | A wrong clock hid a copy, and made an original look like one | fixed |
+| [350](bugs/bug-350-some-of-the-sample-fitted.md) | One revoked key that fitted hid all that a peer held back | fixed |
+| [351](bugs/bug-351-the-roster-of-an-awaited-key.md) | The roster of an admin whose revocation had no place let keys in | fixed |
+| [352](bugs/bug-352-a-position-in-another-log.md) | A position in one log was taken for one in another | fixed |
+| [353](bugs/bug-353-a-wait-ended-with-an-earlier-one.md) | The wait below a tablet ended with an earlier one below its admin | fixed |
+| [354](bugs/bug-354-a-thief-repeats-honest-revocations.md) | A stolen tablet made the new keys of another team wait | fixed |
+| [355](bugs/bug-355-a-deputy-makes-its-admins-keys-wait.md) | A stolen deputy makes its admin's new keys wait | fixed |
+| [360](bugs/bug-360-the-voucher-of-a-request-is-erased.md) | A device erased the key that vouched for its open request | fixed |
+| [361](bugs/bug-361-a-revoked-request-ends-a-trusted-key.md) | The revocation of a key that was never enrolled ended the trusted one | fixed |
+| [362](bugs/bug-362-a-restored-key-ends-a-later-one.md) | A key from a backup ended a later one | fixed |
+| [363](bugs/bug-363-one-bundles-orphans-stop-the-next.md) | One bundle's orphans stopped the import of the next | fixed |
+| [364](bugs/bug-364-a-full-disk-is-blamed-on-the-paper.md) | A full disk was blamed on the paper | fixed |
+| [365](bugs/bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
+| [366](bugs/bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
+| [370](bugs/bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
+| [371](bugs/bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed; while an enrollment stays away, the plain rule is not sound, and a narrower one was not tried |
+| [372](bugs/bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
+| [380](bugs/bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
+| [381](bugs/bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
+| [382](bugs/bug-382-held-enrollments-took-room-again.md) | Enrollments that were held took room to be barred again | fixed |
+| [390](bugs/bug-390-dead-keys-are-listed-in-every-meeting.md) | A revoked thief's dead keys cost every meeting seconds | fixed |
+| [391](bugs/bug-391-an-inquiry-about-what-both-hold.md) | One orphan kept short meetings beside a large dead subtree from completing | fixed |
+| [400](bugs/bug-400-a-backup-from-before-a-wipe.md) | The judge said that events were skipped, after a backup from before a wipe was put back | fixed |
+| [410](bugs/bug-410-the-busiest-subtree-is-too-deep.md) | Two revoked subkeys draw the wait away from their admin | fixed |
+| [411](bugs/bug-411-a-merged-wait-ends-early.md) | A merged wait ends while a tablet below it is full | fixed |
+| [412](bugs/bug-412-more-than-eight-sponsors.md) | Nothing is awaited below a ninth sponsor | fixed |
+| [420](bugs/bug-420-an-old-key-and-its-request-end-a-later-key.md) | A key from a backup, with its request, ends a later key | fixed |
+| [421](bugs/bug-421-an-old-request-keeps-an-old-secret.md) | A request from a backup keeps an old secret on the device | fixed |
+| [430](bugs/bug-430-a-bad-sector-among-the-news.md) | A bad sector under an everyday fact cuts every meeting with an inquiry | fixed |
+| [431](bugs/bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
+| [440](bugs/bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
+| [441](bugs/bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
+| [442](bugs/bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | fixed if that carrier dials; otherwise **open**: not tried |
+| [443](bugs/bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` was not tried |
+| [481](bugs/bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed up to a bound, beyond which a teammate's is shelved. **Open** on a tight disk, if the shelf is lost, and for neighbours: not tried |
+| [490](bugs/bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
+| [491](bugs/bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
+| [492](bugs/bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
+| [493](bugs/bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
+| [494](bugs/bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
+| [495](bugs/bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
+| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: forced, since no proof is left to send. A fix was tried and undone |
+| [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | fixed if both are upgraded, and the carrier knows the device, or lacks the secret too and is known to it. Otherwise **open**: only an anonymous proof of membership would do, which was not tried |
+| [500](bugs/bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
+| [501](bugs/bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
+| [502](bugs/bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
+| [503](bugs/bug-503-a-handover-loses-a-flag.md) | A handover lost the flag on an undone removal | fixed |
+| [504](bugs/bug-504-the-console-takes-a-paper-and-names-no-earlier-key.md) | The console took a paper and named no earlier key | fixed |
+| [510](bugs/bug-510-an-app-is-not-told-of-an-admins-key.md) | An app was not told of a stolen admin's earlier key | fixed |
+| [511](bugs/bug-511-an-app-does-not-say-that-it-was-an-admin.md) | `revoke` ended an admin's earlier key, and her team, if her device was an app | fixed |
+| [512](bugs/bug-512-an-app-enrolls-a-known-key.md) | An app enrolled a cut-off key again, unasked | fixed |
+| [513](bugs/bug-513-an-app-sees-no-undone-removal.md) | An app never saw the flag on an undone removal | fixed |
+| [514](bugs/bug-514-a-tablet-that-has-moved.md) | Revoking a tablet that had moved did not name its new key | fixed |
+| [515](bugs/bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
+| [520](bugs/bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
+| [521](bugs/bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
+| [522](bugs/bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | partly fixed; the rest not tried |
+| [530](bugs/bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
+| [531](bugs/bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
+| [532](bugs/bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
+| [533](bugs/bug-533-a-batch-puts-back-a-dropped-key.md) | `enroll-all` put back a key that was dropped after a run that was cut short | fixed |
+| [534](bugs/bug-534-provision-fails-after-the-swap.md) | `provision` failed after it had changed the store | fixed |
+| [535](bugs/bug-535-signals-during-a-restart.md) | A restarting daemon lost SIGTERM, and died of SIGHUP | fixed |
+| [536](bugs/bug-536-serve-beside-a-command.md) | `serve` failed with `in_use` if a command had the folder | fixed |
+| [537](bugs/bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
+| [538](bugs/bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
+| [550](bugs/bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
+| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | partly fixed; **open** if nothing names that key: the only fix was tried for bug 284, and undone |
+| [552](bugs/bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
+| [553](bugs/bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
+| [554](bugs/bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | partly fixed; **open** if `request` is lost too: not tried |
+| [555](bugs/bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
+| [556](bugs/bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: a fix was tried and undone |
+| [560](bugs/bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
+| [561](bugs/bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
+| [562](bugs/bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
+| [563](bugs/bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | fixed up to a bound; **open** beyond it, with a warning |
+| [564](bugs/bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
+| [565](bugs/bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
+| [566](bugs/bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
+| [567](bugs/bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
+| [568](bugs/bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
+| [569](bugs/bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: a fix was tried and undone, since it caused bug 561. One with a new kind of fact was not tried |
+| [570](bugs/bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
+| [580](bugs/bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
+| [581](bugs/bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
+| [582](bugs/bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
+| [583](bugs/bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
+| [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**: not tried |
+| [591](bugs/bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
+| [592](bugs/bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
+| [593](bugs/bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed while that admin is trusted; otherwise **open**: forced, unless a revoked thief may keep keys out for good |
+| [600](bugs/bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | fixed |
+| [601](bugs/bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | fixed |
+| [602](bugs/bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
+| [603](bugs/bug-603-join-believes-a-copied-fresh-mark.md) | `join` believes a `fresh` mark that came from a backup | fixed |
+| [604](bugs/bug-604-another-networks-root-is-erased.md) | The secret of another network's root is erased unasked | fixed |
+| [610](bugs/bug-610-the-spare-pushes-out-stored-revocations.md) | A thief's junk in the spare pushes stored revocations out of a handover | fixed |
+| [611](bugs/bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
+| [615](bugs/bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
+| [620](bugs/bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
+| [621](bugs/bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | fixed on the device that the carrier meets; that this passes nothing on from its shelf is **open**, under bug 481 |
+| [630](bugs/bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
+| [631](bugs/bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
+| [632](bugs/bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |
+| [633](bugs/bug-633-a-word-on-two-members-is-dropped.md) | A handover flags a member who was put back knowingly | fixed |
+| [634](bugs/bug-634-status-waits-for-a-version-that-is-never-copied.md) | `handover status` waits for a version that no successor copies | fixed |
+| [640](bugs/bug-640-the-judge-and-a-large-release.md) | The judge said that a pending fact did not take effect, when a full disk held up a large release | fixed, in the judge |
+| [641](bugs/bug-641-the-judge-and-a-cut-off-release.md) | The judge said that cut-off facts came from a peer, when they had been pending | fixed, in the judge |
+| [650](bugs/bug-650-an-old-removal-copies-a-list-below-a-gap.md) | An old removal makes a late copy bring back a member whom the leaver removed | fixed |
+| [651](bugs/bug-651-an-erased-key-comes-back.md) | A key that `join` erased comes back from a backup, and ends the one in use | fixed, by undoing the fix of bug 556 |
+| [652](bugs/bug-652-copied-false-words-hide-a-new-key.md) | False words that a successor has copied hide the keys that he enrolls | fixed |
+| [653](bugs/bug-653-an-erased-key-never-ends.md) | A granted key that `join` erased stays trusted after the device has heard of it | fixed, by undoing the fix of bug 556 |
+| [660](bugs/bug-660-old-revocations-push-out-the-spare.md) | Old revocations push a new one in the spare out of a handover | fixed |
+| [661](bugs/bug-661-a-revoked-thiefs-junk-goes-first.md) | A revoked thief's junk in the spare holds up stored revocations on a poor link | fixed |
+| [662](bugs/bug-662-four-at-a-time.md) | A tight carrier passes on only four revocations of cut-off keys in a meeting | fixed |
+| [670](bugs/bug-670-a-yes-on-the-word-of-one-branch.md) | A wiped device doubts a subtree that is full on itself, if many are | fixed |
+| [671](bugs/bug-671-a-cut-off-roster-is-taken.md) | The judge took a roster from the device's own log for a peer's | fixed, in the judge |
+| [680](bugs/bug-680-catching-up-beside-the-spare.md) | The judge wanted facts that a revocation in the spare had cut off | fixed, in the judge |
+| [681](bugs/bug-681-a-warning-that-was-ahead-of-the-judge.md) | The judge held a warning against an older store | fixed, in the judge |
+| [682](bugs/bug-682-its-own-root-before-its-chain-is-stored.md) | The judge did not know a device's own root until its chain was stored | fixed, in the judge |
+| [683](bugs/bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
+| [684](bugs/bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
+| [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md) | One full tablet ends a wiped device's doubt about its whole team | fixed |
+| [686](bugs/bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | partly fixed; while the stores differ, not tried, and no test |
+| [687](bugs/bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
+| [700](bugs/bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
+| [715](bugs/bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
+| [716](bugs/bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: not tried, since it needs a new format |
+| [717](bugs/bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | fixed, but for bug 719. What the fix caused is **open**: not tried |
+| [718](bugs/bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | partly fixed; the rest **open**: not tried |
+| [719](bugs/bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | **open**: no choice of copies helps, and signing a new list was not tried |
+| [720](bugs/bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed. What the fix caused is **open**: not tried |
+| [721](bugs/bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | partly fixed; the rest **open**: not tried |
+| [722](bugs/bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
+| [723](bugs/bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
+| [724](bugs/bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
+| [725](bugs/bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
+| [726](bugs/bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed, but **open** if the damage passes after a compaction: not tried |
+| [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: forced once the file is lost. A second copy was not tried |
+| [731](bugs/bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
+| [732](bugs/bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
+| [733](bugs/bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
+| [734](bugs/bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
+| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: not tried |
+| [750](bugs/bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
+| [751](bugs/bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
+| [752](bugs/bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | partly fixed; for leftovers as long as an attestation **open**: not tried |
+| [753](bugs/bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; otherwise **open**: not tried |
+| [754](bugs/bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
+| [755](bugs/bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
+| [756](bugs/bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | **open**: not tried |
+| [757](bugs/bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed; for a disk that fills, **open**: not tried |
+| [758](bugs/bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
+| [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
+| [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |
+| [762](bugs/bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
+| [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to a bound, for an import of 32; **open** beyond it and after a meeting: not tried |
+| [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
+| [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed. What the fix caused is **open**: not tried. Nor was a single bad sector, which has no test |
+| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
+| [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
+| [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | partly fixed; the rest **open**: not tried |
+| [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
+| [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
+| [776](bugs/bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
+| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials, **open**: not tried |
+| [786](bugs/bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
+| [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed up to the spare's bounds |
+| [800](bugs/bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
+| [801](bugs/bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
+| [802](bugs/bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
+| [803](bugs/bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
+| [804](bugs/bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
+| [805](bugs/bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
+| [806](bugs/bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed; a store that took such a fact is not cleaned. A false report of damage is **open**: not tried |
+| [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
+| [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
+| [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
 
 ### Limits that have no test
 
@@ -530,22 +530,22 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | bug | what is left |
 | --- | --- |
 | | **A revoked key can be trusted** |
-| [770](bug-770-a-failing-disk-ends-every-meeting.md#what-is-left) | One bad sector of the log cuts each meeting that needs it, perhaps before a revocation has crossed |
-| [686](bug-686-an-honest-spare-is-slow.md#what-it-cost) | While two stores differ, a short meeting on a poor link brings only part of a carrier's spare |
-| [771](bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
-| [772](bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
-| [785](bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
-| [685](bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
-| [727](bug-727-an-unreadable-request-ends-no-earlier-key.md#why-it-stays-open) | If `before-KEY` is unreadable and an earlier release enrolled the key, nothing names the earlier key |
-| [774](bug-774-a-refused-chains-revocation-is-forgotten.md) | A device of an earlier release still forgets the revocation on a chain that it refuses |
-| [178](bug-178-an-orphan-made-midway.md), [217](bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
-| [787](bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
-| [292](bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
-| [330](bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
+| [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md#what-is-left) | One bad sector of the log cuts each meeting that needs it, perhaps before a revocation has crossed |
+| [686](bugs/bug-686-an-honest-spare-is-slow.md#what-it-cost) | While two stores differ, a short meeting on a poor link brings only part of a carrier's spare |
+| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
+| [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
+| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
+| [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
+| [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md#why-it-stays-open) | If `before-KEY` is unreadable and an earlier release enrolled the key, nothing names the earlier key |
+| [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device of an earlier release still forgets the revocation on a chain that it refuses |
+| [178](bugs/bug-178-an-orphan-made-midway.md), [217](bugs/bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
+| [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
+| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
+| [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
 | | **Work can be lost or undone** |
-| [8](bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
-| [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
+| [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
+| [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
-| [370](bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
-| [773](bug-773-complete-with-a-revocation-in-the-spare.md), [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md), [785](bug-785-an-unpaid-revocation-is-never-passed-on.md) | The simulator's checks `Progress`, `Room` and `CutOffSent` excuse more than these rules allow |
-| [735](bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
+| [370](bugs/bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
+| [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md), [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md), [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | The simulator's checks `Progress`, `Room` and `CutOffSent` excuse more than these rules allow |
+| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |

@@ -97,4 +97,4 @@ We weighed going back to "no witness at all" after a declined revocation. It is 
 
 **Still open:** the answers to a peer's enrollments go out of turn. With padded revocations planted on one device and their enrollments on another, 300 honest facts took up to 33 s. Those answers kept the sender's window shut, and now lie outside it. In a test with 250 such keys that took honest facts from 2.4 s to 0.95. The attack's own shape was not run again, and the answers are still not charged to the enrollment's share.
 
-**Not mended**, since no rule can: an enrollment that arrives after its span was agreed gets a yes, although the witness knew the key to be revoked. The witness had no way to say so, as the device had never heard of that key. It is a limit of [promise 5](../docs/promises.md#5-a-yes-needs-agreement).
+**Not mended**, since no rule can: an enrollment that arrives after its span was agreed gets a yes, although the witness knew the key to be revoked. The witness had no way to say so, as the device had never heard of that key. It is a limit of [promise 5](../docs/behaviour.md#5-a-yes-needs-agreement).

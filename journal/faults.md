@@ -71,7 +71,7 @@ Five more places had taken a failed read for an answer: the head's copies, the c
 | --- | --- |
 | give it up after so many tries | No. A card that is loose for a minute looks the same, and the fact may be the only copy. |
 | rebuild the index if the sector is in it | No fact is lost, but today's only rebuild is a repair, which stops all answers and leaves the device stale. A timeout must not do that. A rebuild in the background would be right, and is not built. |
-| **report it, and go on with all that does not need it** | Chosen. The price is that a person must act, as [the promises](../docs/promises.md) describe. If a start or a repair needs the sector, the device takes no revocation until then. |
+| **report it, and go on with all that does not need it** | Chosen. The price is that a person must act, as [the promises](../docs/behaviour.md) describe. If a start or a repair needs the sector, the device takes no revocation until then. |
 
 `library/store/failed_reads.rs` begins an outage at each read in turn of a start, a seal and merge, a repair, an audit and a snapshot. Ten of its first eleven tests failed before the fix, and one
 found a bug in the fix: a repair emptied the head, read it before writing it, and so took an outage for a loss. The simulator missed that, since it lets an injured device doubt itself.

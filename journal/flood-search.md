@@ -115,7 +115,7 @@ At `478c70d`, [climbing on from these cases](../docs/testing.md#the-flood-search
 Other limits were missed too:
 
 - **Eight devices with four facts of 33 KB each** keep some of the 300 honest facts from crossing in four meetings.
-- **Revocations of cut-off keys cross** as the answer to a probe or to an enrollment, up to 947 in a trial. [The promises](../docs/promises.md) ask for that answer, since the peer may trust the key under another sponsor. The judge allowed no such exception, and [was wrong](#answers-about-cut-off-keys).
+- **Revocations of cut-off keys cross** as the answer to a probe or to an enrollment, up to 947 in a trial. [The promises](../docs/behaviour.md) ask for that answer, since the peer may trust the key under another sponsor. The judge allowed no such exception, and [was wrong](#answers-about-cut-off-keys).
 - **93 revoked thieves** still slow honest facts by 2 round trips. That was not traced.
 
 ### After the latest revoked keys were named
@@ -139,7 +139,7 @@ It still fails where it should. With cut-off keys planted in `Revoked`, it count
 
 ## What is still broken
 
-**A search ten times as long has since found worse cases: see [the release check](../results/release-check.md#the-flood-search).** The kept cases are now that search's. [Bug 54](bug-54-floods-hold-up-honest-facts.md) says which have been mended since.
+**A search ten times as long has since found worse cases: see [the release check](../results/release-check.md#the-flood-search).** The kept cases are now that search's. [Bug 54](bugs/bug-54-floods-hold-up-honest-facts.md) says which have been mended since.
 
 These are from about 8,800 trials (80 CPU-minutes): 3,600 before the three rules, 4,900 at `0595522` with the first two, and 360 below a thief at `e8edfb1` with all three. The two revocations that miss were replayed at `e8edfb1`.
 The table has the worst from `0595522` on.

@@ -88,10 +88,10 @@ The same check found three ways in which damage cost more than it had to: a rost
 
 ## What the next format should change
 
-Format 14 has done this in another way ([bug 8](bug-08-planted-records.md)), and changed what damage costs ([4](bug-04-collateral-damage.md), [5](bug-05-one-copy-after-a-repair.md), [6](bug-06-one-flipped-bit.md)).
+Format 14 has done this in another way ([bug 8](bugs/bug-08-planted-records.md)), and changed what damage costs ([4](bugs/bug-04-collateral-damage.md), [5](bugs/bug-05-one-copy-after-a-repair.md), [6](bugs/bug-06-one-flipped-bit.md)).
 
 A record's checksum has no secret, so a thief can put what look like records inside a fact. That is harmless until a bit of that fact flips. [Two rounds of attacks](attacks.md) then got six ways in, and each has its own defence:
-verifying all of a damaged segment and the unacknowledged tail, and checking cards against their facts. Those cost a slower repair, and [promise 6](../docs/promises.md#6-damage-is-never-answered-from) still has two exceptions.
+verifying all of a damaged segment and the unacknowledged tail, and checking cards against their facts. Those cost a slower repair, and [promise 6](../docs/behaviour.md#6-damage-is-never-answered-from) still has two exceptions.
 
 One change should need none of them: begin each checksum with a random number that is drawn for each segment. A thief could then plant a good checksum only by luck. It was not built.
 The number must survive a flipped bit and the loss of the manifest, or one bit would cost a whole segment, and every tool that damages or forges a store in our tests would change with it.

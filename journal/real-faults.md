@@ -2,7 +2,7 @@
 
 ## The problem
 
-The simulator runs the library on a disk that we imagined. It cannot show that the daemon, a real file system and real sockets keep [the promises](../docs/promises.md),
+The simulator runs the library on a disk that we imagined. It cannot show that the daemon, a real file system and real sockets keep [the promises](../docs/behaviour.md),
 and it shares its authors' reading of them. So the [history checker](../checker/README.md) was written from the documents alone. It records what clients send to real daemons and get back
 while machines fail, and judges that record against each promise. The code was read only after a violation, to explain it.
 

@@ -5,7 +5,7 @@
 When a fault test fails, the system is mended. The test's limits, timing, workload and seed stay as they are. If the test itself is wrong, it is replaced by one as strict,
 and someone who did not write the change checks it. This page is the record of those replacements.
 
-The independent check reads the change against [the promises](../docs/promises.md), and then tries to get a violation past it, with a doctored history or a planted bug.
+The independent check reads the change against [the promises](../docs/behaviour.md), and then tries to get a violation past it, with a doctored history or a planted bug.
 **That was worth doing: about half of the replacements let something through, and were narrowed.** An excuse written for one failure tends to cover its whole neighbourhood.
 Three of the narrowed tests then showed real bugs.
 

@@ -1,4 +1,4 @@
-"""Holds a history against the promises of docs/promises.md. It knows the documents, and nothing of the code."""
+"""Holds a history against the promises of docs/behaviour.md. It knows the documents, and nothing of the code."""
 from . import agreement, datagrams, durability, ending, facts, feeds, freshness, meetings, readiness, reasons, replays, requests, revocations, second_copy, travel, verdicts, visits
 from .findings import Findings
 from .history import History, read_folder

@@ -42,7 +42,7 @@ enum Command {
         /// Begin as if every node had just booted, so that each waits for a second word
         // Off by default, since the scenarios describe a fleet that has been running. It shows what a boot costs,
         // such as 4 more refusals in `every-event`: use it when the rules for catching up change. See
-        // journal/bug-17-coming-back.md.
+        // journal/bugs/bug-17-coming-back.md.
         #[arg(long)]
         after_boot: bool,
         #[command(flatten)]

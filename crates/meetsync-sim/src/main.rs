@@ -24,7 +24,7 @@ struct Options {
     from: u64,
     /// Spoil a byte or zero a sector in place of two flipped bits in three, so that records are lost.
     // Off by default, so that saved seeds keep their stories. It reaches the loss of records, which one flipped bit
-    // no longer causes (gain not measured): use it too when the store changes. See journal/bug-06-one-flipped-bit.md.
+    // no longer causes (gain not measured): use it too when the store changes. See journal/bugs/bug-06-one-flipped-bit.md.
     #[arg(long)]
     wide_damage: bool,
 }

@@ -34,7 +34,7 @@ pub(super) fn reporting_to(progress: Option<Arc<dyn Progress>>) -> impl FnMut(u6
 /// The device then takes the snapshot's word about its own chain, and needs no second witness if a key above it
 /// signed the snapshot after its enrollment.
 // `fresh_key` is off by default, since a wiped device that claimed it could take a thief's snapshot at its word. Its
-// gain was not measured. See journal/bug-17-coming-back.md.
+// gain was not measured. See journal/bugs/bug-17-coming-back.md.
 #[uniffi::export(default(progress = None, settings = None, fresh_key = None))]
 pub fn provision(
     folder: String,

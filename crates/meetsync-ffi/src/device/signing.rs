@@ -17,7 +17,7 @@ impl Device {
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
-    // (gain not measured): use it only with its owner in front of you. See journal/bug-512-an-app-enrolls-a-known-key.md.
+    // (gain not measured): use it only with its owner in front of you. See journal/bugs/bug-512-an-app-enrolls-a-known-key.md.
     #[uniffi::method(default(scope = None, even_if_stale = false, label = None, even_if_known = false))]
     pub fn enroll(
         &self,
@@ -86,7 +86,7 @@ impl Device {
     /// thief may have made the plan. If the person, told of that `standing`, agrees all the same, give it as `even_if`.
     // `even_if`: off by default, since the key that asks may be a thief's, and a revocation is final. It lets an
     // honest key that is cut off petition (gain not measured): use it only if you know who asks. See
-    // journal/bug-37-who-asks-a-guardian.md.
+    // journal/bugs/bug-37-who-asks-a-guardian.md.
     #[uniffi::method(default(even_if = None))]
     pub fn cosign(&self, plan: RevocationPlan, even_if: Option<Standing>) -> Result<Cosignature> {
         Ok(self.inner()?.cosign_even_if(&plan, even_if.unwrap_or(Standing::Trusted))?)

@@ -131,7 +131,7 @@ impl Device {
     /// key, which its thief may ask for, unless `even_if_revoked`.
     // `even_if_revoked`: off by default, since the thief may be the one who asks. It gives a revoked tablet a new key
     // (gain not measured): use it only with the tablet in your hands. See
-    // journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
+    // journal/bugs/bug-35-enroll-asks-nothing-for-a-known-key.md.
     #[uniffi::method(default(even_if_revoked = false))]
     pub fn read_request(&self, text: String, even_if_revoked: bool) -> Result<Request> {
         let whole = WholeRequest::read(&text)?;
@@ -146,8 +146,8 @@ impl Device {
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
     // `even_if_known`: off by default, since the key's thief may be the one who asks. It gives a key a second sponsor
-    // (gain not measured): use it only with its owner in front of you. See journal/bug-512-an-app-enrolls-a-known-key.md.
-    // `even_if_revoked`: off by default, as in `read_request`. See journal/bug-754-an-app-rescues-a-revoked-key.md.
+    // (gain not measured): use it only with its owner in front of you. See journal/bugs/bug-512-an-app-enrolls-a-known-key.md.
+    // `even_if_revoked`: off by default, as in `read_request`. See journal/bugs/bug-754-an-app-rescues-a-revoked-key.md.
     #[uniffi::method(default(
         scope = None, even_if_stale = false, label = None, even_if_known = false, even_if_revoked = false
     ))]

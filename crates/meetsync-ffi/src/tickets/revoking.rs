@@ -24,7 +24,7 @@ impl Device {
     /// As `cosign`, but as a text for the device that asked.
     // `even_if`: off by default, since the key that asks may be a thief's, and a revocation is final. It lets an
     // honest key that is cut off petition (gain not measured): use it only if you know who asks. See
-    // journal/bug-37-who-asks-a-guardian.md.
+    // journal/bugs/bug-37-who-asks-a-guardian.md.
     #[uniffi::method(default(even_if = None))]
     pub fn answer_petition(&self, plan: RevocationPlan, even_if: Option<Standing>) -> Result<String> {
         Ok(Cosigned { cosignature: self.cosign(plan.clone(), even_if)?, plan }.to_text())

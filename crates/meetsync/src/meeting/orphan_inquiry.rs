@@ -1,7 +1,7 @@
 //! An **inquiry** turns the swap of orphans round: a side names its own dead keys, and is told which are revoked.
 //!
 //! It stands in for names that are left unheard. So what it costs does not grow with the peer's orphans, and a thief's
-//! flood of those hides none that is paid for. `journal/bug-146-a-large-dead-subtree.md` has the reasons.
+//! flood of those hides none that is paid for. `journal/bugs/bug-146-a-large-dead-subtree.md` has the reasons.
 
 use std::collections::{BTreeSet, HashSet};
 

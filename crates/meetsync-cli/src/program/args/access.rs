@@ -66,7 +66,7 @@ pub struct KeyArgs {
     /// No device has had that key before, so it cannot have forgotten a revocation
     // Off by default, since a wiped device that claimed it could take a thief's word. It spares a new key the wait
     // for a second witness (gain not measured): use it only for a key that was just made. See
-    // journal/bug-17-coming-back.md.
+    // journal/bugs/bug-17-coming-back.md.
     #[arg(long, requires = "agent")]
     pub never_used: bool,
     /// Print it as OpenSSH writes a public key

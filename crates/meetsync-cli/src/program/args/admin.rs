@@ -102,12 +102,12 @@ pub struct Enroll {
     /// Rescue a device whose own key was revoked, and that is back in safe hands
     // Off by default, since the thief may be the one who asks. It gives a revoked tablet a new key (gain not
     // measured): use it only with the tablet in your hands. See
-    // journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
+    // journal/bugs/bug-35-enroll-asks-nothing-for-a-known-key.md.
     #[arg(long)]
     pub even_if_revoked: bool,
     /// Enroll a key that is or was enrolled already, as its second sponsor or on other terms
     // Off by default, since a thief can replay a known key's request. It gives a key a second sponsor or other terms
-    // (gain not measured): use it when you mean just that. See journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
+    // (gain not measured): use it when you mean just that. See journal/bugs/bug-35-enroll-asks-nothing-for-a-known-key.md.
     #[arg(long)]
     pub even_if_known: bool,
     /// Do not ask first. In a rescue, this signs the successor roster too

@@ -1,4 +1,4 @@
-//! Wrong answers that are left. `journal/bug-17-coming-back.md` says which of them are forced.
+//! Wrong answers that are left. `journal/bugs/bug-17-coming-back.md` says which of them are forced.
 
 use std::sync::Arc;
 

@@ -73,7 +73,7 @@ enum ConsoleAction {
         even_if_stale: bool,
         // Off by default, since the thief may be the one who asks. It gives a revoked tablet a new key (gain not
         // measured): use it only with the tablet in your hands. See
-        // journal/bug-35-enroll-asks-nothing-for-a-known-key.md.
+        // journal/bugs/bug-35-enroll-asks-nothing-for-a-known-key.md.
         even_if_revoked: bool,
     },
     Rescue {

@@ -23,7 +23,7 @@ If the copy itself drops a member of the roster in force, it is signed all the s
 
 Such a team has no roster, or an older one, until an admin signs one. That is what the preview said, and how it was before bug 81 was fixed. A leaver's thief can cause it below the leaver, for a device that had not yet followed.
 
-The removal is still lost if the admin never got it, or followed before the revocation. That is [a revoked admin's roster](../docs/promises.md#4-the-highest-roster-wins-and-conflicts-are-flagged) ceasing to count.
+The removal is still lost if the admin never got it, or followed before the revocation. That is [a revoked admin's roster](../../docs/behaviour.md#4-the-highest-roster-wins-and-conflicts-are-flagged) ceasing to count.
 
 ## The independent check
 

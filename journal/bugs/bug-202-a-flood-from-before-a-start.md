@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A root revoked five tablets, and then heard of 60 revocations by a stolen admin. After a restart, three of the five were first sent as datagrams 63 to 65. With no restart the subtrees take turns, as [the promises](../docs/promises.md) say.
+A root revoked five tablets, and then heard of 60 revocations by a stolen admin. After a restart, three of the five were first sent as datagrams 63 to 65. With no restart the subtrees take turns, as [the promises](../../docs/behaviour.md) say.
 
 ## Cause
 

@@ -65,7 +65,7 @@ Refusing in place of that was rejected. The device would have to give no yes for
 
 ## The independent check
 
-This was of the first fix. The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/promises.md` now says.
+This was of the first fix. The case was run again on real daemons, and passed. In one of 176 random pairs, a complete meeting left two of the very latest revocations of a group of 564 behind, and the next brought them. They were of one tablet's subkeys, and the places for the latest are shared down the tree, which `docs/behaviour.md` now says.
 The other device had no page of that group, and such a group is heard only 8 pages at a time, in about every other meeting, although it had just 14. The inquiry now brings such ones, if they are paid for.
 
 The second fix was attacked on real daemons. One meeting brought all of 4,200, but it had caused [bugs 312 and 313](bug-312-paid-orphans-go-first.md). By reading, it leaves the bounds on a disk as they were, and each orphan that is paid for crosses once.

@@ -14,7 +14,7 @@ If `request` is not the present key's, `end_retired_keys` takes the present key 
 ## Fix
 
 The rule of [bug 420](bug-420-an-old-key-and-its-request-end-a-later-key.md), which does not ask `request` which key is the later one. The line in the restored file stops at the void request's key. But when the secret was first erased, its line was kept as `ended-KEY`, and that leads to the present key.
-If that file is lost too, the old key's own signature for the new one will do, which [the sponsor's fact](../docs/protocol.md#earlier-keys) carries.
+If that file is lost too, the old key's own signature for the new one will do, which [the sponsor's fact](../../docs/protocol.md#earlier-keys) carries.
 
 ## Test
 

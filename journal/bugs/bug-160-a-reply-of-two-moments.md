@@ -1,6 +1,6 @@
 # Bug 160: the strict check asked for one moment for a roster and its conflicts
 
-**Found by:** [the check at `bf463621`](../results/promise-checks.md#bf463621), once in 24,047 answers.
+**Found by:** [the check at `bf463621`](../../results/promise-checks.md#bf463621), once in 24,047 answers.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ B8 was reported broken. A meeting brought 12 facts while a device answered. The 
 
 ## Cause
 
-The judge was wrong. [The API](../docs/api.md#the-privileged-questions) says that the conflicts are read just after the roster, and said so at `d65c0dc`. `judge/verdicts.py` knew that, and `strict_check.py` did not.
+The judge was wrong. [The API](../../docs/api.md#the-privileged-questions) says that the conflicts are read just after the roster, and said so at `d65c0dc`. `judge/verdicts.py` knew that, and `strict_check.py` did not.
 
 ## Fix
 

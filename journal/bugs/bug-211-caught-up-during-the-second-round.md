@@ -16,7 +16,7 @@ The record does not show the messages, so it was staged. A relay cuts the link a
 | One with bug 13's fix, and not 178's | 31 | 0 |
 | `cdeb40f1` | 31 | 5 |
 
-[Promise 5.5](../docs/promises.md#5-a-yes-needs-agreement) asks for a meeting that is complete, and in which the orphans have crossed. So the judge is right, and was not changed.
+[Promise 5.5](../../docs/behaviour.md#5-a-yes-needs-agreement) asks for a meeting that is complete, and in which the orphans have crossed. So the judge is right, and was not changed.
 The device has every live fact, and has had the first round. It can lack the revocation that the second was to bring, which its witness may have held from the start. Before bug 178's fix it lacked that too, and the meeting was called complete.
 
 ## Cause

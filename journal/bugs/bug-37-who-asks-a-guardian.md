@@ -27,4 +27,4 @@ Cosigning reads the store, so it waits for a repair. A guardian who has not hear
 
 The old `check_petition` did pin the bug. But the new one took its expectation from `untrusted_asker`, the function under test, and would have passed one that refused everybody or nobody. It now works that out from the standings.
 
-A guardian who knows neither the asker nor the key to be revoked still signs, as [api.md](../docs/api.md) says.
+A guardian who knows neither the asker nor the key to be revoked still signs, as [api.md](../../docs/api.md) says.

@@ -12,7 +12,7 @@ A no for a cut-off key rests on the revocation alone, and revocations travel fir
 
 ## Fix
 
-None: it is forced. That device holds exactly the facts and agreements that it would hold if the leaver had been stolen and nobody had taken over. There it must say no, also after a datagram or a meeting that a flood has cut short ([promise 3](../docs/promises.md#3-a-revocation-is-always-taken-and-final-and-nothing-below-a-revoked-key-travels)). Any rule gives both the same answer.
+None: it is forced. That device holds exactly the facts and agreements that it would hold if the leaver had been stolen and nobody had taken over. There it must say no, also after a datagram or a meeting that a flood has cut short ([promise 3](../../docs/behaviour.md#3-a-revocation-is-always-taken-and-final-and-nothing-below-a-revoked-key-travels)). Any rule gives both the same answer.
 
 Making that no wait for a complete meeting would trade it for a refusal in every theft. Nor would it end the denials, since the witness may lack the copies too, or the admin may not have signed them yet. It was not built.
 

@@ -11,7 +11,7 @@ By reading, Android's own backup did the like: it would bring an old store to a 
 
 ## Fix
 The guide's backup leaves the second copy out. Its restore replaces `store/`, and neither deletes nor overwrites the second copy, even from a backup that has one.
-The Android library's manifest turns backups off, and [the bindings' page](../docs/bindings.md#what-the-app-keeps) says where the folder belongs on Android and iOS.
+The Android library's manifest turns backups off, and [the bindings' page](../../docs/bindings.md#what-the-app-keeps) says where the folder belongs on Android and iOS.
 
 ## Test
 `test_restoring.py` takes the commands from the guide, and reads the manifest.

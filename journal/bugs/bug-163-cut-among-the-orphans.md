@@ -8,7 +8,7 @@
 
 ## Cause
 
-[Promise 5](../docs/promises.md#5-a-yes-needs-agreement) asks for "a meeting in the period that agreed on every span", and says that a cut meeting counts for what it agreed on. It said both at `d65c0dc`.
+[Promise 5](../../docs/behaviour.md#5-a-yes-needs-agreement) asks for "a meeting in the period that agreed on every span", and says that a cut meeting counts for what it agreed on. It said both at `d65c0dc`.
 The judge took that to mean the outcome `complete`. But since [bug 13](bug-13-revocations-left-behind.md) the orphans are compared after the last span, and the outcome is `cut` until then. An orphan can only revoke, so it cannot turn that no into a yes.
 The record does not show the messages. That the cut fell just there is inferred from the above.
 

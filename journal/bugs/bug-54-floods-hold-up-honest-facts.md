@@ -6,7 +6,7 @@
 
 ## How it showed
 
-Beside 80 thieves, honest facts took 84 meetings. In [the worst floods that were found](flood-search.md#what-is-still-broken), a revocation took 25 round trips, and one below a thief 205.
+Beside 80 thieves, honest facts took 84 meetings. In [the worst floods that were found](../flood-search.md#what-is-still-broken), a revocation took 25 round trips, and one below a thief 205.
 A thief that fills its subtree stops honest work in it for as long as it is full, which the strict check's scene `flood` shows.
 
 ## Cause

@@ -9,7 +9,7 @@ Two tablets were provisioned from a snapshot with no welcome, and kept each othe
 Its request for the secret got the answer that nobody can open, and no meeting followed.
 
 ## Fix
-A former member gets a signed parting secret in place of the real one, and the two [begin the meeting again](../docs/protocol.md#the-members-secret) under that. It is then refused like any other: it is told why, and hands over its revocations.
+A former member gets a signed parting secret in place of the real one, and the two [begin the meeting again](../../docs/protocol.md#the-members-secret) under that. It is then refused like any other: it is told why, and hands over its revocations.
 A device with no secret gives it the stand-in. A key whose revocation was declined no longer gets the real secret either.
 The revocation itself would not do as the answer: one with a cosigner does not fit, and the answer's size must not vary.
 

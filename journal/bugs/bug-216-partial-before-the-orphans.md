@@ -5,7 +5,7 @@
 ## How it showed
 
 On real daemons, one side held 450 new enrollments of one team, and an orphan of another. A relay cut the link after 8 or 10 KB. Three of five such meetings were `partial`, and named only the first team's admin. The orphan's key was still unknown on the other side. A whole meeting brought it.
-[Promise 2](../docs/promises.md#2-a-complete-meeting-leaves-the-same-accepted-facts-and-the-same-verdicts) gives a partial meeting the same revoked keys outside the subtrees that it names. If a live sponsor then enrolls the key, a yes can follow as in [bug 13](bug-13-revocations-left-behind.md).
+[Promise 2](../../docs/behaviour.md#2-a-complete-meeting-leaves-the-same-accepted-facts-and-the-same-verdicts) gives a partial meeting the same revoked keys outside the subtrees that it names. If a live sponsor then enrolls the key, a yes can follow as in [bug 13](bug-13-revocations-left-behind.md).
 
 ## Cause
 
