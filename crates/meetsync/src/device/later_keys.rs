@@ -4,16 +4,16 @@
 //! No index leads from the old key to the [sponsor's word](super::earlier_keys), so this reads what every sponsor has said.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::rc::Rc;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::earlier_keys::successions;
 use super::{Device, Error};
-use crate::fact::{Key, RescueProof, Role};
+use crate::fact::{Key, Role};
 use crate::store::address::{Tier, notices_and_unknown};
 use crate::store::{Position, Subtree, View};
-use crate::trust::readmission;
+use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
 
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
 /// each device, notice and move.
@@ -53,13 +53,15 @@ impl Device {
         let mut false_by = HashMap::<Key, usize>::new();
         while let Some(&old) = found.get(searched) {
             searched += 1;
-            for (signer, new, proof) in said.get(&old).into_iter().flatten() {
+            for (signer, word) in said.get(&old).into_iter().flatten() {
+                let new = &word.new_key();
                 let false_so_far = false_by.entry(*signer).or_default();
                 if verified == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
                     is_complete = false;
                 } else if !found.contains(new) {
                     verified += 1;
-                    if proof.is_to(self.network(), *new) { found.push(*new) } else { *false_so_far += 1 }
+                    let is_proved = word.proved(self.network()).iter().any(|step| step.proof.old == old);
+                    if is_proved { found.push(*new) } else { *false_so_far += 1 }
                 }
             }
         }
@@ -81,8 +83,8 @@ enum Unread {
 struct Search<'a> {
     view: &'a View,
     opened: HashSet<Subtree>,
-    /// By the old key: who has said so, and the new key. They are not verified.
-    said: HashMap<Key, Vec<(Key, Key, RescueProof)>>,
+    /// By the old key: who has said so, and what. They are not verified.
+    said: HashMap<Key, Vec<(Key, Rc<Word>)>>,
     is_complete: bool,
 }
 
@@ -104,9 +106,9 @@ impl<'a> Search<'a> {
         let mut parts = VecDeque::new();
         if self.opened.insert(sponsor.clone()) {
             let [facts, admins] = [notices_and_unknown(&sponsor), Tier::Members.slots(&sponsor, Role::Admin)]
-                .map(|span| self.view.positions_ever_in(&span, readmission::MAX_READ));
+                .map(|span| self.view.positions_ever_in(&span, MAX_READ_EACH));
             let (facts, admins) = (facts?, admins?);
-            self.is_complete &= facts.len().max(admins.len()) < readmission::MAX_READ;
+            self.is_complete &= facts.len().max(admins.len()) < MAX_READ_EACH;
             let devices =
                 self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Device), MAX_READ)?;
             self.is_complete &= devices.len() < MAX_READ;
@@ -131,8 +133,10 @@ impl<'a> Search<'a> {
             Unread::Facts(positions) => {
                 let Some(at) = positions.pop() else { return Ok(false) };
                 let fact = self.view.read(at)?.fact;
-                for (new, proof) in successions(&fact) {
-                    self.said.entry(proof.old).or_default().push((fact.author(), new, proof));
+                if let Some(word) = Word::read(fact.body()).map(Rc::new) {
+                    for step in word.steps() {
+                        self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone()));
+                    }
                 }
                 Ok(true)
             }

@@ -1,0 +1,122 @@
+//! Which keys a device had before its present one, by the facts in which their sponsors passed the proof on. Those are
+//! of kinds that the trust rules do not know, so they change no verdict, and earlier releases forward them.
+
+use itertools::Itertools;
+
+use super::Trust;
+use crate::fact::trail::{Step, Trail};
+use crate::fact::{Body, Key, KeyUse, NetworkId, Role};
+use crate::store::address::notices_and_unknown;
+use crate::store::{Result, Subtree, in_fair_order};
+
+/// The kind for a device of release 0.1.0. That kept its old secrets, so each signed for the new key itself.
+pub(crate) const DIRECT_KIND: u8 = 8;
+pub(crate) const MAX_DIRECT: usize = 5;
+/// Of one sponsor's facts, of one key's sponsors, and of the enrolled keys whose sponsors are asked. A thief can make
+/// any number of each, and `revoke` must not wait.
+pub(crate) const MAX_READ_EACH: usize = 16 * 1024;
+const MAX_SPONSORS: usize = 4;
+const MAX_SEARCHED: usize = 1 + Trail::MAX_STEPS;
+
+/// A key that a device had before its present one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct EarlierKey {
+    /// It has itself signed for the key that followed it.
+    pub key: Key,
+    /// Its device, a sponsor or this device knows it as an admin's. A team may hang from it, and would fall if it were revoked.
+    pub was_admin: bool,
+}
+
+/// What a sponsor has said of the keys before one that it enrolled. It is not verified.
+pub(crate) enum Word {
+    Trail(Trail),
+    Direct(Key, Vec<Step>),
+}
+
+impl Word {
+    pub fn read(body: &Body) -> Option<Self> {
+        match body {
+            Body::Unknown { kind: Trail::KIND, bytes } => Trail::decode(bytes).map(Self::Trail),
+            Body::Unknown { kind: DIRECT_KIND, bytes } => {
+                let (new, steps) = bytes.split_first_chunk()?;
+                let (steps, []) = steps.as_chunks() else { return None };
+                Some(Self::Direct(
+                    Key(*new),
+                    steps.iter().take(MAX_DIRECT).map(Step::decode).collect::<Option<_>>()?,
+                ))
+            }
+            _ => None,
+        }
+    }
+
+    pub fn new_key(&self) -> Key {
+        match self {
+            Self::Trail(Trail { new, .. }) | Self::Direct(new, _) => *new,
+        }
+    }
+
+    pub fn steps(&self) -> &[Step] {
+        match self {
+            Self::Trail(Trail { steps, .. }) | Self::Direct(_, steps) => steps,
+        }
+    }
+
+    /// Without the old key's own signature, a stolen sponsor could have any key revoked.
+    pub fn proved(&self, network: NetworkId) -> Vec<Step> {
+        match self {
+            Self::Trail(trail) if trail.holds(network) => trail.steps.clone(),
+            Self::Trail(_) => Vec::new(),
+            Self::Direct(new, steps) => {
+                steps.iter().filter(|step| step.proof.is_to(network, *new)).copied().collect()
+            }
+        }
+    }
+}
+
+impl Trust<'_> {
+    /// The proved earlier keys of the device with `key`, the latest first. Only a key's own sponsors can speak of it, and
+    /// their word stands when they are cut off.
+    pub fn earlier_keys(&self, key: &Key) -> Result<Vec<EarlierKey>> {
+        let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
+        let mut next = 0;
+        while let Some(later) = found.get(next).map(|one| one.key).filter(|_| searched < MAX_SEARCHED) {
+            // Each of them, since a thief who has the key can have it enrolled again, with a decoy as its earlier key.
+            let sponsors = self.grants(&later)?.into_iter().map(|grant| grant.chain);
+            let sponsors = sponsors.filter(|chain| !chain.is_empty()).unique().collect_vec();
+            (next, searched) = (next + 1, searched + usize::from(!sponsors.is_empty()));
+            for sponsor in in_fair_order(sponsors, 1, |chain| (chain, 1)).iter().take(MAX_SPONSORS) {
+                for Step { proof, used_as } in self.first_word(sponsor, later)? {
+                    let was_admin = used_as == KeyUse::Admin || self.is_known_as_admin(&proof.old)?;
+                    match found.iter_mut().find(|seen| seen.key == proof.old) {
+                        Some(seen) => seen.was_admin |= was_admin,
+                        None => found.push(EarlierKey { key: proof.old, was_admin }),
+                    }
+                }
+            }
+        }
+        Ok(found.split_off(1))
+    }
+
+    /// The first of each kind to have come, whatever the sponsor's thief has added.
+    fn first_word(&self, sponsor: &Subtree, new: Key) -> Result<Vec<Step>> {
+        let (mut steps, mut kinds) = (Vec::new(), Vec::new());
+        for at in
+            self.view.positions_ever_in(&notices_and_unknown(sponsor), MAX_READ_EACH)?.into_iter().sorted()
+        {
+            if let Some(word) = Word::read(self.view.read(at)?.fact.body())
+                && word.new_key() == new
+                && !kinds.contains(&std::mem::discriminant(&word))
+            {
+                kinds.push(std::mem::discriminant(&word));
+                steps.extend(word.proved(self.view.network()));
+            }
+        }
+        Ok(steps)
+    }
+
+    /// Enrollments that are cut off count too, since a handover's copies may be on their way.
+    pub(crate) fn is_known_as_admin(&self, key: &Key) -> Result<bool> {
+        Ok(self.grants(key)?.iter().any(|own| own.role == Role::Admin))
+    }
+}
