@@ -12,7 +12,7 @@ use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::{MANIFEST, Manifest};
 use super::progress::{Progress, Stage};
 use super::view::View;
-use super::{ManifestCache, Store, StoreOptions, damage_note, files};
+use super::{ManifestCache, STORE_FORMAT, Store, StoreOptions, damage_note, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
@@ -33,9 +33,11 @@ impl Store {
     ) -> Result<Self> {
         let health = Arc::<Health>::default();
         let empty = Manifest::empty(network, options.new_id);
-        let mut manifest = match Manifest::read(&*disk) {
-            Ok(manifest) if manifest.network != network => return Err(StoreError::Foreign),
-            Ok(manifest) => manifest,
+        let read = Manifest::read_with_format(&*disk);
+        let has_earlier_format = matches!(read, Ok((_, ..STORE_FORMAT)));
+        let mut manifest = match read {
+            Ok((manifest, _)) if manifest.network != network => return Err(StoreError::Foreign),
+            Ok((manifest, _)) => manifest,
             Err(StoreError::Damaged(_)) if !has_facts_from(&*disk, 0, &[])? => {
                 let mut new = empty;
                 new.made_with = options.made_with;
@@ -71,7 +73,9 @@ impl Store {
             commits_waiting: 0.into(),
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
+            has_earlier_format: has_earlier_format.into(),
         };
+        store.claim_format(&manifest);
         let packing =
             Progress::read(&*store.disk, &manifest).filter(|it| matches!(it.stage, Stage::Packing(_)));
         let started = store
@@ -82,6 +86,7 @@ impl Store {
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;
+        store.recheck_if_suspect()?;
         store.pack_log(packing, progress);
         store.keep_reserve();
         Ok(store)

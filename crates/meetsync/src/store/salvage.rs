@@ -48,10 +48,11 @@ impl<'a> Salvage<'a> {
                 }
             }
             let Some(record) = self.records.salvage()? else { return Ok(None) };
-            if !self.may_be_damaged {
-                return Ok(Some(record));
+            if self.may_be_damaged {
+                self.verify_from(record, view)?;
+            } else {
+                self.well_signed.push_back(record);
             }
-            self.verify_from(record, view)?;
         }
     }
 

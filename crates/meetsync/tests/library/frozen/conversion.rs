@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use meetsync::fact::{Body, Fact, FactId, Role};
 use meetsync::platform::{Disk, MemoryDisk};
-use meetsync::{Device, DiskError, Error, Platform, Provenance, STORE_FORMAT, Settings, Standing, provision};
+use meetsync::{Device, DiskError, Error, Platform, Provenance, Settings, Standing, provision};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::{FaultyDisk, key, roots};
 
 use super::stores::{
-    CLOSED_FACTS, FIRST_FORMAT, REVOKED, frozen, frozen_copy, image_in, old_snapshot, stamped, story,
+    CLOSED_FACTS, CONVERTED, FIRST_FORMAT, REVOKED, frozen, frozen_copy, image_in, old_snapshot, stamped,
+    story,
 };
 use crate::support::Phone;
 use crate::support::tamper::{self, Image};
@@ -248,7 +249,7 @@ pub fn is_rewritten(disk: &dyn Disk, format: u32) -> bool {
 /// Opens the store of each earlier format once for each step that `fail` can strike, and then again in peace.
 fn assert_no_step_harms(fail: impl Fn(&FaultyDisk, usize)) {
     let facts = story().0;
-    for format in FIRST_FORMAT..STORE_FORMAT {
+    for format in CONVERTED {
         for step in 0.. {
             let disk = FaultyDisk::holding(frozen(format));
             fail(&disk, step);
@@ -306,8 +307,7 @@ fn a_revocation_that_an_old_index_left_out_is_listed() {
 #[test]
 fn a_bit_that_flipped_in_a_record_of_an_earlier_format_costs_nothing() {
     let facts = story().0;
-    let files = (FIRST_FORMAT..STORE_FORMAT)
-        .flat_map(|format| frozen(format).into_iter().map(move |file| (format, file)));
+    let files = CONVERTED.flat_map(|format| frozen(format).into_iter().map(move |file| (format, file)));
     for (format, (name, bytes)) in files.filter(|(_, (name, _))| name.starts_with("facts-")) {
         for offset in (0..16).chain((16..bytes.len()).step_by(13)) {
             let disk = tamper::disk_with(frozen(format));
@@ -324,7 +324,7 @@ fn a_bit_that_flipped_in_a_record_of_an_earlier_format_costs_nothing() {
 #[test]
 fn nor_if_the_manifest_is_lost_too() {
     let facts = story().0;
-    for format in FIRST_FORMAT..STORE_FORMAT {
+    for format in CONVERTED {
         for (name, bytes) in frozen(format).into_iter().filter(|(name, _)| name.starts_with("facts-")) {
             for offset in (0..bytes.len()).step_by(199) {
                 let disk = tamper::disk_with(frozen(format));
@@ -435,9 +435,7 @@ fn nor_after_a_crash_or_a_power_loss_at_any_write_of_that_repair() {
 /// Each of the two steps takes more changes to the disk than one run gets.
 #[test]
 fn it_ends_in_many_short_runs() {
-    for (format, fault) in
-        itertools::iproduct!(FIRST_FORMAT..STORE_FORMAT, [DiskFault::Kill, DiskFault::PowerLoss])
-    {
+    for (format, fault) in itertools::iproduct!(CONVERTED, [DiskFault::Kill, DiskFault::PowerLoss]) {
         let disk = FaultyDisk::holding(frozen(format));
         let runs = (1..40).find(|_| {
             disk.fail_after(40, fault);

@@ -18,6 +18,8 @@ use crate::support::tamper::{self, Image};
 use crate::support::{Phone, settings};
 
 pub const FIRST_FORMAT: u32 = 12;
+/// The formats whose index and log are made anew.
+pub const CONVERTED: std::ops::Range<u32> = FIRST_FORMAT..14;
 /// So many of the story's facts lie in a closed segment.
 pub const CLOSED_FACTS: usize = 12;
 /// In the order of the forms of their revocations: by a sponsor, from further up, by the key, by guardians, by
@@ -85,6 +87,7 @@ fn freeze_a_store_of_this_format() {
         }
         phone = phone.holding(batch);
     }
+    phone.ledger().maintain_home();
     for (name, disk) in [("store", &*phone.disk), ("second-copy", &*copy)] {
         let folder = path_of(&format!("{name}-{STORE_FORMAT}"));
         _ = std::fs::remove_dir_all(&folder);
@@ -105,7 +108,7 @@ pub fn frozen(format: u32) -> Image {
 
 /// Whether the file only holds room back, and so is left out of the fixtures.
 fn is_zeros(name: &str) -> bool {
-    name == "reserve" || name.starts_with("spare-")
+    name == "reserve" || name.starts_with("spare-") || name.contains("home")
 }
 
 pub fn frozen_copy(format: u32) -> Arc<dyn Disk> {

@@ -1,18 +1,18 @@
-//! Converts the store of an earlier release, in two steps that are each safe against a crash.
+//! Converts a store of format 12 or 13, in two steps that are each safe against a crash.
 //!
 //! The first step replaces the index, which makes the store one of the current format. It leaves the log and
 //! the head alone, so a torn commit or damage is handled as at any other start. The second step rewrites the
 //! log in today's records, like a compaction that drops nothing. The store works without that, so if it fails it
-//! is tried again at a later start. Both note their [progress](super::progress).
+//! is tried again at a later start. Both note their [progress](crate::store::progress).
 
-use super::Store;
-use super::compaction::Keep;
-use super::error::{Result, StoreError, unless_damaged};
-use super::health::Health;
-use super::log::{Form, Position};
-use super::manifest::Manifest;
-use super::progress::{self, Progress, Stage};
-use super::view::View;
+use crate::store::Store;
+use crate::store::compaction::Keep;
+use crate::store::error::{Result, StoreError, unless_damaged};
+use crate::store::health::Health;
+use crate::store::log::{Form, Position};
+use crate::store::manifest::Manifest;
+use crate::store::progress::{self, Progress, Stage};
+use crate::store::view::View;
 
 /// The free space that rewriting asks for, as a percentage of the old log. With the benchmarks' facts the new log
 /// takes 45% of one of format 12 and its index 22%, or twice that during a full merge. A store of small facts, or of
@@ -26,7 +26,7 @@ const RECORDS_PER_REPORT: usize = 1024;
 impl Store {
     /// The first step, if it is due. It reports the first half of `progress`. The new tables cover the same
     /// part of the log as the old ones.
-    pub(super) fn index_afresh(
+    pub(in crate::store) fn index_afresh(
         &self,
         manifest: &mut Manifest,
         progress: &mut dyn FnMut(u64, u64),
@@ -86,7 +86,7 @@ impl Store {
     }
 
     /// The second step, if it is due. It reports the second half of `progress`.
-    pub(super) fn pack_log(&self, earlier: Option<Progress>, progress: &mut dyn FnMut(u64, u64)) {
+    pub(in crate::store) fn pack_log(&self, earlier: Option<Progress>, progress: &mut dyn FnMut(u64, u64)) {
         let is_due = self.manifest.lock().indexing.has_unconverted_records;
         let Some(view) = self.view().ok().filter(|_| is_due) else { return };
         let is_packed = matches!(view.records().next(), Some(Ok(first)) if first.form != Form::Unconverted);

@@ -1,0 +1,56 @@
+//! All that is known of the stores of earlier releases, but for their records, which may lie anywhere in the log.
+//!
+//! | formats | step | when |
+//! | --- | --- | --- |
+//! | 12 to 14 | The manifest gets today's format, so that no earlier release opens the store | first of all |
+//! | 12, 13 | The index and the log are made anew ([`conversion`]) | at the start |
+//! | 12 to 14 | Each fact's validity is checked again ([`recheck`]) | in maintenance |
+//!
+//! Every step can be repeated. To extend the present format before it is released, change today's types, see that
+//! [`manifests`] still reads the earlier layouts, and freeze its fixture again (`tests/library/frozen/stores.rs`).
+
+mod conversion;
+pub(super) mod manifests;
+mod recheck;
+
+use std::sync::atomic::Ordering;
+
+use super::error::{Result, StoreError};
+use super::manifest::Manifest;
+use super::{Store, files};
+
+/// The files in the store's folder that only earlier releases have a use for.
+const OBSOLETE: &[&str] = &[];
+
+impl Store {
+    /// Gives the manifest today's format, if it has an earlier one. A disk that takes nothing must not keep the device
+    /// from starting, so a failure is tried again before each commit.
+    pub(super) fn claim_format(&self, manifest: &Manifest) {
+        if !self.has_earlier_format.load(Ordering::Relaxed) {
+            return;
+        }
+        let claim = || -> Result<()> {
+            manifest.write(&*self.disk)?;
+            self.has_earlier_format.store(false, Ordering::Relaxed);
+            OBSOLETE.iter().try_for_each(|name| files::remove_if_there(&*self.disk, name))
+        };
+        let claimed = match claim() {
+            Err(StoreError::Full) if self.release_reserve() => claim(),
+            claimed => claimed,
+        };
+        if let Err(error) = claimed {
+            tracing::debug!(%error, "could not yet give the store the format of this release");
+        }
+    }
+
+    /// Returns whether no earlier release opens the store.
+    pub(crate) fn has_claimed_format(&self) -> bool {
+        // Whoever holds the manifest is about to write it, and may take long.
+        if self.has_earlier_format.load(Ordering::Relaxed)
+            && let Some(manifest) = self.manifest.try_lock()
+        {
+            self.claim_format(&manifest);
+        }
+        !self.has_earlier_format.load(Ordering::Relaxed)
+    }
+}
