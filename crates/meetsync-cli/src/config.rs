@@ -19,11 +19,11 @@ pub struct Config {
     // force on all in 66 to 105 ms. See journal/peers-and-console.md.
     pub find_peers: bool,
     pub peers: Vec<String>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "crate::duration::deserialize")]
     pub meet_every: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "crate::duration::deserialize")]
     pub stale_after: Duration,
-    #[serde(with = "humantime_serde", alias = "meeting_patience")]
+    #[serde(deserialize_with = "crate::duration::deserialize", alias = "meeting_patience")]
     pub idle_timeout: Duration,
     pub max_meetings: NonZeroUsize,
     pub device_allowance_bytes: u64,
@@ -40,7 +40,7 @@ pub struct Config {
     pub kiss_port: String,
     pub kiss_baud: u32,
     pub kiss_callsign: Callsign,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "crate::duration::deserialize")]
     pub kiss_every: Duration,
     pub kiss_max_bytes: usize,
 }

@@ -5,6 +5,7 @@
 //! | [`api`] | the JSON of the local API, as `docs/api.md` describes it |
 //! | [`client`] | a blocking client for that API |
 //! | [`config`] | the config file |
+//! | [`duration`], [`text`] | reading the times that people type, and the files that they save |
 //! | [`folder`] | a device's folder: its key, credentials, config and store |
 //! | [`keys`] | key files, passphrases and ssh-agent |
 //! | [`kiss`] | the frames in which a packet radio's modem takes datagrams |
@@ -16,10 +17,12 @@ pub mod api;
 mod callsign;
 pub mod client;
 pub mod config;
+pub mod duration;
 pub mod folder;
 pub mod keys;
 pub mod kiss;
 pub mod labels;
+pub mod text;
 
 pub use callsign::Callsign;
 pub use client::{Client, ClientError};

@@ -52,6 +52,7 @@ pub const MAX_CONFLICTS: usize = 1000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ready {
     pub listen: SocketAddr,
+    #[serde(serialize_with = "as_shown")]
     pub socket: PathBuf,
     pub network: NetworkId,
     pub key: Key,
@@ -229,4 +230,9 @@ pub struct KeyList {
 #[serde(deny_unknown_fields)]
 pub struct KeysRequest {
     pub keys: Vec<Key>,
+}
+
+/// A folder's name need not be UTF-8, which JSON must be.
+fn as_shown<S: serde::Serializer>(path: &std::path::Path, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(&path.display())
 }

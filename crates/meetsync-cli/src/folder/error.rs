@@ -15,6 +15,19 @@ pub enum FolderError {
     LostCredentials(PathBuf),
     #[error("{0} holds other files; give the device a new or empty folder")]
     NotEmpty(PathBuf),
+    #[error(
+        "the device in {0} belongs to the user with id {1}, who could not use the files that this would write; run it as that user, \
+         such as by `sudo -u '#{1}' meetsync ...`. A file that only root can read can be piped in"
+    )]
+    OtherOwner(PathBuf, u32),
+    #[error(
+        "{file} belongs to another user, as after a command under sudo; have root run `chown -R {user}` on {folder}"
+    )]
+    ForeignFile { file: PathBuf, folder: PathBuf, user: u32 },
+    #[error(
+        "the file system of {0} cannot keep a key from other users, as with FAT and exFAT; give --dir a folder on one with Unix permissions, such as ext4"
+    )]
+    NoPermissions(PathBuf),
     #[error("another meetsync process is using {0}; stop it, or wait until it has finished")]
     InUse(PathBuf),
     #[error(
@@ -47,6 +60,14 @@ fn remedy(error: &io::Error) -> &'static str {
     match error.kind() {
         ErrorKind::NotFound | ErrorKind::IsADirectory | ErrorKind::NotADirectory => "check the name",
         ErrorKind::AlreadyExists => "choose another name, or delete it first",
+        ErrorKind::InvalidFilename => "choose a shorter or plainer name",
+        ErrorKind::ReadOnlyFilesystem => "mount it for writing, or use another disk",
+        // A file's mode gives EACCES instead.
+        _ if [Some(libc::EPERM), Some(libc::EOPNOTSUPP), Some(libc::ENOSYS)]
+            .contains(&error.raw_os_error()) =>
+        {
+            "check that it is yours, and that its file system has Unix permissions, links and sockets, which FAT and exFAT lack"
+        }
         ErrorKind::PermissionDenied => "run this as the user who owns it",
         ErrorKind::StorageFull | ErrorKind::QuotaExceeded => "free some space, and try again",
         _ => "check the file and its disk, and try again",

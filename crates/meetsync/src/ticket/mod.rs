@@ -6,6 +6,7 @@
 //! [postcard](https://postcard.jamesmunns.com/wire-format) and the CRC-32 of both. Bytes after the value are
 //! ignored, so a later release can append fields that are safe to skip, and keep the version.
 
+mod finding;
 mod nickname;
 mod succession;
 
@@ -23,6 +24,7 @@ use crate::fact::{
     self, Consent, Cosignature, Fact, Guardians, Key, MembersSecret, NetworkId, Purpose, RescueProof,
     Signature, Signer,
 };
+pub use finding::find;
 pub use nickname::Nickname;
 pub use succession::{Succession, WholeRequest};
 
@@ -44,6 +46,9 @@ pub enum TicketError {
         /// The kind that the text says it is, if any.
         given: Option<String>,
     },
+    /// To take only one of them might drop a revocation.
+    #[error("this holds more than one `{PREFIX}KIND:` text; give each by itself")]
+    Several,
     /// The ticket of this kind was copied wrongly.
     #[error("the {0} is damaged or cut short; copy it again")]
     Damaged(&'static str),
@@ -211,10 +216,9 @@ pub trait Ticket: Serialize + DeserializeOwned {
         format!("{PREFIX}{}:{}", Self::KIND, URL_SAFE_NO_PAD.encode(bytes))
     }
 
-    /// Reads a text of this kind. White space in it is ignored.
+    /// Reads a text of this kind, also as a chat or an e-mail leaves it: see [`find`].
     fn parse(text: &str) -> Result<Self, TicketError> {
-        // Messengers and mail wrap long lines.
-        let text: String = text.split_whitespace().collect();
+        let text = find(text)?.unwrap_or_default();
         match split(&text) {
             Some((kind, body)) if kind == Self::KIND => decode(body),
             other => {

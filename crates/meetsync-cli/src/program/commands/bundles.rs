@@ -1,6 +1,6 @@
 //! Carrying facts by a side channel: a USB stick, a radio packet, a QR code, a sheet of paper.
 
-use std::io::{BufRead, Cursor, Write};
+use std::io::{BufRead, Cursor, Read, Write};
 use std::path::Path;
 
 use indicatif::HumanBytes;
@@ -296,13 +296,16 @@ fn stopped_at(error: &BundleError, importer: &Importer) -> Failure {
 
 fn open(context: &Context, argument: &str, yes: bool) -> Result<Source> {
     let read = |bytes: Box<dyn BufRead>| bundle::Reader::new(bytes).map_err(|_| not_a_bundle());
-    let text = if ticket::kind(argument).is_some() {
-        input::text(argument)?
+    let text = if let Some(ticket) = input::pasted_ticket(argument)? {
+        ticket
     } else {
         let path = Path::new(argument);
         let (mut source, size) = facts::open(path).at(path)?;
-        // One byte tells a bundle from a ticket, and a pipe may not have more yet.
-        if source.fill_buf().at(path)?.starts_with(&bundle::MAGIC[..1]) {
+        let mut start = Vec::new();
+        source.by_ref().take(bundle::MAGIC.len() as u64).read_to_end(&mut start).at(path)?;
+        let is_binary = start == bundle::MAGIC;
+        let source = Box::new(Cursor::new(start).chain(source));
+        if is_binary {
             return Ok(Source { reader: read(source)?, size, may_hold_several: true });
         }
         input::text_in(source, path)?

@@ -1,5 +1,6 @@
 //! Enrolling a folder of requests against a spreadsheet.
 
+mod cells;
 mod plan;
 mod sheet;
 
@@ -24,6 +25,9 @@ const ENROLLMENTS_PER_COMMIT: usize = 500;
 
 pub fn enroll_all(context: &Context, args: &Batch) -> Result<Exit> {
     let sheet = sheet::read(&args.sheet)?;
+    if sheet.has_title {
+        context.output.advise("The rows above the columns' names are not read.");
+    }
     if !sheet.other_columns.is_empty() {
         context.output.advise(&format!("These columns are not read: {}.", some(&sheet.other_columns)));
     }

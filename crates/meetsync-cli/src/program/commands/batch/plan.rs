@@ -11,6 +11,7 @@ use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
 use serde::Serialize;
+use unicode_normalization::UnicodeNormalization;
 
 use super::sheet::{self, SheetRow};
 use crate::commands::{Context, describe};
@@ -96,8 +97,9 @@ impl Plan {
         let files: Vec<PathBuf> = fs::read_dir(folder)
             .and_then(|files| files.map_ok(|file| file.path()).try_collect())
             .at(folder)?;
+        // A Mac writes the accents in a file's name otherwise than a spreadsheet does.
         let names = |path: &PathBuf| {
-            [path.file_name(), path.file_stem()].map(|name| Some(name?.to_str()?.to_owned()))
+            [path.file_name(), path.file_stem()].map(|name| Some(name?.to_str()?.nfc().collect::<String>()))
         };
         let by_name = files
             .iter()
@@ -108,7 +110,7 @@ impl Plan {
             (ProgressDisplay::start("Reading the requests"), rows.len(), Vec::new());
         for (done, row) in rows.into_iter().enumerate() {
             progress.set(done as u64, total as u64);
-            let paths = by_name.get(&row.request).map_or(&[][..], Vec::as_slice);
+            let paths = by_name.get(&row.request.nfc().collect::<String>()).map_or(&[][..], Vec::as_slice);
             paths.iter().for_each(|path| _ = unlisted.remove(path));
             let read = match paths {
                 [] => Err(Failure::usage("its request has not come yet")),

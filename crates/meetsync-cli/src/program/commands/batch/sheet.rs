@@ -1,7 +1,9 @@
 //! The spreadsheet that says what each request is to be enrolled as. Any mistake in it stops the whole batch.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::fmt::Display;
+use std::fs::File;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -9,10 +11,16 @@ use itertools::Itertools;
 use meetsync::fact::{Label, Role, Scope};
 use meetsync::ticket::Nickname;
 use meetsync_cli::folder::AtPath;
+use meetsync_cli::text;
 
+use super::cells::{self, BadQuote, Row};
 use crate::failure::{Failure, Result};
+use crate::input;
 
 const COLUMNS: [&str; 6] = ["request", "label", "team", "role", "scope", "key"];
+/// Where a comma is the decimal sign, spreadsheets write semicolons. Cells that are copied out of one have tabs.
+const SEPARATORS: [char; 3] = [',', ';', '\t'];
+const BAD_QUOTE: &str = "a quote is not closed, or is out of place; put quotes around the whole cell, and double each quote inside it";
 const MISTAKES_SHOWN: usize = 20;
 
 pub struct SheetRow {
@@ -32,44 +40,80 @@ pub struct SheetRow {
 /// Other columns are the organisation's own, and are passed over.
 pub struct Sheet {
     pub rows: Vec<SheetRow>,
+    /// Rows of one cell may stand above the columns' names.
+    pub has_title: bool,
     pub other_columns: Vec<String>,
 }
 
 pub fn read(path: &Path) -> Result<Sheet> {
-    let bad = |why: &dyn Display| Failure::Usage(format!("{} is no sheet: {why}", path.display()));
-    let text =
-        String::from_utf8(std::fs::read(path).at(path)?).map_err(|_| bad(&"save it as CSV in UTF-8"))?;
-    // Where a comma is the decimal sign, spreadsheets write semicolons.
-    let first_line = text.lines().next().unwrap_or_default();
-    let delimiter = if first_line.contains(';') && !first_line.contains(',') { b';' } else { b',' };
-    let mut reader =
-        csv::ReaderBuilder::new().delimiter(delimiter).trim(csv::Trim::All).from_reader(text.as_bytes());
-    let heads = reader.headers().map_err(|error| bad(&error))?.iter().map(str::to_lowercase).collect_vec();
-    if COLUMNS.iter().any(|column| heads.iter().filter(|head| head == column).count() > 1)
-        || !heads.contains(&"request".into())
-    {
-        return Err(bad(&"its first row must name the column `request`, and no column twice"));
+    let bad = |why: &str| Failure::Usage(format!("{} is no sheet: {why}", path.display()));
+    let text = text::decode(&input::bytes_in(File::open(path).at(path)?, path)?);
+    if text.contains(['\0', char::REPLACEMENT_CHARACTER]) {
+        return Err(bad("it is not text in UTF-8; save it as CSV in UTF-8"));
+    }
+    let (separator, header) = find_header(&text).ok_or_else(|| {
+        bad("no row names the column `request`. Separate the columns by commas, semicolons or tabs, and close each quote")
+    })?;
+    let heads = header.cells.iter().map(|head| head.to_lowercase()).collect_vec();
+    if let Some(twice) = heads.iter().duplicates().find(|head| COLUMNS.contains(&head.as_str())) {
+        return Err(bad(&format!("row {} names the column `{twice}` twice", header.number)));
     }
 
-    let (mut rows, mut mistakes, mut row_of) = (Vec::new(), Vec::new(), HashMap::new());
-    for (number, record) in (2..).zip(reader.records()) {
-        let record = record.map_err(|error| bad(&error))?;
-        let cells: HashMap<&str, &str> =
-            heads.iter().map(String::as_str).zip(&record).filter(|(_, cell)| !cell.is_empty()).collect();
-        match parse(number, &cells) {
-            _ if cells.is_empty() => {}
-            Err(why) => mistakes.push((number, why)),
-            Ok(row) => match row_of.insert(row.request.clone(), number) {
-                Some(earlier) => mistakes.push((number, format!("row {earlier} names the same request"))),
-                None => rows.push(row),
-            },
+    let (mut rows, mut mistakes, mut row_of, mut has_title) = (Vec::new(), Vec::new(), HashMap::new(), false);
+    for row in cells::rows(&text, separator) {
+        let Ok(Row { number, cells }) =
+            row.map_err(|BadQuote(number)| mistakes.push((number, BAD_QUOTE.into())))
+        else {
+            break;
+        };
+        if number < header.number {
+            has_title = true;
+            if cells.iter().filter(|cell| !cell.is_empty()).count() > 1 || heads.len() == 1 {
+                mistakes.push((number, format!("it is above the columns' names, in row {}", header.number)));
+            }
+        } else if number > header.number {
+            match by_column(&heads, &cells, separator).and_then(|cells| parse(number, &cells)) {
+                Err(why) => mistakes.push((number, why)),
+                Ok(row) => match row_of.insert(row.request.clone(), number) {
+                    Some(earlier) => mistakes.push((number, format!("row {earlier} names the same request"))),
+                    None => rows.push(row),
+                },
+            }
         }
     }
     refuse(&mistakes)?;
-    Ok(Sheet {
-        rows,
-        other_columns: heads.into_iter().filter(|head| !COLUMNS.contains(&head.as_str())).collect(),
-    })
+    let is_other = |head: &String| !head.is_empty() && !COLUMNS.contains(&head.as_str());
+    Ok(Sheet { rows, has_title, other_columns: heads.into_iter().filter(is_other).collect() })
+}
+
+/// The first row with a cell `request`, and the separator under which it has that.
+fn find_header(text: &str) -> Option<(char, Row)> {
+    let is_header = |row: &Row| row.cells.iter().any(|cell| cell.eq_ignore_ascii_case("request"));
+    let with = |separator| Some((separator, cells::rows(text, separator).flatten().find(is_header)?));
+    let known = |row: &Row| row.cells.iter().filter(|cell| COLUMNS.contains(&&*cell.to_lowercase())).count();
+    SEPARATORS.into_iter().filter_map(with).min_by_key(|(_, row)| (row.number, Reverse(known(row))))
+}
+
+/// The cells that are not empty.
+fn by_column<'a>(
+    heads: &'a [String],
+    cells: &'a [String],
+    separator: char,
+) -> Result<HashMap<&'a str, &'a str>, String> {
+    // One more or fewer may have shifted the others into the wrong columns.
+    if cells.len() != heads.len() {
+        return Err(format!(
+            "it has {} for {}; give empty cells too, and put quotes around a cell with a {separator:?} in it",
+            super::count(cells.len(), "cell"),
+            super::count(heads.len(), "column")
+        ));
+    }
+    let filled = heads.iter().zip(cells).filter(|(_, cell)| !cell.is_empty());
+    let named: HashMap<_, _> = filled.map(|(head, cell)| (head.as_str(), cell.as_str())).collect();
+    match COLUMNS.iter().find(|column| named.get(*column).is_some_and(|cell| cell.contains(['\n', '\r']))) {
+        Some(column) => Err(format!("the {column} has a line break; remove it, or close its quote")),
+        None => Ok(named),
+    }
 }
 
 /// Fails if there are any mistakes, each of which comes with its row.
@@ -93,7 +137,7 @@ fn parse(number: usize, cells: &HashMap<&str, &str>) -> Result<SheetRow, String>
     };
     let digits = cells.get("key").map(|digits| digits.to_lowercase()).unwrap_or_default();
     if !digits.is_empty() && !Nickname::is_key_prefix(&digits) {
-        return Err("the key must be 6 or more hex digits, or empty".into());
+        return Err("the key must be 6 or more hex digits, or empty; a spreadsheet keeps them only in a column of text".into());
     }
     if let Some(label) = cells.get("label").filter(|label| label.len() > Label::MAX_BYTES) {
         let fitting = label[..label.floor_char_boundary(Label::MAX_BYTES)].chars().count();

@@ -1,0 +1,48 @@
+//! Splits a CSV text into rows and cells, numbered as a spreadsheet shows them.
+//!
+//! The `csv` crate reads something out of any text, so an unclosed quote would swallow the later rows in silence.
+//! Each cell that it gives is therefore held against the text that it came from.
+
+pub struct Row {
+    pub number: usize,
+    pub cells: Vec<String>,
+}
+
+/// The number of a row in which a quote is out of place. Nothing after it can be read with certainty.
+pub struct BadQuote(pub usize);
+
+/// The rows that are not blank. Nothing follows an error.
+pub fn rows(text: &str, separator: char) -> impl Iterator<Item = Result<Row, BadQuote>> {
+    let mut reader = csv::ReaderBuilder::new();
+    reader.delimiter(separator as u8).has_headers(false).flexible(true);
+    let mut records = reader.from_reader(text.as_bytes()).into_records().map_while(Result::ok);
+    let (mut unread, mut number) = (Some(text), 1);
+    std::iter::from_fn(move || {
+        let (mut rest, record) = (unread.take()?, records.next()?);
+        while let Some(next_line) = ["\r\n", "\n", "\r"].iter().find_map(|end| rest.strip_prefix(end)) {
+            (rest, number) = (next_line, number + 1);
+        }
+        unread = record.iter().try_fold(rest, |rest, cell| after_cell(rest, cell, separator));
+        let cells = record.iter().map(|cell| cell.trim_matches(is_invisible).to_owned()).collect();
+        Some(unread.map(|_| Row { number, cells }).ok_or(BadQuote(number)))
+    })
+    .filter(|row| !row.as_ref().is_ok_and(|row| row.cells.iter().all(String::is_empty)))
+}
+
+/// What follows `cell` and its separator, if `text` begins with a right way to write it.
+fn after_cell<'a>(text: &'a str, cell: &str, separator: char) -> Option<&'a str> {
+    let rest = if text.starts_with('"') {
+        let after = |content: &str| text.strip_prefix(&format!("\"{}\"", content.replace('"', "\"\"")));
+        after(cell).or_else(|| after(cell.trim_end_matches(' ')))?.trim_start_matches(' ')
+    } else if cell.trim_start().starts_with('"') {
+        return None;
+    } else {
+        text.strip_prefix(cell)?
+    };
+    Some(rest.strip_prefix(separator).unwrap_or(rest))
+}
+
+/// White space, and the marks that come along when a cell is pasted from a web page or a chat.
+fn is_invisible(c: char) -> bool {
+    c.is_whitespace() || matches!(c, '\u{200b}' | '\u{200e}' | '\u{200f}' | '\u{2060}' | '\u{feff}')
+}
