@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, YES, ProcessTest
 
 
@@ -35,7 +34,6 @@ class AfterTheEnd(ProcessTest):
         if self.depot.run("import", self.one).returncode == YES:
             self.assertEqual(self.depot.standing(self.keys[1]), "revoked", "it exits with 0 and drops a revocation")
 
-    @known_issue(752, "it exits with 0")
     def test_a_text_that_is_as_long_as_an_attestation(self):
         self.assert_nothing_is_dropped_in_silence(512)
 

@@ -4,7 +4,6 @@ import shutil
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -179,7 +178,6 @@ class WholeBundle(ProcessTest):
         done = new.run("import", self.home / "urgent")
         self.assertEqual(done.returncode, YES, done.stderr)
 
-    @known_issue(294, "To store the rest, add --yes")
     def test_an_urgent_one_that_a_thiefs_orphans_take_past_the_limit(self):
         self.assert_an_urgent_one_is_taken(500)
 

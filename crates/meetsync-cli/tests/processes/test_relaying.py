@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -63,7 +62,6 @@ class UrgentAfterImport(ProcessTest):
     def test_the_latest_is_first_after_an_urgent_one(self):
         self.assert_the_latest_is_passed_on("--urgent")
 
-    @known_issue(763, "an older one is first")
     def test_the_latest_is_first_of_more_than_32_in_one_import(self):
         self.assert_the_latest_is_passed_on(revoked=33)
 
@@ -122,7 +120,6 @@ class UrgentAfterAMeeting(ProcessTest):
         held = [keys.index(key) for key in relay.ok("export", "--urgent")["revoked"]]
         self.assertIn(8, held, "the latest is left out")
 
-    @known_issue(763, "the latest is left out")
     def test_nine_in_one_meeting(self):
         self.assert_the_latest_is_passed_on(meets_each_time=False)
 

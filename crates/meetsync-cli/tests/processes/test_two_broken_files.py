@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -24,7 +23,6 @@ class TwoBrokenFiles(ProcessTest):
         self.assertEqual(depot.standing(keys[1]), "trusted")
         self.assertIn(str(first)[:60], said, "it says that the first is kept")
 
-    @known_issue(752, "it says that the first is kept")
     def test_the_next_file_is_cut_short_too(self):
         self.assert_the_file_with_the_lost_revocation_is_named(is_next_whole=False)
 

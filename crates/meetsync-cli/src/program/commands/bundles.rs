@@ -159,9 +159,9 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
     for (place, argument) in (1..).zip(arguments) {
         let taken = import_all(context, &mut importer, argument, yes, &mut unread).inspect_err(|_| {
             if arguments.len() > 1 {
-                context
-                    .output
-                    .advise(&format!("Stopped at bundle {place}, {argument:.60}. Those before it are kept."));
+                unread.iter().for_each(|error| context.output.advise(error));
+                let stopped = format!("Stopped at bundle {place}, {argument:.60}.");
+                context.output.advise(&format!("{stopped} What was read before it is kept."));
             }
         });
         vouchers.extend(taken?);
@@ -188,7 +188,9 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
         super::revoking::name_keys_left(context, &mut client, *key);
     }
     if vouchers.contains(&AttestationOutcome::NotCounted) {
-        context.output.advise("The signature at the end of this bundle does not count: its signer is not trusted here, or it was changed.");
+        context.output.advise(
+            "The signature at the end of this bundle does not count: its signer is not trusted here.",
+        );
     }
     // A store that is being repaired has no status, but has kept the revocations.
     if client.status().is_ok_and(|status| status.device.stale.is_some()) {

@@ -51,7 +51,7 @@ impl Importer {
             return self.summary.add_part(&mut self.client, part);
         }
         let facts = fact_file::entries(part).flatten().collect_vec();
-        let suspects = self.unenrolled(facts.iter().filter_map(|fact| revoked_key(fact)).collect())?;
+        let suspects = self.suspects_among(&facts)?;
         if self.has_room_for(&suspects) {
             return self.store(part, suspects);
         }
@@ -81,13 +81,7 @@ impl Importer {
         if self.waiting.is_empty() && self.strays.as_ref().is_none_or(HashSet::is_empty) {
             return Ok(());
         }
-        let signers = match self.client.summaries(signer.as_slice()) {
-            // A store that is being repaired can tell nothing of a key.
-            Err(ClientError::Api(_)) => Vec::new(),
-            signers => signers?,
-        };
-        let is_vouched_for =
-            signers.iter().any(|one| one.standing == Standing::Trusted && one.role != Some(Role::Subkey));
+        let is_vouched_for = !self.members_among(signer.as_slice())?.is_empty();
         match &mut self.strays {
             // Or they would leave no room for the next bundle.
             Some(strays) if is_vouched_for => strays.clear(),
@@ -148,6 +142,34 @@ impl Importer {
             self.strays = Some(self.unenrolled(keys)?.into_iter().collect());
         }
         Ok(())
+    }
+
+    /// The unknown keys that these facts revoke, but for those whose revocation a trusted member has signed.
+    fn suspects_among(&mut self, facts: &[&[u8]]) -> Result<Vec<Key>> {
+        let decoded = facts.iter().filter_map(|fact| Fact::decode(fact).ok());
+        let revoked =
+            decoded.filter_map(|fact| Some((fact.as_revocation()?.key, fact.author()))).collect_vec();
+        let unknown = self.unenrolled(revoked.iter().map(|(key, _)| *key).collect())?;
+        if self.has_room_for(&unknown) {
+            return Ok(unknown);
+        }
+        let members =
+            self.members_among(&revoked.iter().map(|(_, signer)| *signer).unique().collect_vec())?;
+        let by_others: HashSet<_> =
+            revoked.iter().filter(|(_, signer)| !members.contains(signer)).map(|(key, _)| key).collect();
+        Ok(unknown.into_iter().filter(|key| by_others.contains(key)).collect())
+    }
+
+    /// Those that are trusted roots, admins or devices.
+    fn members_among(&mut self, keys: &[Key]) -> Result<HashSet<Key>> {
+        let known = match self.client.summaries(keys) {
+            // A store that is being repaired can tell nothing of a key.
+            Err(ClientError::Api(_)) => Vec::new(),
+            known => known?,
+        };
+        let members =
+            known.iter().filter(|one| one.standing == Standing::Trusted && one.role != Some(Role::Subkey));
+        Ok(members.map(|one| one.key).collect())
     }
 
     fn unenrolled(&mut self, keys: Vec<Key>) -> Result<Vec<Key>> {
