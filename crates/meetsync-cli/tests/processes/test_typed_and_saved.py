@@ -27,7 +27,9 @@ class Settings(ProcessTest):
         root, said = self.start_with('# Dépôt\r\nstale_after = "30m"\r\n'.encode(encoding))
         root.address = said["listen"]
         for name in "one", "two":
-            root.sponsor(name).meet(root)
+            peer = root.sponsor(name)
+            peer.meet(root)
+            peer.meet(root)
         self.assertTrue(1500 < root.ok("status")["fresh_for_seconds"] <= 1800)
 
     def test_a_file_from_notepad(self):
@@ -106,7 +108,7 @@ class Sheets(ProcessTest):
         return self.root.run("enroll-all", self.requests, self.home / "sheet", "--new-teams", "--even-if-stale", "--yes")
 
     def labels(self):
-        return {one["key"]: one["label"] for one in self.root.ok("list", "devices")["keys"] if one.get("label")}
+        return {one["key"]: one["label"] for one in self.root.ok("list", "devices")["devices"] if one.get("label")}
 
     def test_as_spreadsheets_save_them(self):
         label = 'Zoë\'s 10" tablet; a, b'
