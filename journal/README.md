@@ -89,6 +89,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
+| [typed-and-saved](typed-and-saved.md) | One reader each for times, tickets, sheets and folders |
 | [three-days](three-days.md) | Where three new users stumbled, and what was changed |
 | [cold-read](cold-read.md) | Where a new developer stumbled, and what was changed |
 | [packages](packages.md) | How the wheel, the Debian package and the Android code are built and checked |
@@ -325,7 +326,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [291](bugs/bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | A thief's decoy hid a device's earlier key | fixed |
 | [293](bugs/bug-293-the-qr-code-has-only-the-earlier-key.md) | The QR code had a stolen tablet's earlier key, and not its present one | fixed |
-| [294](bugs/bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | partly fixed; for an urgent bundle, not tried |
+| [294](bugs/bug-294-a-thiefs-orphans-stop-an-import.md) | A revoked thief's orphans stop the import of an honest bundle | fixed |
 | [295](bugs/bug-295-a-provision-forgets-the-dropped-keys.md) | After a compaction and a provision, `enroll` took a cut-off key for a new one | fixed |
 | [296](bugs/bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
 | [297](bugs/bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
@@ -490,7 +491,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: not tried |
 | [750](bugs/bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bugs/bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
-| [752](bugs/bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | partly fixed; for leftovers as long as an attestation **open**: not tried |
+| [752](bugs/bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
 | [753](bugs/bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; otherwise **open**: not tried |
 | [754](bugs/bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bugs/bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
@@ -500,7 +501,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
 | [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |
 | [762](bugs/bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
-| [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed up to a bound, for an import of 32; **open** beyond it and after a meeting: not tried |
+| [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed. What the fix caused is **open**: not tried. Nor was a single bad sector, which has no test |
 | [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
@@ -522,6 +523,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
 | [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
 | [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
+| [810](bugs/bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
+| [811](bugs/bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
 
 ### Limits that have no test
 

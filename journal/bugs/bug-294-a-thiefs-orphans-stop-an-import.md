@@ -30,3 +30,7 @@ A bundle that a thief has signed before its revocation is known can store 4 MiB 
 With the real programs, a new device caught up unasked from a bundle with 1,500 revoked devices and 1,300 orphans. Two bundles in one command, and one that was cut short, showed [bug 363](bug-363-one-bundles-orphans-stop-the-next.md).
 An urgent bundle still asks if over 1,000 of its keys are unknown to the importer, and up to 512 of those can be a thief's.
 That is still open. `test_an_urgent_one_that_a_thiefs_orphans_take_past_the_limit` shows it with 600 honest revocations and 500 orphans, and is marked as expected to fail. Its control, with one orphan, passes.
+
+## How it ended
+
+The question guards against revocations that anyone can make. One that a trusted member has signed is not of that kind, and its notice never counted either. So those no longer count, and the orphans of an urgent bundle alone (512 at most) stay below the limit. A thief who is still trusted can so fill a disk by a bundle that a person imports, as it always could with notices. The marked test passes unchanged.

@@ -26,3 +26,7 @@ A bundle that is cut inside its attestation, or followed by junk, now exits with
 
 The second fix let junk behind one file keep the later files out. `import` now takes those, and then fails. The same goes for half a bundle behind a whole one, and the error names every such file and what else was refused (`test_broken_tail.py`). If a later file then fails too, the first is not named, as an independent check found: `test_the_next_file_is_cut_short_too` is expected to fail.
 Leftovers that have exactly the length of an attestation pass for a bad one, which is only advice. To fail on every bad attestation would also fail a whole bundle with one flipped bit in its signature. `test_a_text_that_is_as_long_as_an_attestation` is expected to fail.
+
+## How it ended
+
+The special case is deleted: an ending is an attestation only if its signature holds, and anything else is an error. So a bundle with one flipped bit in its signature exits with 2 after its facts are stored, which is true and costs one more copy. Framing the attestation was the other option, but would have changed a frozen format and still left old bundles. An import that stops also names the earlier files with a broken end. Both marked tests pass unchanged.

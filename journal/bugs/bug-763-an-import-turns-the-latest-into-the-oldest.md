@@ -25,3 +25,15 @@ An importer that lacked more than 32 still takes the older ones for the latest. 
 ## What it cost
 
 Nothing.
+
+## How it ended
+
+Arrival cannot show which is the latest, since a meeting brings the latest first. Three options were weighed.
+
+| option | why not, or why |
+| --- | --- |
+| order all by date | A thief's dates in the future would hold its subtree's share for ever, and one share fills a QR code |
+| order each signer's by date | A paper that was signed in advance has an old date, and would drop out as soon as another arrives |
+| **take turns between that and arrival** | The latest by either measure is among the first two, and a false date displaces only its own signer's |
+
+Dates are in seconds, and a script signs several in one. So a device dates a revocation one second after its own last one, if that is under a minute ahead of its clock. Past that minute dates tie again, and arrival decides. Both marked tests pass unchanged.
