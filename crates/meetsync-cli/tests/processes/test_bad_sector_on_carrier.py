@@ -5,8 +5,8 @@ import subprocess
 import unittest
 
 from support import comes_to_hold
-from test_passing_on import PassingOn, in_spare, post, revocations, yeses
-from test_spare import enroll
+from test_passing_on import PassingOn, in_home, post, revocations, yeses
+from test_kept_in_repair import enroll
 from test_under_repair import enroll_subkey
 
 BAD_SECTOR = r"""
@@ -56,7 +56,7 @@ class BadSectorOnTheCarrier(PassingOn):
         for _ in range(3):
             post(self.carrier, "meetings", address=self.tablet.address)
             post(self.tablet, "meetings", address=self.carrier.address)
-        comes_to_hold(lambda: in_spare(self.tablet, news), seconds=3)
+        comes_to_hold(lambda: in_home(self.tablet, news), seconds=3)
         self.tablet.stop()
         obstacle.rmdir()
         self.tablet.serve(log="off")

@@ -1,11 +1,10 @@
 """A disk that fails every write or read of the store, while the links and all peers are sound and honest."""
 
 import os
-import resource
 import subprocess
 import unittest
 
-from test_passing_on import PassingOn, in_spare, post, revocations, yeses
+from test_passing_on import ALL_FAILS, LOG_FAILS, PassingOn, in_home, limit_files, post, revocations, yeses
 
 FAILING_READS = r"""
 #define _GNU_SOURCE
@@ -26,7 +25,7 @@ ssize_t pread64(int fd, void *to, size_t n, off64_t at) {
 
 class FailingDisk(PassingOn):
     def prepare(self, device, lost):
-        # The others make the log longer than the spare.
+        # The others make the log longer than the limit on files.
         self.set_up(lost=lost, junk=0, others=3000)
         source, self.flag = self.home / "reads.c", self.home / "reads-fail"
         source.write_text(FAILING_READS)
@@ -38,8 +37,8 @@ class FailingDisk(PassingOn):
         for peer in self.root, self.thief:
             device.meet(peer)
 
-    def fail_writes(self, device):
-        resource.prlimit(device.daemon.pid, resource.RLIMIT_FSIZE, (600_000, resource.RLIM_INFINITY))
+    def fail_writes(self, device, limit=LOG_FAILS):
+        limit_files(device, limit)
 
     def meet_often(self):
         for _ in range(3):
@@ -64,24 +63,30 @@ class OnTheHearer(FailingDisk):
     def test_twelve_while_writes_fail(self):
         self.assert_no_yes(12, lambda: self.fail_writes(self.tablet))
 
+    def test_twelve_while_those_of_the_home_fail_too(self):
+        self.assert_no_yes(12, lambda: self.fail_writes(self.tablet, ALL_FAILS))
+
 
 class OnTheCarrier(FailingDisk):
-    def assert_the_declined_one_crosses(self, has_news, reads_fail):
+    def assert_the_declined_one_crosses(self, has_news, reads_fail, limit=LOG_FAILS):
         self.prepare("carrier", 2)
         news, declined = revocations(self.root, self.lost)
-        self.flag.touch() if reads_fail else self.fail_writes(self.carrier)
+        self.flag.touch() if reads_fail else self.fail_writes(self.carrier, limit)
         self.carrier.api("POST", "/v1/facts", {"facts": [declined]})
-        self.assertTrue(in_spare(self.carrier, [declined]))
+        self.assertEqual(in_home(self.carrier, [declined]), limit == LOG_FAILS)
         if has_news:
             post(self.tablet, "facts", facts=[news])
         self.meet_often()
-        self.assertEqual(yeses(self.tablet, self.lost[1:]), 0, "it stayed in the spare")
+        self.assertEqual(yeses(self.tablet, self.lost[1:]), 0, "it stayed with the carrier")
 
     def test_control_a_declined_one_and_no_news(self):
         self.assert_the_declined_one_crosses(has_news=False, reads_fail=False)
 
     def test_a_declined_one_and_the_peer_has_one_new_revocation(self):
         self.assert_the_declined_one_crosses(has_news=True, reads_fail=False)
+
+    def test_one_that_no_write_took_and_the_peer_has_one_new_revocation(self):
+        self.assert_the_declined_one_crosses(has_news=True, reads_fail=False, limit=ALL_FAILS)
 
     def test_a_declined_one_while_reads_fail(self):
         self.assert_the_declined_one_crosses(has_news=False, reads_fail=True)

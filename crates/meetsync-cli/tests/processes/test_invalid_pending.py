@@ -1,11 +1,10 @@
-"""An operator hands in an invalid enrollment ahead of its `via`, on a device whose spare has dropped revocations."""
+"""An operator hands in an invalid enrollment ahead of its `via`, on a device that has had a crowd of revocations during a repair."""
 
 import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import YES
-from test_spare import Waiting
+from test_kept_in_repair import Waiting
 
 ADMIN, TEAM = b"\x00", b"south"
 
@@ -15,8 +14,8 @@ def public(secret):
 
 
 class InvalidAndPending(Waiting):
-    def prepare(self, count):
-        revocations = self.set_up(count)
+    def prepare(self, count, is_small=False):
+        revocations = self.set_up(count, is_small)
         self.tablet.api("POST", "/v1/facts", {"facts": revocations})
         self.repair_and_meet()
         self.network = bytes.fromhex(self.root.api("GET", "/v1/status")[1]["network"])
@@ -42,8 +41,8 @@ class InvalidAndPending(Waiting):
         consent = {"key": public(self.thief).hex(), "guardians": {"keys": [], "quorum": 0}, "signature": signature}
         return self.root.api("POST", "/v1/enrollments", {"consent": consent, "role": "device", "even_if_stale": True})[1]
 
-    def test_a_puppet_signs_no_roster(self):
-        self.prepare(300)
+    def assert_a_puppet_signs_no_roster(self, count, is_small):
+        self.prepare(count, is_small)
         thiefs = self.enroll_the_thief()
         pending = self.add(self.puppets_enrollment(thiefs["id"]))
         self.assertEqual(pending["result"], "pending")
@@ -54,8 +53,14 @@ class InvalidAndPending(Waiting):
         self.assertEqual(self.add(self.sign(self.puppet, 3, pending["id"], roster))["result"], "pending")
         self.assertNotEqual(self.tablet.run("check", public(self.thief).hex(), "--team", "south").returncode, YES)
 
-    def assert_the_store_stays_sound(self, dropped=300, is_handed_in=True):
-        self.prepare(dropped)
+    def test_a_puppet_signs_no_roster(self):
+        self.assert_a_puppet_signs_no_roster(300, is_small=False)
+
+    def test_nor_while_keys_are_doubted(self):
+        self.assert_a_puppet_signs_no_roster(900, is_small=True)
+
+    def assert_the_store_stays_sound(self, count=300, is_handed_in=True, is_small=False):
+        self.prepare(count, is_small)
         self.root.meet(self.uninformed)
         roster = self.root.ok("roster", "sign", "north", self.root.key)
         if is_handed_in:
@@ -65,15 +70,17 @@ class InvalidAndPending(Waiting):
             done = self.tablet.run("meet", self.root.address)
             self.assertNotIn("damaged", done.stdout + done.stderr, "a sound store is called damaged")
 
-    @known_issue(806, "a sound store is called damaged")
     def test_its_via_turns_out_to_be_a_roster(self):
         self.assert_the_store_stays_sound()
+
+    def test_the_same_while_keys_are_doubted(self):
+        self.assert_the_store_stays_sound(900, is_small=True)
 
     def test_control_it_is_not_handed_in(self):
         self.assert_the_store_stays_sound(is_handed_in=False)
 
-    def test_control_the_spare_has_dropped_nothing(self):
-        self.assert_the_store_stays_sound(dropped=10)
+    def test_control_a_few_revocations(self):
+        self.assert_the_store_stays_sound(count=10)
 
 
 if __name__ == "__main__":

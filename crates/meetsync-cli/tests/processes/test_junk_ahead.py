@@ -1,4 +1,4 @@
-"""Revoked thieves have left junk in the spare of a tight carrier, which then meets a tablet on a poor link."""
+"""Revoked thieves have left junk with a tight carrier, which then meets a tablet on a poor link."""
 
 import contextlib
 import socket
@@ -7,7 +7,7 @@ import unittest
 
 from test_cut_off_room import FallenTeam
 from test_passing_on import PassingOn, post, revocations, yeses
-from test_spare import enroll
+from test_kept_in_repair import enroll
 
 # What 3 s at 60 kbit/s carry after the first round trips.
 LINK_BYTES = 16_000
@@ -126,7 +126,7 @@ class SecondSponsor(FallenTeam):
         peer.meet(self.root)
         self.assertEqual(yeses(peer, lost), count)
         peer.run("meet", self.depot.address)
-        self.assertEqual(yeses(peer, lost), 0, "some stayed in the spare")
+        self.assertEqual(yeses(peer, lost), 0, "some stayed with the carrier")
 
     def test_control_four_keys(self):
         self.assert_all_cross(4)

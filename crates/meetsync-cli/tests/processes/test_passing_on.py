@@ -1,10 +1,13 @@
-"""A thief's junk in the spare of a carrier, beside the revocations that it has to pass on."""
+"""A thief's junk in the home of a carrier whose disk fails, beside the revocations that it has to pass on."""
 
 import resource
 import unittest
 
 from support import ProcessTest, comes_to_hold
-from test_spare import enroll
+from test_kept_in_repair import enroll, homes
+
+# Limits on the size of a file. The first stops a long log, but not the home. The second stops the home too.
+LOG_FAILS, ALL_FAILS = 600_000, 4096
 
 
 def post(device, path, **body):
@@ -21,9 +24,20 @@ def yeses(device, keys):
     return sum(device.api("GET", f"/v1/trusted?key={key}")[1].get("answer") == "trusted" for key in keys)
 
 
-def in_spare(device, facts):
-    spare = max(device.dir.rglob("spare-*")).read_bytes()
-    return all(bytes.fromhex(fact) in spare for fact in facts)
+def in_home(device, facts):
+    home = homes(device)[-1].read_bytes()
+    return all(bytes.fromhex(fact) in home for fact in facts)
+
+
+def in_log(device, facts):
+    log = b"".join(file.read_bytes() for file in (device.dir / "store").glob("facts*"))
+    return all(bytes.fromhex(fact)[-64:] in log for fact in facts)
+
+
+def limit_files(device, limit):
+    """Python ignores the signal for a file that is too large, so under `restore_signals=False` the write only fails."""
+    if limit:
+        resource.prlimit(device.daemon.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
 
 
 class PassingOn(ProcessTest):
@@ -37,6 +51,15 @@ class PassingOn(ProcessTest):
             device.meet(self.root)
         self.assertEqual(yeses(self.tablet, self.lost), lost)
 
+    def hand_to_carrier(self, facts, limit):
+        """They get as far as the limit on its files lets them."""
+        limit_files(self.carrier, limit)
+        self.assertEqual(self.carrier.api("POST", "/v1/facts", {"facts": facts})[0] == 200, limit != ALL_FAILS)
+        if limit:
+            self.assertEqual((in_home(self.carrier, facts), in_log(self.carrier, facts)), (limit == LOG_FAILS, False))
+        else:
+            self.assertTrue(comes_to_hold(lambda: in_log(self.carrier, facts)))
+
     def damage(self, device):
         """Returns what keeps the repair from ending."""
         device.stop()
@@ -49,27 +72,24 @@ class PassingOn(ProcessTest):
 
 
 class ToAPeerThatCannotReadItsStore(PassingOn):
-    def assert_all_cross(self, has_junk):
-        # The others make the log longer than the spare.
+    def assert_all_cross(self, has_junk, limit=LOG_FAILS):
+        # The others make the log longer than the limit on files.
         self.set_up(lost=200, junk=120, others=3000)
         stored = revocations(self.root, self.lost)
         post(self.carrier, "facts", facts=stored)
         self.carrier.stop()
-        # Python ignores the signal for a file that is too large, and so the write only fails.
         self.carrier.serve(log="off", restore_signals=False)
         log = max(file.stat().st_size for file in (self.carrier.dir / "store").glob("facts*"))
-        self.assertGreater(log, 600_000)
-        resource.prlimit(self.carrier.daemon.pid, resource.RLIMIT_FSIZE, (600_000, 600_000))
+        self.assertGreater(log, LOG_FAILS)
+        limit_files(self.carrier, limit)
         if has_junk:
-            junk = revocations(self.thief, self.made_up)
-            self.carrier.api("POST", "/v1/facts", {"facts": junk})
-            self.assertTrue(in_spare(self.carrier, junk))
+            self.hand_to_carrier(revocations(self.thief, self.made_up), limit)
 
         obstacle = self.damage(self.tablet)
         post(self.carrier, "meetings", address=self.tablet.address)
         # The carrier's call can end before the tablet has read all that it said.
-        self.assertTrue(comes_to_hold(lambda: in_spare(self.tablet, stored[-1:])))
-        comes_to_hold(lambda: in_spare(self.tablet, stored), seconds=10)
+        self.assertTrue(comes_to_hold(lambda: in_home(self.tablet, stored[-1:])))
+        comes_to_hold(lambda: in_home(self.tablet, stored), seconds=10)
         self.tablet.stop()
         obstacle.rmdir()
         self.tablet.serve(log="off")
@@ -82,26 +102,27 @@ class ToAPeerThatCannotReadItsStore(PassingOn):
     def test_control_no_junk(self):
         self.assert_all_cross(has_junk=False)
 
-    def test_junk_in_the_spare_pushes_out_no_stored_revocation(self):
+    def test_junk_in_the_home_pushes_out_no_stored_revocation(self):
         self.assert_all_cross(has_junk=True)
+
+    def test_nor_does_junk_that_no_write_took(self):
+        self.assert_all_cross(has_junk=True, limit=ALL_FAILS)
 
 
 class BehindOldRevocations(PassingOn):
-    def assert_it_crosses(self, old):
-        """Nobody cheats. Everyone has long held `old` revocations, and a new one waits in the carrier's spare."""
+    def assert_it_crosses(self, old, limit=LOG_FAILS):
+        """Nobody cheats. Everyone has long held `old` revocations, and the carrier's log cannot take a new one."""
         self.set_up(lost=old + 1, junk=0, others=3000)
         *known, new = revocations(self.root, self.lost)
         for device in self.root, self.tablet, self.carrier:
             post(device, "facts", facts=known)
         self.carrier.stop()
         self.carrier.serve(log="off", restore_signals=False)
-        resource.prlimit(self.carrier.daemon.pid, resource.RLIMIT_FSIZE, (600_000, 600_000))
-        self.carrier.api("POST", "/v1/facts", {"facts": [new]})
-        self.assertTrue(in_spare(self.carrier, [new]))
+        self.hand_to_carrier([new], limit)
 
         obstacle = self.damage(self.tablet)
         post(self.carrier, "meetings", address=self.tablet.address)
-        comes_to_hold(lambda: in_spare(self.tablet, [new]), seconds=10)
+        comes_to_hold(lambda: in_home(self.tablet, [new]), seconds=10)
         self.tablet.stop()
         obstacle.rmdir()
         self.tablet.serve(log="off")
@@ -116,6 +137,9 @@ class BehindOldRevocations(PassingOn):
 
     def test_behind_224_old_revocations(self):
         self.assert_it_crosses(old=224)
+
+    def test_one_that_no_write_took(self):
+        self.assert_it_crosses(old=224, limit=ALL_FAILS)
 
 
 class FromACarrierThatCannotReadItsStore(PassingOn):
@@ -135,7 +159,7 @@ class FromACarrierThatCannotReadItsStore(PassingOn):
         caller, junk = self.thief if shows_a_chain else self.with_no_chain(), revocations(self.thief, self.made_up)
         post(caller, "facts", facts=junk)
         caller.run("meet", self.carrier.address)
-        self.assertTrue(comes_to_hold(lambda: in_spare(self.carrier, junk)))
+        self.assertTrue(comes_to_hold(lambda: in_home(self.carrier, junk)))
 
         self.tablet.run("meet", self.carrier.address)
         self.assertEqual(yeses(self.tablet, self.lost), 0, "acknowledged revocations stayed behind")

@@ -4,7 +4,7 @@ import resource
 import unittest
 
 from support import YES, ProcessTest, comes_to_hold
-from test_spare import enroll
+from test_kept_in_repair import enroll
 
 
 def exported(device):

@@ -1,10 +1,10 @@
-"""The folder of the second copy and the spare, or its files, are removed under a running daemon (bugs 300, 301, 304)."""
+"""The second folder, or its files, and the files of the home are removed under a running daemon (bugs 300, 301, 304)."""
 
 import shutil
 import unittest
 
 from support import YES, ProcessTest
-from test_spare import Waiting
+from test_kept_in_repair import Waiting, homes
 
 
 def empty(folder):
@@ -16,17 +16,22 @@ def leave(_):
     pass
 
 
-class RemovedSpare(Waiting):
+class RemovedHome(Waiting):
     def hand_in(self, revocations):
         # With an enrollment among them they are not acknowledged, and so do not go to the second copy.
         enrollment = self.root.api("GET", "/v1/export?after=0")[1]["facts"][0]
         self.assertNotEqual(self.tablet.api("POST", "/v1/facts", {"facts": [enrollment, *revocations]})[0], 200)
 
+    def harm_both_files(self, harm):
+        if harm is not leave:
+            homes(self.tablet)[0].unlink()
+        harm(self.tablet.dir / "store.revocations")
+
     def assert_all_stay_revoked(self, before=leave, between=leave):
-        revocations, folder = self.set_up(4), self.tablet.dir / "store.revocations"
-        before(folder)
+        revocations = self.set_up(4)
+        self.harm_both_files(before)
         self.hand_in(revocations[:2])
-        between(folder)
+        self.harm_both_files(between)
         self.hand_in(revocations[2:])
         self.repair_and_meet()
         self.assertEqual(self.yeses(self.keys), [])
@@ -46,7 +51,7 @@ class RemovedSpare(Waiting):
     def assert_the_other_file_takes_them(self, failing):
         revocations, aside = self.set_up(4), self.home / "aside"
         self.hand_in(revocations[:1])
-        file = sorted(self.tablet.dir.rglob("spare-*"))[failing]
+        file = homes(self.tablet)[failing]
         file.rename(aside)
         file.mkdir()
         self.hand_in(revocations[1:])

@@ -4,8 +4,8 @@ import unittest
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from support import comes_to_hold
-from test_passing_on import PassingOn, in_spare, post, revocations, yeses
-from test_spare import enroll
+from test_passing_on import PassingOn, in_home, post, revocations, yeses
+from test_kept_in_repair import enroll
 
 
 def enroll_subkey(sponsor):
@@ -27,7 +27,7 @@ class ToATabletUnderRepair(PassingOn):
             post(self.carrier, "meetings", address=self.tablet.address)
             post(self.tablet, "meetings", address=self.carrier.address)
         if is_damaged:
-            comes_to_hold(lambda: in_spare(self.tablet, facts), seconds=3)
+            comes_to_hold(lambda: in_home(self.tablet, facts), seconds=3)
             self.tablet.stop()
             obstacle.rmdir()
             self.tablet.serve(log="off")

@@ -1,14 +1,14 @@
-"""A depot with a tight disk has revocations on its shelf, and calls a tablet that trusts those keys."""
+"""A depot with a tight disk has quiet revocations, and calls a tablet that trusts those keys."""
 
 import unittest
 
-import test_shelf
+import test_quiet_revocations
 from known_issues import known_issue
 from test_junk_ahead import make_tight
 from test_passing_on import post, yeses
 
 
-class TightDepot(test_shelf.Shelved):
+class TightDepot(test_quiet_revocations.Quiet):
     def call_a_tablet(self, is_tight=True, has_thief=True, count=100):
         tablet = self.root.sponsor("tablet").serve()
         lost = self.hand_over(lambda: self.add_to_team(count), has_thief)

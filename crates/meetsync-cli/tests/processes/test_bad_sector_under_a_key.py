@@ -1,14 +1,14 @@
-"""One bad sector lies under the enrollment of a key whose revocation then waits in the spare."""
+"""One bad sector lies under the enrollment of a key that is then revoked."""
 
 import os
 import re
 import subprocess
 import unittest
 
-from support import ProcessTest, comes_to_hold
+from support import YES, ProcessTest, comes_to_hold
 from test_modem import HEADER_BYTES, Modem
-from test_passing_on import in_spare, post, revocations
-from test_spare import enroll
+from test_passing_on import in_home, post, revocations
+from test_kept_in_repair import enroll
 
 BAD_SECTOR = r"""
 #define _GNU_SOURCE
@@ -58,7 +58,9 @@ class UnreadableEnrollment(ProcessTest):
             flag.touch()
         if has_earlier:
             self.carrier.api("POST", "/v1/facts", {"facts": (declined := revocations(self.root, [earlier]))})
-            self.assertEqual(in_spare(self.carrier, declined), is_bad)
+            self.assertTrue(in_home(self.carrier, declined))
+            self.assertNotEqual(self.carrier.run("check", earlier).returncode, YES)
+            self.assertEqual(self.carrier.standing(earlier) == "revoked", not is_bad)
         post(self.carrier, "facts", facts=revocations(self.root, [self.stolen]))
         self.assertEqual(self.carrier.standing(self.stolen), "revoked")
 
@@ -83,10 +85,10 @@ class UnreadableEnrollment(ProcessTest):
     def test_control_radio_with_a_sound_disk(self):
         self.assert_on_the_air(is_bad=False)
 
-    def test_control_radio_with_nothing_in_the_spare(self):
+    def test_control_radio_with_no_earlier_revocation(self):
         self.assert_on_the_air(is_bad=True, has_earlier=False)
 
-    def test_control_dialing_with_nothing_in_the_spare(self):
+    def test_control_dialing_with_no_earlier_revocation(self):
         self.assert_dialed(is_bad=True, has_earlier=False)
 
     def test_the_radio_sends_a_stored_revocation(self):

@@ -1,15 +1,14 @@
-"""Old revocations of subkeys, which everyone holds, take the places of a tablet under repair. Nobody cheats."""
+"""Old revocations of subkeys, which everyone holds, come to a tablet under repair before a new one. Nobody cheats."""
 
 import unittest
 
-from known_issues import known_issue
 from support import comes_to_hold
-from test_passing_on import PassingOn, in_spare, post, revocations, yeses
-from test_spare import enroll
+from test_passing_on import PassingOn, in_home, post, revocations, yeses
+from test_kept_in_repair import enroll
 from test_under_repair import enroll_subkey
 
 
-class OldSubkeysInTheSpare(PassingOn):
+class OldSubkeysInRepair(PassingOn):
     def assert_it_is_stored_and_passed_on(self, subkeys):
         self.set_up(lost=41, junk=0)
         *old, new = revocations(self.root, self.lost)
@@ -21,7 +20,7 @@ class OldSubkeysInTheSpare(PassingOn):
 
         obstacle = self.damage(self.tablet)
         post(self.carrier, "meetings", address=self.tablet.address)
-        self.assertTrue(comes_to_hold(lambda: in_spare(self.tablet, old[:40])))
+        self.assertTrue(comes_to_hold(lambda: in_home(self.tablet, old[:40])))
         # Five later ones keep it out of the announcement.
         later = revocations(self.root, enroll(self.root, 5))
         self.carrier.meet(self.root)
@@ -29,7 +28,7 @@ class OldSubkeysInTheSpare(PassingOn):
             post(self.carrier, "facts", facts=facts)
         for _ in range(3):
             post(self.carrier, "meetings", address=self.tablet.address)
-        comes_to_hold(lambda: in_spare(self.tablet, [new]), seconds=3)
+        comes_to_hold(lambda: in_home(self.tablet, [new]), seconds=3)
         self.tablet.stop()
         obstacle.rmdir()
         self.tablet.serve(log="off")
@@ -43,7 +42,6 @@ class OldSubkeysInTheSpare(PassingOn):
     def test_control_no_subkeys(self):
         self.assert_it_is_stored_and_passed_on(subkeys=0)
 
-    @known_issue(771, "did not pass it on")
     def test_224_old_revocations_of_subkeys(self):
         self.assert_it_is_stored_and_passed_on(subkeys=224)
 

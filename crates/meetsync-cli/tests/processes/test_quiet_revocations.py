@@ -1,4 +1,4 @@
-"""A revocation on the shelf shows in no standing, and must count all the same."""
+"""A revocation beyond the room of a revoked admin's subtree is quiet: it is not offered, and must count all the same."""
 
 import json
 import re
@@ -9,7 +9,7 @@ from known_issues import known_issue
 from support import YES
 
 
-class Shelved(test_cut_off_room.FallenTeam):
+class Quiet(test_cut_off_room.FallenTeam):
     def hand_over(self, lose, has_thief=True):
         """The depot hears of 200 puppets, and then of the keys that `lose` makes. The thief can use up the room."""
         puppets = self.add_to_team(200)
@@ -24,7 +24,7 @@ class Shelved(test_cut_off_room.FallenTeam):
         return lost
 
 
-class Rescue(Shelved):
+class Rescue(Quiet):
     def rescue(self, has_thief):
         self.depot = self.root.sponsor("second-admin", "--role", "admin").serve()
         tablet = self.device("tablet")
@@ -40,11 +40,11 @@ class Rescue(Shelved):
     def test_control_no_thief_has_used_the_room(self):
         self.rescue(has_thief=False)
 
-    def test_the_revocation_is_on_the_shelf(self):
+    def test_the_revocation_is_quiet(self):
         self.rescue(has_thief=True)
 
 
-class Admission(Shelved):
+class Admission(Quiet):
     def call_under_a_second_sponsor(self, has_thief=True, is_tight=True):
         tablet = self.device("tablet")
         self.hand_over(lambda: [self.admin.sponsor("tablet").key], has_thief)
@@ -70,7 +70,7 @@ class Admission(Shelved):
         self.call_under_a_second_sponsor()
 
 
-class Neighbour(Shelved):
+class Neighbour(Quiet):
     def ask_a_neighbour(self, has_thief):
         neighbour = self.root.sponsor("neighbour").serve()
         lost = self.hand_over(lambda: self.add_to_team(8), has_thief)

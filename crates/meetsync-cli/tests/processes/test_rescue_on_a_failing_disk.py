@@ -1,26 +1,25 @@
-"""An admin is asked to rescue a tablet whose revocation waits in its spare."""
+"""An admin is asked to rescue a tablet whose revocation its log cannot take."""
 
 import re
 import resource
 import unittest
 
 from support import YES, ProcessTest
-from test_spare import enroll
+from test_kept_in_repair import enroll
+from test_passing_on import ALL_FAILS, LOG_FAILS, limit_files
 
 
-class RevocationInTheSpare(ProcessTest):
-    def rescue(self, is_failing):
+class RevocationOnAFailingDisk(ProcessTest):
+    def rescue(self, limit):
         root = self.founder().serve()
-        # Python ignores the signal for a file that is too large, and so the write only fails.
         admin = root.sponsor("admin", "--role", "admin").serve(log="off", restore_signals=False)
         tablet = root.sponsor("tablet")
         stolen = tablet.key
-        # These make the log longer than the spare.
+        # These make the log longer than the limit on files.
         enroll(root, 3200)
         admin.meet(root)
         request = tablet.ok("rescue", admin.ok("invite")["invitation"], "--yes")["request"]
-        if is_failing:
-            resource.prlimit(admin.daemon.pid, resource.RLIMIT_FSIZE, (600_000, -1))
+        limit_files(admin, limit)
         root.ok("revoke", stolen, "--yes")
         root.run("meet", admin.address)
         self.assertNotEqual(admin.run("check", stolen).returncode, YES)
@@ -35,10 +34,13 @@ class RevocationInTheSpare(ProcessTest):
         self.assertIn("--even-if-revoked", said, "rescued without --even-if-revoked, had the disk been mended")
 
     def test_control_a_sound_disk(self):
-        self.rescue(is_failing=False)
+        self.rescue(limit=None)
 
     def test_the_disk_has_just_been_mended(self):
-        self.rescue(is_failing=True)
+        self.rescue(LOG_FAILS)
+
+    def test_no_write_took_it_until_then(self):
+        self.rescue(ALL_FAILS)
 
 
 if __name__ == "__main__":
