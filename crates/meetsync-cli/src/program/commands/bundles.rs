@@ -15,7 +15,7 @@ use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN, count};
-use super::facts;
+use super::facts::{self, AddSummary};
 use super::importing::Importer;
 use super::resuming::TakenParts;
 use super::{Context, consequences, unfinished};
@@ -249,7 +249,9 @@ fn import_one(
     is_first: bool,
 ) -> Result<(Option<AttestationOutcome>, Following)> {
     let progress = ProgressDisplay::start("Importing");
-    let mut done = 0;
+    let (mut done, refused_before) = (0, importer.summary.refused);
+    let held = |summary: &AddSummary| summary.stored + summary.already_held;
+    let held_before = held(&importer.summary);
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
@@ -275,7 +277,10 @@ fn import_one(
         progress.set(done, size.max(done));
     }
     let network = context.folder.network()?;
+    // Then its refusals say why, and its signature cannot be checked.
+    let is_foreign = importer.summary.refused > refused_before && held(&importer.summary) == held_before;
     let next = if may_hold_several { reader.split_off_next(network).transpose() } else { None };
+    let next = next.filter(|next| !(is_foreign && matches!(next, Err(BundleError::Leftovers))));
     let rest = |reader| Source { reader, size: size.saturating_sub(done), may_hold_several };
     let next = next.map(|reader| reader.map(rest));
     let signer =
