@@ -83,6 +83,10 @@ impl Store {
             .and_then(|()| store.start(&mut manifest, &health, packing.as_ref()));
         if let Some((view, appender)) = unless_damaged(health.watch(started))? {
             damage_note::keep(&store.disk, &manifest, &health);
+            if !store.is_low_on_space() {
+                // The next start tries again.
+                drop(Head::spread(&*store.disk));
+            }
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;

@@ -7,7 +7,7 @@
 mod conversion;
 mod obsolete;
 mod planned_flip;
-mod stores;
+pub mod stores;
 mod wire;
 
 use std::collections::BTreeMap;

@@ -6,9 +6,10 @@ use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, MemoryDisk};
 use meetsync::{Device, DiskError, Error, Platform, Provenance, Standing, provision};
 use meetsync_admin::DeviceExt;
-use meetsync_testkit::{FaultyDisk, Member};
+use meetsync_testkit::{FaultyDisk, Member, roots};
 
 use super::{assert_holds, fill, history};
+use crate::frozen::stores::frozen;
 use crate::support::{Phone, settings, tamper};
 
 /// A store that has caught up, with facts in runs and in the log's tail.
@@ -178,12 +179,21 @@ fn a_bad_sector_is_named_and_revocations_are_still_taken() {
 
 #[test]
 fn a_bad_sector_in_either_copy_of_the_head_stops_nothing() {
-    for offset in [0, 4096] {
+    for offset in [0, 16 << 10] {
         let (root, facts) = history(2);
         let disk = FaultyDisk::holding(tamper::contents(&*Phone::caught_up(&root).disk));
         disk.spoil("head", offset);
         assert_holds(&Phone::on(Arc::new(disk), &root, settings()).holding(&facts).restart(), &facts);
     }
+}
+
+/// F2FS has blocks of that size where pages do.
+#[test]
+fn nor_does_a_lost_block_of_16_kb_also_in_the_head_of_an_earlier_format() {
+    let disk = FaultyDisk::holding(frozen(14));
+    let phone = Phone::on(Arc::new(disk.clone()), &roots()[0], settings());
+    disk.corrupt("head", |head| head.iter_mut().take(16 << 10).for_each(|byte| *byte = 0));
+    assert!(phone.restart().status().unwrap().caught_up);
 }
 
 #[test]

@@ -127,6 +127,31 @@ fn and_one_from_before_a_revocation_in_a_pending_notice() {
     assert_no_yes_on_its_own_word(&net, &restored);
 }
 
+/// As on Android. The seal in the backup then has the birthmark of the file that it is written over.
+#[test]
+fn a_restore_in_place_is_noticed_without_times_of_birth() {
+    let net = Network::new();
+    let stolen = &net.teams[2][0];
+    for is_restored in [false, true] {
+        let home = Home::of(&net, &net.teams[0][4]);
+        home.faults.lock().reuses_inodes = true;
+        drop(home.first_start());
+        home.copy("home", "backup");
+        // Files' times move in ticks of up to 10 ms.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        give(&home.start(), &[net.depose(if is_restored { 2 } else { 3 })]);
+        if is_restored {
+            home.copy("backup", "home");
+            drop(home.start());
+            assert_no_yes_on_its_own_word(&net, &home.start());
+        } else {
+            let restarted = home.start();
+            net.meet(&restarted, &net.device(stolen, &[]), 30.0);
+            assert!(restarted.is_trusted(&stolen.key()).unwrap(), "a restart passed for a restore");
+        }
+    }
+}
+
 /// The device has gone on in a copy, and nothing has touched the original.
 #[test]
 #[should_panic(expected = "it trusts a revoked key")] // Known issue: bug 17.

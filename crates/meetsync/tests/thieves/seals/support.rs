@@ -1,6 +1,7 @@
 //! A device in real folders, with faults between it and them.
 
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, ops};
@@ -20,6 +21,8 @@ pub struct Faults {
     /// After so many more changes, none succeeds.
     pub killed_after: Option<usize>,
     pub has_no_birth_times: bool,
+    /// No birth times, and the worst luck with inode numbers: each new seal gets that of the one in a backup.
+    pub reuses_inodes: bool,
     pub boots: u8,
 }
 
@@ -199,6 +202,12 @@ impl File for Faulty<dyn File> {
         if self.faults.lock().has_no_birth_times {
             birthmark.iter_mut().for_each(|bytes| bytes.truncate(size_of::<u64>()));
         }
-        Ok(birthmark)
+        Ok(if self.faults.lock().reuses_inodes { Some(vec![1]) } else { birthmark })
+    }
+
+    fn change_time(&self) -> io::Result<Option<Vec<u8>>> {
+        let Faults { has_no_birth_times, reuses_inodes, .. } = *self.faults.lock();
+        let time = |file: fs::Metadata| [file.ctime(), file.ctime_nsec()].map(i64::to_le_bytes).concat();
+        (has_no_birth_times || reuses_inodes).then(|| fs::metadata(&self.path).map(time)).transpose()
     }
 }
