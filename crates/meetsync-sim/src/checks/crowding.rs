@@ -25,11 +25,11 @@ pub fn with_crowds(entries: Vec<Vec<Key>>, cap: usize) -> Vec<Vec<Key>> {
 impl Observer {
     /// Whether it may rightly not vouch for everything, although it is confirmed.
     pub fn may_not_vouch(&self) -> bool {
-        self.maybe_unmarked().next().is_some() || !self.knows_declined_singly() || self.trusts_declined()
+        self.maybe_unmarked().next().is_some() || self.may_have_alarm || self.trusts_declined()
     }
 
     pub(super) fn trusts_declined(&self) -> bool {
-        self.maybe_declined.iter().any(|key| self.model.is_trusted(*key))
+        self.maybe_doubted.iter().any(|key| self.model.is_trusted(*key))
     }
 
     /// The revoked keys with more enrollments than one commit marks.
@@ -47,18 +47,9 @@ impl Observer {
         if is_crowded { cut_off } else { self.maybe_unmarked().flat_map(|key| of_key(&key)).collect() }
     }
 
-    /// The keys that it still trusts although it has declined their revocations, unless they are too many to know singly.
+    /// The keys that it still trusts although it has declined their revocations, unless an alarm stands for those.
     pub fn surely_declined(&self) -> Vec<Key> {
-        let is_sure = |key: &Key| self.knows_declined_singly() && self.model.is_trusted(*key);
-        self.declined.iter().copied().filter(is_sure).collect()
-    }
-
-    pub fn knows_declined_singly(&self) -> bool {
-        !self.may_have_mark && !self.has_crowd()
-    }
-
-    /// Whether it may have declined more revocations than the spare has slots.
-    pub fn has_crowd(&self) -> bool {
-        self.maybe_declined.len() + self.kept_announcements > self.caps.declined_revocations
+        let is_sure = |key: &Key| !self.may_have_alarm && self.model.is_trusted(*key);
+        self.doubted.iter().copied().filter(is_sure).collect()
     }
 }

@@ -62,7 +62,7 @@ impl Observer {
     /// A refusal ends every agreement, if the device is shut out or has lost a chain that it had at `link_up`.
     pub fn note_refusal(&mut self, link_up: &Model) {
         let has_fallen = |own: &[Key]| {
-            !self.model.none_revoked(own) || own.iter().any(|key| self.maybe_declined.contains(key))
+            !self.model.none_revoked(own) || own.iter().any(|key| self.maybe_doubted.contains(key))
         };
         let has_lost_chain =
             self.model.member_chains(self.key).any(|own| link_up.none_revoked(&own) && has_fallen(&own));
@@ -73,11 +73,11 @@ impl Observer {
 
     /// Whether it knows that its own key has ceased to be a trusted root, admin or device.
     pub fn is_excluded(&self) -> bool {
-        self.is_excluded_by(&self.declined)
+        self.is_excluded_by(&self.doubted)
     }
 
     pub fn may_be_excluded(&self) -> bool {
-        self.is_excluded_by(&self.maybe_declined)
+        self.is_excluded_by(&self.maybe_doubted)
     }
 
     /// Whether `why` asks for a second word on a key that needed none when it answered, since it lay on the device's own
@@ -89,10 +89,9 @@ impl Observer {
             && self.model.live_grants(self.key).any(|grant| !grant.chain_to(self.key).contains(branch))
     }
 
-    /// Whether `why` names a key on its own chain, for which a mark may stand. It then answers nothing.
-    pub(super) fn may_be_marked_itself(&self, why: &Staleness) -> bool {
-        let Staleness::RevocationDeclined { key } = why else { return false };
-        !self.knows_declined_singly() && self.model.member_chains(self.key).any(|own| own.contains(key))
+    /// Under an alarm it answers nothing.
+    pub(super) fn may_be_alarmed(&self, why: &Staleness) -> bool {
+        self.may_have_alarm && matches!(why, Staleness::RevocationDeclined { .. })
     }
 
     fn is_excluded_by(&self, declined: &BTreeSet<Key>) -> bool {
@@ -115,9 +114,9 @@ impl Observer {
         // Cutting a subtree out of an agreement can leave more spans than are kept.
         let is_ragged = self.caps.kept_spans < Caps::default().kept_spans;
         full.iter().any(|subtree| is_ragged || self.may_need(question, subtree))
-            || !self.knows_declined_singly()
-            || self.maybe_declined.iter().any(|key| self.may_rest_on(question, *key))
-            || (!self.maybe_declined.is_empty()
+            || self.may_have_alarm
+            || self.maybe_doubted.iter().any(|key| self.may_rest_on(question, *key))
+            || (!self.maybe_doubted.is_empty()
                 && question.team().is_some_and(|team| self.has_many_admins(team)))
     }
 
@@ -129,7 +128,7 @@ impl Observer {
     }
 
     pub fn may_have_declined(&self, item: &Item) -> bool {
-        matches!(&item.says, Says::Revoked(key) if self.maybe_declined.contains(key))
+        matches!(&item.says, Says::Revoked(key) if self.maybe_doubted.contains(key))
     }
 
     /// Whether `key` is at or above a witness or the key in question, or may sign for the team.

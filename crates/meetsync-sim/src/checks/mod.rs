@@ -12,6 +12,7 @@ mod travel;
 mod verdicts;
 mod work;
 
+pub use allowances::ORPHANS_BY_ONE_SIGNER;
 pub use answers::Question;
 pub use catching_up::CatchUp;
 pub use crowding::{crowds, with_crowds};
@@ -43,7 +44,7 @@ pub enum Check {
     Allowance,
     /// However full a subtree is, a meeting brings the revocations of the keys that the device trusted.
     RevocationKeptOut,
-    /// The revocation of a trusted key is declined only by a full disk, and then no yes rests on that key.
+    /// The revocation of a trusted key stays out of force only if the home is full or a disk fails, and then no yes rests on that key.
     RevocationDeclined,
     /// No answer rests on a subtree or a disk that has no room for a roster, and only such a one is refused for that.
     Room,

@@ -44,6 +44,8 @@ pub struct Contact {
     pub counts: Cell<bool>,
     /// The peer is in doubt, having caught up from this confirmed device alone. It keeps that fresh, but is no second word.
     pub echoes: Cell<bool>,
+    /// The device has reported it as complete, and its honest peer as a witness.
+    pub is_whole: Cell<bool>,
     /// The subtrees that have been full at the peer since then.
     pub full_at_peer: RefCell<Vec<Vec<Key>>>,
     /// Those that were full at the device itself, from then until its restart.

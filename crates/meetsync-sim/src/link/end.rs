@@ -30,6 +30,8 @@ pub struct End {
     /// Its node has been fit to be a witness, and not by this meeting. Else the peer would hear only its own echo.
     pub was_witness: bool,
     pub was_confirmed_here: bool,
+    /// Its disk has been short of room in one of its calls.
+    pub was_short_of_room: bool,
     /// What its node's observer knows of this meeting.
     pub contact: Option<Rc<Contact>>,
     /// The pieces of a long message that it is sending, and what its node knew before the first.
@@ -76,6 +78,7 @@ impl End {
             is_waiting: false,
             was_witness: false,
             was_confirmed_here: false,
+            was_short_of_room: false,
             contact: None,
             pieces: None,
             traffic: Traffic::default(),

@@ -10,7 +10,7 @@ use meetsync_testkit::Model;
 
 use super::{Link, wire};
 use crate::checks::Items;
-use crate::checks::{Checked, Item, Question, Says, ensure, with_crowds};
+use crate::checks::{Checked, Item, ORPHANS_BY_ONE_SIGNER, Question, Says, ensure, with_crowds};
 use crate::node::Node;
 use crate::world::genesis::GENESIS;
 
@@ -61,12 +61,9 @@ impl Link {
         let errors = node.disk.errors();
         let (result, report) = end.budget.charge(|| call(&mut end.session));
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
-        let has_disk_fault = end.report.fault == Some(meetsync::Fault::Disk);
-        if (end.is_listening || (has_disk_fault && before.fault.is_none()))
-            && !end.traffic.announced.is_empty()
-            && !std::mem::replace(&mut end.traffic.may_have_kept_announcement, true)
-        {
-            node.may_keep_announcement(&end.traffic.announced);
+        end.was_short_of_room |= node.disk.fault_count().is_none();
+        if end.report.fault == Some(meetsync::Fault::Disk) && before.fault.is_none() {
+            node.may_keep_revocations(&end.traffic.announced);
         }
         if end.is_listening {
             node.may_keep_revocations(&[&end.traffic.announced[..], &end.traffic.handed_over].concat());
@@ -89,6 +86,8 @@ impl Link {
             let full = with_crowds(full.clone(), node.observer.caps.left_out);
             node.observer.told_revoked.extend(full.into_iter().map(|subtree| (subtree, None)));
         }
+        let is_whole = end.report.outcome == Outcome::Complete && end.report.witnessed;
+        self.contact(index).is_whole.set(is_whole && self.is_truthful());
         self.contact(1 - index).full_at_peer.replace(full);
         self.contact(1 - index).peer_holds.replace(node.observer.model.clone());
         if was_unreadable || node.observer.is_unreadable {
@@ -184,10 +183,10 @@ impl Link {
                 fact.subject()
             ));
         }
-        let is_in_spare = |fact: &Fact| {
-            fact.as_revocation().is_some_and(|body| node.observer.maybe_declined.contains(&body.key))
+        let is_doubted = |fact: &Fact| {
+            fact.as_revocation().is_some_and(|body| node.observer.maybe_doubted.contains(&body.key))
         };
-        let not_from_spare = || facts.iter().filter(|fact| !is_in_spare(fact)).cloned().collect_vec();
+        let stored = || facts.iter().filter(|fact| !is_doubted(fact)).cloned().collect_vec();
         node.blame(match message {
             // It goes to anyone who has the members' secret.
             Message::Announcement(_) => {
@@ -202,26 +201,21 @@ impl Link {
             | Message::FurtherReasons(_)
             | Message::LastWords(_)
             | Message::Chain(_)
-            | Message::Revocation(_) => node.observer.check_shown(&not_from_spare()),
+            | Message::Revocation(_) => node.observer.check_shown(&stored()),
             Message::Bye | Message::ShowChain => node.observer.check_shown(&facts),
             Message::Latest(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_asked = |key: &Key| end.traffic.is_asked(key);
-                // One that waits outside the store for a live enrollment goes only in answer.
-                let model = &node.observer.model;
-                let is_set_aside = |key: Key| is_asked(&key) && model.live_grants(key).next().is_none();
-                let mut stored = not_from_spare();
-                stored.retain(|fact| !fact.as_revocation().is_some_and(|body| is_set_aside(body.key)));
-                node.observer.check_sent(&stored, &known, &end.traffic.offered, is_asked)
+                node.observer.check_sent(&stored(), &known, &end.traffic.offered, is_asked)
             }),
             Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {
                 let is_wanted = |key: &Key| is_among(key, &end.traffic.orphans_wanted);
                 node.observer.check_sent(&facts, &known, &end.traffic.offered, is_wanted)
             }),
             _ => self.check_admission(nodes, index, &known).and_then(|()| {
-                // One from the spare goes only with an enrollment of its key.
+                // One that the store could not take goes only with an enrollment of its key.
                 let enrolled = facts.iter().filter_map(|fact| Some(fact.as_enrollment()?.key)).collect_vec();
                 let goes_along = |fact: &Fact| {
-                    is_in_spare(fact) && fact.revoked_key().is_some_and(|key| enrolled.contains(&key))
+                    is_doubted(fact) && fact.revoked_key().is_some_and(|key| enrolled.contains(&key))
                 };
                 let stored = facts.iter().filter(|fact| !goes_along(fact)).cloned().collect_vec();
                 node.observer
@@ -238,7 +232,7 @@ impl Link {
         let with_shown = || observer.model.with(&self.ends[index].traffic.offered);
         // More revocations may have been declined between opening the link and hearing who the peer is.
         let is_declined =
-            self.ends[index].at_start.declined.contains(&contact.peer) && observer.knows_declined_singly();
+            self.ends[index].at_start.declined.contains(&contact.peer) && !observer.may_have_alarm;
         ensure!(Admission, !is_declined, "it meets {:?}, whose revocation it has declined", contact.peer);
         // A compaction may have dropped the chain since the message was put together.
         let is_admitted = admits(&observer.model) || admits(known) || admits(&with_shown());
@@ -267,7 +261,26 @@ impl Link {
             .then(|| self.revocation_left_behind(nodes, |_, _| true))
             .flatten();
         ensure!(Complete, unheard.is_none(), "it says {outcome:?}, yet {unheard:?}");
+        let unstored = self.has_sent_unstored(nodes).filter(|_| *outcome == Outcome::Complete);
+        ensure!(
+            Complete,
+            unstored.is_none(),
+            "it says {outcome:?}, yet {unstored:?} is trusted by the side that sent its revocation"
+        );
         Ok(())
+    }
+
+    /// A key that one side still trusts, although it has itself sent the revocation that the other now holds.
+    pub(super) fn has_sent_unstored(&self, nodes: &[Node]) -> Option<Key> {
+        (0..2).filter(|_| !self.has_lost_facts(nodes)).find_map(|giver| {
+            let [givers, takers] = [giver, 1 - giver].map(|end| &nodes[self.ends[end].node].observer.model);
+            self.ends[giver]
+                .traffic
+                .has_told
+                .iter()
+                .copied()
+                .find(|key| givers.is_trusted(*key) && takers.revoked.contains(key))
+        })
     }
 
     /// A key that one side knew to be revoked at link-up and the other still does not, if that `is_due` from that side.
@@ -315,7 +328,6 @@ impl Link {
 /// Whether the orphan of `key` may be one too many for the giver to name, or for the taker's room.
 fn is_past_a_bound(giver: &Model, taker: &Model, key: Key) -> bool {
     const NAMED: usize = 512;
-    const BY_ONE_SIGNER: usize = 256;
     const BY_UNKNOWN_SIGNERS: usize = 1024;
     let signers = |model: &Model| {
         let is_orphan =
@@ -325,7 +337,7 @@ fn is_past_a_bound(giver: &Model, taker: &Model, key: Key) -> bool {
     let (held, mut offered) =
         (signers(taker), giver.revocations().filter(|fact| fact.revoked_key() == Some(key)));
     let is_full = |fact: &Fact| match taker.grants_of(fact.author()).next() {
-        Some(_) => held.iter().filter(|signer| **signer == fact.author()).count() >= BY_ONE_SIGNER,
+        Some(_) => held.iter().filter(|signer| **signer == fact.author()).count() >= ORPHANS_BY_ONE_SIGNER,
         None => held.len() >= BY_UNKNOWN_SIGNERS,
     };
     giver.live_grants(key).next().is_none()

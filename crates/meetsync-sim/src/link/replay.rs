@@ -24,26 +24,26 @@ impl Recording {
         node.event("replayed meeting", "");
         node.offer(self.announced.iter().copied());
         if node.fault_count().is_none() {
-            node.may_keep_announcement(&self.announced);
+            node.may_keep_revocations(&self.announced);
         }
         let played = node.call(|device| {
             let facts = || device.ledger().store().view().map_or(0, |view| view.len() as usize);
             let before = facts();
             let mut session = device.meet(self.side).ok()?;
-            let from_spare = facts().saturating_sub(before);
+            let from_home = facts().saturating_sub(before);
             let mut was_admitted = false;
             for piece in self.bytes.chunks(100) {
                 while session.transmit().is_some() {}
                 session.receive(piece);
                 was_admitted |= session.is_admitted();
             }
-            Some((was_admitted, from_spare, session.finish()))
+            Some((was_admitted, from_home, session.finish()))
         })?;
-        if let Some((was_admitted, from_spare, report)) = played.flatten() {
-            // What waits in the spare is stored before the first byte is read.
-            let (waited, heard) = node.arrived.split_at(from_spare.min(node.arrived.len()));
+        if let Some((was_admitted, from_home, report)) = played.flatten() {
+            // What waits in the home is stored before the first byte is read.
+            let (waited, heard) = node.arrived.split_at(from_home.min(node.arrived.len()));
             let has_waited = |fact: &Fact| {
-                fact.revoked_key().is_some_and(|key| node.observer.maybe_declined.contains(&key))
+                fact.revoked_key().is_some_and(|key| node.observer.may_be_at_home.contains(&key))
             };
             ensure!(
                 Admission,

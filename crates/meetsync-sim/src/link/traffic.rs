@@ -21,13 +21,10 @@ pub struct Traffic {
     pub offered: Vec<Fact>,
     /// The keys whose revocations were announced to it.
     pub announced: Vec<Key>,
-    pub may_have_kept_announcement: bool,
     /// The keys whose revocations were sent to it whole, outside an exchange.
     pub handed_over: Vec<Key>,
     /// The subtrees for which its peer has said that it is no witness.
     pub unvouched: Vec<Vec<Key>>,
-    /// The keys that came with their enrollments and revocations in one message after that, so perhaps from the spare.
-    pub maybe_unstored: BTreeSet<Key>,
     /// What its peer has said that it only repeats.
     pub hearsay: Option<Hearsay>,
     pub is_refused: bool,
@@ -148,11 +145,6 @@ impl Link {
                 revoked: model.revoked.iter().filter(is_named).copied().collect(),
             });
         }
-        if !traffic.unvouched.is_empty() {
-            let is_enrolled =
-                |key: &Key| facts.iter().filter_map(Fact::as_enrollment).any(|terms| terms.key == *key);
-            traffic.maybe_unstored.extend(facts.iter().filter_map(Fact::revoked_key).filter(is_enrolled));
-        }
         traffic.asked.extend(asked);
         if matches!(message, Message::Announcement(_)) {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
@@ -204,7 +196,12 @@ impl Link {
         let phantom = full.iter().find(|full| !may_be.contains(&full.to_vec()));
         ensure!(Allowance, phantom.is_none(), "{} calls {phantom:?} full, and all would fit", node.name());
 
-        let Message::Ack { messages, failed, .. } = message else { return Ok(()) };
+        let Message::Ack { messages, failed, full } = message else { return Ok(()) };
+        let is_declined = failed.0.iter().any(|(_, fault)| *fault == GroupError::Declined);
+        if is_declined && full.0.iter().any(|subtree| subtree.is_empty()) && !end.was_short_of_room {
+            node.event("facts declined by a disk that shows room", "");
+            node.observer.declined_with_room_in = node.observer.declined_with_room_in.max(Some(self.began));
+        }
         let unacknowledged = &mut end.traffic.unacknowledged;
         let sent_messages =
             unacknowledged.drain(..unacknowledged.len().min(*messages as usize)).collect_vec();
@@ -215,15 +212,16 @@ impl Link {
                 let Some(key) = fact.revoked_key().filter(|key| node.observer.model.is_trusted(*key)) else {
                     continue;
                 };
-                let has_excuse = node.observer.maybe_declined.contains(&key);
+                let has_excuse = node.observer.maybe_doubted.contains(&key);
                 ensure!(
                     RevocationDeclined,
                     has_excuse,
                     "{} declined {fact:?}, and trusts {key:?}",
                     node.name()
                 );
-                node.event("revocation declined by a full disk", "");
+                node.event("revocation declined", "");
                 node.observer.note_declined(fact);
+                node.check_taken_on_full_disk()?;
             }
         }
         Ok(())

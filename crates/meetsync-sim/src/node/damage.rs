@@ -6,6 +6,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync_testkit::disk::{DiskFault, Image};
 
 use super::Node;
+use super::home::is_home;
 use crate::machine::log::segment_named;
 use crate::machine::{Corruption, pick};
 
@@ -25,6 +26,7 @@ impl Node {
             self.event("corruption", &format!("{corruption:?}, {place}"));
             self.observer.corrupted(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
             self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
+            self.harmed_homes[0] |= is_home(&place);
             let since = &self.observer.promised() - promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
@@ -70,6 +72,7 @@ impl Node {
             (self.has_damaged_copy, self.copy_is_due) =
                 (true, self.env.time.now() + Duration::from_secs(3601));
             self.was_copy_ever_damaged = true;
+            self.harmed_homes[1] |= is_home(&place);
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
             self.observer.may_be_lost.extend(self.outside_store.drain(..));
