@@ -8,7 +8,9 @@
 //! | [`machine`] | a device's clock and randomness, and damage to its disk |
 //! | [`world`] | the network's keys, and the facts that they sign, good and bad |
 //! | [`recorder`] | counts what happens in a run, and prints it when tracing |
-//! | [`checks`] | what each device has promised, held against the test kit's model of the rules |
+//! | [`question`], [`judges`] | what a device is asked, and which judges may fail a run |
+//! | [`contract`] | the judge that knows only the contract |
+//! | [`checks`] | the judge that knows the design, and asks for more |
 //! | [`node`] | a device on its machine, watched after every call |
 //! | [`link`] | a meeting between two nodes, one of which may lie |
 //! | [`fleet`] | draws what happens next; then ends the faults and demands agreement |
@@ -16,11 +18,14 @@
 //! | [`search`] | searches for the flood that does the most harm, over a virtual radio |
 
 pub mod checks;
+pub mod contract;
 pub mod fleet;
 pub mod fuzzing;
+pub mod judges;
 pub mod link;
 pub mod machine;
 pub mod node;
+pub mod question;
 pub mod recorder;
 pub mod search;
 pub mod world;

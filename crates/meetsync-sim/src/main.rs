@@ -1,8 +1,11 @@
+use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use clap::Parser;
 use indicatif::{ParallelProgressIterator, ProgressBar};
 use meetsync_sim::fleet::Damage;
+use meetsync_sim::judges::Judges;
 use meetsync_sim::recorder::Counts;
 use meetsync_sim::search;
 use rayon::prelude::*;
@@ -27,6 +30,15 @@ struct Options {
     // no longer causes (gain not measured): use it too when the store changes. See journal/bugs/bug-06-one-flipped-bit.md.
     #[arg(long)]
     wide_damage: bool,
+    /// As --wide-damage, with more faults that aim at the home, small homes, and disks that tell when a file was made.
+    #[arg(long, conflicts_with = "wide_damage")]
+    at_home: bool,
+    /// Which judges may fail a seed.
+    #[arg(long, value_enum, default_value_t)]
+    judge: Judges,
+    /// Run no seed after the first that fails.
+    #[arg(long)]
+    until_failure: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -55,10 +67,26 @@ fn run_seeds(options: &Options) -> ExitCode {
         None => (options.from..options.from.saturating_add(options.seeds)).collect(),
     };
     let trace = options.seed.is_some();
-    let damage = if options.wide_damage { Damage::Widened } else { Damage::AsDrawn };
+    let (damage, flag) = match options {
+        Options { at_home: true, .. } => (Damage::AtHome, " --at-home"),
+        Options { wide_damage: true, .. } => (Damage::Widened, " --wide-damage"),
+        _ => (Damage::AsDrawn, ""),
+    };
     let progress = if trace { ProgressBar::hidden() } else { ProgressBar::new(seeds.len() as u64) };
+    // Seeds are taken in their order, so that the first failure is found first.
+    let (next, has_failed) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let play = |_| {
+        let seed = seeds[next.fetch_add(1, Ordering::Relaxed)];
+        (!has_failed.load(Ordering::Relaxed)).then(|| {
+            options.judge.appoint();
+            let run = meetsync_sim::run_with(seed, damage, trace);
+            has_failed.fetch_or(options.until_failure && run.verdict.is_err(), Ordering::Relaxed);
+            (seed, run)
+        })
+    };
     let each = seeds.par_iter().with_max_len(1).progress_with(progress);
-    let runs: Vec<_> = each.map(|seed| meetsync_sim::run_with(*seed, damage, trace)).collect();
+    let (seeds, runs): (Vec<u64>, Vec<_>) =
+        each.filter_map(play).collect::<BTreeMap<_, _>>().into_iter().unzip();
 
     let mut counts = Counts::new();
     for (what, count) in runs.iter().flat_map(|run| &run.counts) {
@@ -76,10 +104,7 @@ fn run_seeds(options: &Options) -> ExitCode {
     println!("fingerprint {:016x}", runs.iter().fold(0, |sum, run| run.fingerprint.wrapping_add(sum)));
     println!("{failed} of {} seeds failed", seeds.len());
     if failed > 0 && !trace {
-        println!(
-            "replay one with: meetsync-sim --seed N{}",
-            if options.wide_damage { " --wide-damage" } else { "" }
-        );
+        println!("replay one with: meetsync-sim --seed N{flag}");
     }
     ExitCode::from(u8::from(failed > 0))
 }

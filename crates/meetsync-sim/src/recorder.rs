@@ -27,6 +27,11 @@ impl Recorder {
         self.remark(format_args!("{what}: {detail}"));
     }
 
+    /// For what happens too often to be traced.
+    pub fn count(&self, what: &'static str) {
+        *self.sums.borrow_mut().0.entry(what).or_default() += 1;
+    }
+
     /// Only for the trace.
     pub fn remark(&self, detail: Arguments) {
         if self.trace {

@@ -18,16 +18,6 @@ pub(super) struct Given {
     calls: u64,
 }
 
-impl Question {
-    pub(super) fn key(&self) -> Option<Key> {
-        if let Self::Trusted(key) | Self::Allowed(key, _) = self { Some(*key) } else { None }
-    }
-
-    pub(super) fn team(&self) -> Option<&Scope> {
-        if let Self::Allowed(_, team) | Self::Roster(team) = self { Some(team) } else { None }
-    }
-}
-
 impl Observer {
     /// The earlier answer is kept while it binds, since more agreements may have gone into the later one.
     pub(super) fn note_given(&mut self, question: &Question, until: Duration) {

@@ -1,4 +1,4 @@
-//! What must hold, and who keeps track of it.
+//! The judge that knows the design: the wire, the files and the caps. It asks for more than the contract does.
 
 mod allowances;
 mod answers;
@@ -12,15 +12,17 @@ mod travel;
 mod verdicts;
 mod work;
 
+pub use crate::question::Question;
 pub use allowances::ORPHANS_BY_ONE_SIGNER;
-pub use answers::Question;
 pub use catching_up::CatchUp;
 pub use crowding::{crowds, with_crowds};
 pub use news::{Contact, Item, Items, Says};
 pub use observer::Observer;
 pub use work::WorkBudget;
 
-/// Each belongs to one of the five promises, or to the limits on a liar. `docs/testing.md` has the list.
+use crate::contract::{Breach, Promise};
+
+/// `docs/testing.md` has the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Check {
     /// An acknowledged fact is held, unless its record was destroyed, or all copies of what that rests on.
@@ -77,6 +79,8 @@ pub enum Check {
     /// Once the faults end, the fleet comes to agree and answers again.
     Convergence,
     NoPanic,
+    /// The other judge's.
+    Contract(Promise),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -86,13 +90,19 @@ pub struct Violation {
     pub detail: String,
 }
 
+impl From<Breach> for Violation {
+    fn from(Breach { promise, detail }: Breach) -> Self {
+        Self { check: Check::Contract(promise), detail }
+    }
+}
+
 pub type Checked<T = ()> = Result<T, Violation>;
 
 /// Returns a [`Violation`] of the named check unless the condition holds.
 macro_rules! ensure {
     ($check:ident, $holds:expr, $($detail:tt)+) => {
         let holds: bool = $holds;
-        if !holds {
+        if !holds && $crate::judges::Judges::Design.is_appointed() {
             let (check, detail) = ($crate::checks::Check::$check, format!($($detail)+));
             return Err($crate::checks::Violation { check, detail });
         }

@@ -2,7 +2,6 @@
 
 use meetsync::fact::{Key, Scope};
 use meetsync::{Device, Standing};
-use meetsync_admin::DeviceExt;
 
 use super::{Checked, Observer, ensure};
 
@@ -13,11 +12,6 @@ impl Observer {
         if let Ok(given) = trust.apparent_roster(team) {
             let given = given.map(|roster| (roster.version, roster.members));
             ensure!(Rosters, given == roster, "{team} has {given:?} in force, not {roster:?}");
-        }
-        if let Ok(page) = device.conflicts(Some(team), None, usize::MAX >> 1) {
-            let given: Vec<u64> = page.conflicts.iter().map(|conflict| conflict.version).collect();
-            let right = self.model.conflicts(team);
-            ensure!(Rosters, given == right, "{team} has conflicts at {given:?}, not {right:?}");
         }
         let members = roster.map(|(_, members)| members).unwrap_or_default();
         for key in keys {

@@ -10,10 +10,11 @@ use meetsync_testkit::scope;
 
 use super::{Damage, Fleet};
 use crate::checks::Checked;
+use crate::contract::Request;
 use crate::machine::{Corruption, one_in, pick, up_to_bits};
 use crate::world::genesis::TEAMS;
 
-type Event = fn(&mut Fleet) -> Checked;
+pub(super) type Event = fn(&mut Fleet) -> Checked;
 
 /// With how often each is drawn.
 const ORDINARY: [(Event, usize); 5] = [
@@ -61,15 +62,17 @@ const TROUBLES: [Event; 34] = [
     Fleet::replay,
 ];
 
-/// Each seed has only some of the kinds of fault, so that they do not always mask one another.
 pub fn draw_mix(rng: &mut Rng) -> Vec<Event> {
+    let ordinary = ORDINARY.into_iter().flat_map(|(event, times)| std::iter::repeat_n(event, times));
+    ordinary.chain(draw_troubles(rng, &TROUBLES)).collect()
+}
+
+/// Each seed has only some of the kinds of fault, so that they do not always mask one another.
+pub fn draw_troubles(rng: &mut Rng, troubles: &[Event]) -> Vec<Event> {
     let rarity = rng.u32(2..=4);
-    let fault_count = TROUBLES.map(|event| (event, if one_in(rng, rarity) { rng.usize(1..=3) } else { 0 }));
-    ORDINARY
-        .into_iter()
-        .chain(fault_count)
-        .flat_map(|(event, times)| std::iter::repeat_n(event, times))
-        .collect()
+    let draw =
+        |event: &Event| std::iter::repeat_n(*event, if one_in(rng, rarity) { rng.usize(1..=3) } else { 0 });
+    troubles.iter().flat_map(draw).collect()
 }
 
 impl Fleet {
@@ -94,6 +97,11 @@ impl Fleet {
         let (index, revokes) = (self.running()?, one_in(&mut self.rng, 4));
         let (node, asked_at) = (&mut self.nodes[index], self.env.time.now());
         node.offer(revokes.then_some(key));
+        node.record.asked_to_sign(if revokes {
+            Request::Revocation(key)
+        } else {
+            Request::Roster(team.clone(), vec![key])
+        });
         let signed = node.call(|device| match revokes {
             true => device.revoke(&device.plan_revocation(key)?, Vec::new()),
             false => device.sign_roster(team, None, vec![key], WhenStale::Refuse),
@@ -174,7 +182,7 @@ impl Fleet {
         match damage {
             _ if needs_backup => node.back_up(),
             Damage::AsDrawn => node.corrupt(corruption),
-            Damage::Widened => node.corrupt(corruption.widened(node.observer.calls)),
+            Damage::Widened | Damage::AtHome => node.corrupt(corruption.widened(node.observer.calls)),
         }
         Ok(())
     }

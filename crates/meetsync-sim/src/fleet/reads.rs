@@ -41,8 +41,7 @@ impl Fleet {
         let index = self.rng.usize(..self.nodes.len());
         let node = &mut self.nodes[index];
         if let Some(place) = node.disk.spoil_any_sector(&mut self.rng) {
-            node.has_had_bad_index |= place.starts_with("index-") || place.starts_with("cards-");
-            node.event("bad sector", &place);
+            node.note_bad_sector(&place);
         }
         Ok(())
     }

@@ -33,6 +33,7 @@ pub fn provision_node(nodes: &mut [Node], [source, target]: [usize; 2], rng: &mu
     // What the signer says that it only repeats, as a peer does in a meeting.
     let repeated = SnapshotInfo::read(Arc::new(snapshot.clone())).map(|it| it.repeats).unwrap_or_default();
     let (mut promised, is_corrupted) = (source.observer.clone(), source.is_corrupted);
+    let inheritance = source.record.inheritance();
     let mut signers = promised.model.member_chains(source.member.key()).flatten().collect::<Vec<_>>();
     signers.extend(repeated);
     let provenance = *pick(rng, &[Provenance::ThisMachine, Provenance::Outside]);
@@ -59,6 +60,7 @@ pub fn provision_node(nodes: &mut [Node], [source, target]: [usize; 2], rng: &mu
             target.may_keep_revocations(&Vec::from_iter(promised.model.revoked.iter().copied()));
         }
     }
+    target.record.provisioned(&inheritance, result.is_ok() && halted.is_none());
     target.observer.replace_store(Some(&promised));
     // An old copy of the disk may bring an earlier one back.
     target.observer.provided_by.extend(signers);

@@ -109,7 +109,7 @@ impl Fleet {
         )
     }
 
-    fn stolen_key(&mut self) -> Member {
+    pub(super) fn stolen_key(&mut self) -> Member {
         GENESIS
             .member(pick::<&str>(&mut self.rng, &["south", "admin-a", "admin-b", "admin-c", "phone-b1"]))
             .clone()

@@ -72,6 +72,12 @@ impl Link {
             end.session = None;
             return Ok(None);
         };
+        self.encounter.called(
+            index,
+            &mut node.record,
+            if was_unreadable { &[] } else { &node.arrived },
+            &end.report,
+        )?;
         if node.disk.errors() > errors {
             node.observer.note_failed_write();
         }
@@ -120,6 +126,7 @@ impl Link {
             node.blame(self.check_admission(nodes, index, &node.observer.before))?;
         }
         if has_new_outcome && self.is_truthful() {
+            self.encounter.reported(index, self.records(nodes), &self.ends[index].report)?;
             node.blame(self.check_outcome(nodes, index))?;
         }
         Ok(Some(result))

@@ -20,6 +20,36 @@ pub enum Corruption {
     OldDisk,
 }
 
+/// Where a corruption strikes.
+#[derive(Clone, Copy)]
+pub enum Target {
+    Anywhere,
+    /// A byte that is not zero, in a file with such a name.
+    RecordsOf(fn(&str) -> bool),
+}
+
+impl Target {
+    /// A file, a place in it, and its length.
+    pub fn draw(self, image: &Image, rng: &mut Rng) -> Option<(String, usize, usize)> {
+        let may_hit = |(name, bytes): &(&String, &Vec<u8>)| match self {
+            Self::Anywhere => !bytes.is_empty(),
+            Self::RecordsOf(is_meant) => is_meant(name) && bytes.iter().any(|byte| *byte != 0),
+        };
+        let files: Vec<_> = image.iter().filter(may_hit).collect();
+        let (name, bytes) = (!files.is_empty()).then(|| *pick(rng, &files))?;
+        let len = bytes.len();
+        let places = match self {
+            Self::Anywhere => {
+                // What matters most in a file tends to lie at one of its ends.
+                let near_an_end = (up_to_bits(rng, 12) - 1) % len;
+                vec![near_an_end, len - 1 - near_an_end, rng.usize(..len)]
+            }
+            Self::RecordsOf(_) => (0..len).filter(|at| bytes[*at] != 0).collect(),
+        };
+        Some((name.clone(), *pick(rng, &places), len))
+    }
+}
+
 impl Corruption {
     /// Whether it is done by someone who has the device switched off.
     pub fn needs_stop(self) -> bool {
@@ -36,16 +66,10 @@ impl Corruption {
     }
 
     /// Says where it struck, if there was anything to strike. `old` is an earlier image of the disk.
-    pub fn apply(self, disk: &FaultyDisk, old: &Image, rng: &mut Rng) -> Option<String> {
+    pub fn apply(self, target: Target, disk: &FaultyDisk, old: &Image, rng: &mut Rng) -> Option<String> {
         let mut image = disk.image();
         let source = if self == Self::OldFile { old } else { &image };
-        let files: Vec<_> = source.iter().filter(|(_, bytes)| !bytes.is_empty()).collect();
-        let (name, bytes) = (!files.is_empty()).then(|| *pick(rng, &files))?;
-        let (name, len) = (name.clone(), bytes.len());
-        // What matters most in a file tends to lie at one of its ends.
-        let near_an_end = (up_to_bits(rng, 12) - 1) % len;
-        let anywhere = rng.usize(..len);
-        let at = *pick(rng, &[near_an_end, len - 1 - near_an_end, anywhere]);
+        let (name, at, len) = target.draw(source, rng)?;
         let bit = 1 << rng.u8(..8);
         match self {
             Self::FlippedBit => {

@@ -12,7 +12,7 @@ use meetsync::platform::{Clock, Entropy};
 use meetsync_testkit::VirtualClock;
 use parking_lot::Mutex;
 
-pub use corruption::Corruption;
+pub use corruption::{Corruption, Target};
 
 /// Its uptime starts again at each boot, and its date is whatever its user set.
 pub struct DeviceClock {

@@ -3,42 +3,55 @@
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
+use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::{DiskFault, Image};
 
 use super::Node;
 use super::home::is_home;
 use crate::machine::log::segment_named;
-use crate::machine::{Corruption, pick};
+use crate::machine::{Corruption, Target, pick};
+use crate::world::Destroyed;
 
 impl Node {
     pub fn back_up(&mut self) {
         self.event("backup", "");
         self.backups.push((self.disk.image(), self.observer.promised()));
+        self.second_backup = self.second_disk.as_ref().map(FaultyDisk::image).unwrap_or_default();
     }
 
     pub fn corrupt(&mut self, corruption: Corruption) {
+        self.corrupt_in(corruption, Target::Anywhere);
+    }
+
+    pub fn corrupt_in(&mut self, corruption: Corruption, target: Target) {
         if corruption.needs_stop() || self.rng.bool() {
             self.stop(DiskFault::PowerLoss);
         }
         let before = self.disk.image();
-        let (backup, promised_then) = pick(&mut self.rng, &self.backups);
-        if let Some(place) = corruption.apply(&self.disk, backup, &mut self.rng) {
+        let (backup, promised_then) = pick(&mut self.rng, &self.backups).clone();
+        if let Some(place) = corruption.apply(target, &self.disk, &backup, &mut self.rng) {
             self.event("corruption", &format!("{corruption:?}, {place}"));
-            self.observer.corrupted(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
+            self.note_corruption(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
             self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
             self.harmed_homes[0] |= is_home(&place);
-            let since = &self.observer.promised() - promised_then;
+            let since = &self.observer.promised() - &promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
                 Corruption::OldFile if place.starts_with("head") => {
                     self.observer
                         .exposed
-                        .extend(since.into_iter().chain(self.env.registry.destroyed(&before, backup).facts));
+                        .extend(since.into_iter().chain(self.env.registry.destroyed(&before, &backup).facts));
                 }
                 _ => {}
             }
-            self.is_corrupted = true;
         }
+    }
+
+    /// Tells both judges of what has been done to its disk.
+    pub fn note_corruption(&mut self, corruption: Corruption, destroyed: Destroyed) {
+        self.observer.corrupted(corruption, destroyed);
+        self.record.harmed(corruption.into());
+        self.is_corrupted = true;
     }
 
     /// What it wrote after a corruption is lost too, if it rests on a record that the corruption destroyed.
@@ -61,17 +74,27 @@ impl Node {
         may_be_packed && self.observer.losses > 0 && records.count() > 1
     }
 
-    /// Maintenance must find that after the next start, or within the hour.
+    pub fn note_bad_sector(&mut self, place: &str) {
+        self.has_had_bad_index |= place.starts_with("index-") || place.starts_with("cards-");
+        self.event("bad sector", place);
+    }
+
     pub fn corrupt_second_copy(&mut self, corruption: Corruption) {
+        self.corrupt_second_disk(corruption, Target::Anywhere);
+    }
+
+    /// Maintenance must find that after the next start, or within the hour.
+    pub fn corrupt_second_disk(&mut self, corruption: Corruption, target: Target) {
         if corruption.needs_stop() {
             self.stop(DiskFault::PowerLoss);
         }
         let Some(disk) = &self.second_disk else { return };
-        if let Some(place) = corruption.apply(disk, &Image::new(), &mut self.rng) {
+        if let Some(place) = corruption.apply(target, disk, &self.second_backup, &mut self.rng) {
             self.event("corruption to the second copy", &format!("{corruption:?}, {place}"));
             (self.has_damaged_copy, self.copy_is_due) =
                 (true, self.env.time.now() + Duration::from_secs(3601));
             self.was_copy_ever_damaged = true;
+            self.record.second_disk_harmed(corruption.into());
             self.harmed_homes[1] |= is_home(&place);
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
@@ -84,6 +107,7 @@ impl Node {
         self.event("wipe", "");
         self.disk.restore(Image::new());
         self.observer.replace_store(None);
+        self.record.wiped();
         self.is_corrupted = false;
     }
 }

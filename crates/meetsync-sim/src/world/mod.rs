@@ -9,4 +9,4 @@ mod schemes;
 
 pub use generator::Generator;
 pub use pages::HeardPages;
-pub use registry::{Destroyed, Registry};
+pub use registry::{Destroyed, Registry, Signed};

@@ -23,7 +23,10 @@ pub struct Destroyed {
     pub anchors: BTreeSet<Position>,
 }
 
-struct Watched(Arc<dyn Signer>, Registry);
+/// What one key has signed.
+pub type Signed = Arc<Mutex<Vec<Fact>>>;
+
+struct Watched(Arc<dyn Signer>, Registry, Signed);
 
 impl Registry {
     pub fn register<'a>(&self, facts: impl IntoIterator<Item = &'a Fact>) {
@@ -61,8 +64,8 @@ impl Registry {
     }
 
     /// A signer whose facts are registered even if its device dies before it can return them.
-    pub fn watch(&self, signer: Arc<dyn Signer>) -> Arc<dyn Signer> {
-        Arc::new(Watched(signer, self.clone()))
+    pub fn watch(&self, signer: Arc<dyn Signer>, signed: Signed) -> Arc<dyn Signer> {
+        Arc::new(Watched(signer, self.clone(), signed))
     }
 
     /// The records of `before` that cannot be read in `after` any more: their own bytes are damaged, or both copies
@@ -107,6 +110,7 @@ impl Signer for Watched {
         let signed = [message, &signature.0].concat();
         let fact = (0..message.len()).find_map(|start| Fact::decode(&signed[start..]).ok());
         self.1.register(&fact);
+        self.2.lock().extend(fact);
         Ok(signature)
     }
 }

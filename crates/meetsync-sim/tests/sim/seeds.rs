@@ -29,7 +29,7 @@ const MUST_BE_REACHED: [&str; 29] = [
     "no end to a compaction",
     "meeting stopped by an allowance",
     "subtree left out for its late facts",
-    "revocation declined by a full disk",
+    "facts declined by a disk that shows room",
     "key with many dead sponsors",
     "second copy mended",
     "revocation hidden",

@@ -2,10 +2,12 @@
 
 use super::*;
 use meetsync_admin::DeviceExt;
+use meetsync_sim::node::home::is_home;
 
 pub fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
     node.disk.remove("manifest").unwrap();
     node.is_corrupted = true;
+    node.record.harmed(Harm::Damage);
     node.start(Device::open)?;
     node.maintain(10)
 }
@@ -76,8 +78,7 @@ fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
     node.stop(DiskFault::Kill);
     let old = images[0].clone().into_iter().filter(|(name, _)| name.starts_with(kind));
     node.disk.restore(images[1].clone().into_iter().chain(old).collect());
-    node.observer.corrupted(Corruption::OldFile, Default::default());
-    node.is_corrupted = true;
+    node.note_corruption(Corruption::OldFile, Default::default());
     node.start(Device::open)?;
     assert!(node.observer.is_unreadable, "old {kind}");
     Ok(())
@@ -85,12 +86,30 @@ fn put_back_from_before_a_wipe(kind: &str, histories: [&[u64]; 2]) -> Checked {
 
 #[test]
 fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Checked {
+    repair_under_an_open_meeting(false)
+}
+
+#[test]
+fn nor_one_that_took_it_back_from_the_home() -> Checked {
+    repair_under_an_open_meeting(true)
+}
+
+fn repair_under_an_open_meeting(is_at_home: bool) -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("north")?, script.node("admin-a")?];
     let thief = GENESIS.member("admin-a");
     nodes[0].add(&thief.chain)?;
+    let before = nodes[0].disk.image();
     nodes[0].add(&script.revocation("north", thief))?;
     nodes[0].maintain(10)?;
+    if !is_at_home {
+        // As the home is once it has been emptied.
+        nodes[0].stop(DiskFault::Kill);
+        for (name, bytes) in before.iter().filter(|(name, _)| is_home(name)) {
+            nodes[0].disk.corrupt(name, |file| file.clone_from(bytes));
+        }
+        nodes[0].start(Device::open)?;
+    }
     let mut link =
         Link::open(&mut nodes, [0, 1], LinkFaults::default(), &script.env, script.rng.fork())?.unwrap();
 
@@ -99,12 +118,11 @@ fn a_meeting_does_not_outlast_a_repair_that_lost_its_peers_revocation() -> Check
     let log = victim.disk.open("facts-000000000000").unwrap();
     log.truncate(log.size().unwrap() - 8).unwrap();
     victim
-        .observer
-        .corrupted(Corruption::Truncation, script.env.registry.destroyed(&image, &victim.disk.image()));
-    victim.is_corrupted = true;
+        .note_corruption(Corruption::Truncation, script.env.registry.destroyed(&image, &victim.disk.image()));
     victim.call(|device| device.audit(&mut |_, _| {}).is_err())?;
     victim.maintain(10)?;
-    assert!(!victim.observer.is_unreadable && !victim.observer.model.revoked.contains(&thief.key()));
+    assert!(!victim.observer.is_unreadable);
+    assert_eq!(victim.observer.model.revoked.contains(&thief.key()), is_at_home);
 
     while link.is_open() && link.step(&mut nodes)? {}
     assert_eq!(link.outcomes()[0], Outcome::Cut);
@@ -183,8 +201,7 @@ fn a_compaction_keeps_the_record_with_which_a_fact_took_effect() -> Checked {
     let (image, log) = (node.disk.image(), node.disk.open("facts-000000000000").unwrap());
     node.stop(DiskFault::Kill);
     log.write_at(&[0; 600], admin.chain[0].bytes().len() as u64 + 100).unwrap();
-    node.observer
-        .corrupted(Corruption::LostSector, script.env.registry.destroyed(&image, &node.disk.image()));
+    node.note_corruption(Corruption::LostSector, script.env.registry.destroyed(&image, &node.disk.image()));
     mend_after_losing_the_manifest(&mut node)?;
     node.add(&admin.chain)?;
     assert!(node.observer.model.holds(&excess[2]));
@@ -234,7 +251,7 @@ fn the_time_that_a_meeting_takes_to_try_the_log_is_not_held_against_the_peer() -
     Ok(())
 }
 
-/// Those beyond the first 224 come in another kind of message, and wait in the spare although they were once stored.
+/// Those beyond the first 224 come in another kind of message, and wait in the home although they were once stored.
 #[test]
 fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Checked {
     for seed in 0..12 {
@@ -257,14 +274,14 @@ fn all_that_a_damaged_store_was_handed_may_be_passed_on_after_its_repair() -> Ch
 }
 
 /// The admin's revocation crosses first. The peer then drops the subkey's, which is no orphan at the carrier.
-fn meet_a_carrier_of_two_revocations(is_admins_in_spare: bool) -> Checked {
+fn meet_a_carrier_of_two_revocations(is_disk_full: bool) -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("root-1")?, script.node("root-0")?];
     let (admin, phone) = (GENESIS.member("admin-a"), GENESIS.member("phone-a1"));
     let lost = script.enroll(phone, "lost", Role::Subkey);
     nodes[0].add(&phone.chain)?;
     nodes[1].add(&script.revocation("phone-a1", &lost))?;
-    if is_admins_in_spare {
+    if is_disk_full {
         nodes[1].disk.leave_free(0);
     }
     nodes[1].add(&script.revocation("north", admin))?;
@@ -272,8 +289,7 @@ fn meet_a_carrier_of_two_revocations(is_admins_in_spare: bool) -> Checked {
 }
 
 #[test]
-#[should_panic(expected = "root-1 lacks the revocation of")] // Known issue: bug 805.
-fn no_meeting_is_complete_in_which_the_spare_cuts_off_a_revocation_on_its_way() {
+fn no_meeting_is_complete_in_which_a_full_disk_cuts_off_a_revocation_on_its_way() {
     assert_eq!(meet_a_carrier_of_two_revocations(true), Ok(()));
 }
 
@@ -282,7 +298,7 @@ fn control_a_stored_revocation_leaves_none_behind_that_it_cuts_off() -> Checked 
     meet_a_carrier_of_two_revocations(false)
 }
 
-/// Once the spare has dropped a revocation, each meeting goes through the new records, pending ones too.
+/// While a key is doubted, each meeting goes through the new records, pending ones too.
 #[test]
 fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> Checked {
     let mut script = Script::new(0);

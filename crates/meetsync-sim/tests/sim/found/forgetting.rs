@@ -1,8 +1,10 @@
 //! No yes may be given for a key whose revocation the device has ever held.
 
-use meetsync_sim::node::forgetting::YES_AFTER_EVERY_COPY;
+use meetsync_sim::contract::Limit;
 
 use super::*;
+
+const YES_AFTER_EVERY_COPY: &str = "yes for a key whose revocation was lost with every copy";
 
 /// A device takes a revocation, restarts, is wiped, and meets others that have not heard. Returns the kinds of wrong yes.
 fn wrong_yeses(second_disk: Option<FaultyDisk>, dies_in_the_call: bool) -> Checked<Vec<&'static str>> {
@@ -27,8 +29,10 @@ fn wrong_yeses(second_disk: Option<FaultyDisk>, dies_in_the_call: bool) -> Check
         [node, _] = nodes;
     }
     assert!(node.ask(&Question::Trusted(stolen.key()))?);
+    let is_yes = node.observer.model.is_trusted(stolen.key());
     let (events, _) = script.env.recorder.finish();
-    Ok([YES_AFTER_EVERY_COPY].into_iter().filter(|yes| events.contains_key(yes)).collect())
+    assert_eq!(events.contains_key(Limit::C.name()), is_yes);
+    Ok(Vec::from_iter(is_yes.then_some(YES_AFTER_EVERY_COPY)))
 }
 
 #[test]

@@ -111,15 +111,26 @@ fn a_witness_with_too_many_late_facts_takes_back_what_it_had_agreed() -> Checked
 }
 
 #[test]
-fn a_meeting_is_not_complete_if_a_full_disk_declined_the_answer_about_a_key() -> Checked {
+fn a_full_disk_takes_the_answer_about_a_key() -> Checked {
+    answer_about_a_key(|disk| disk.leave_free(0), true)
+}
+
+#[test]
+fn a_meeting_is_not_complete_if_a_failing_disk_declined_the_answer_about_a_key() -> Checked {
+    answer_about_a_key(|disk| disk.fail_writes_after(0, ErrorKind::StorageFull), false)
+}
+
+fn answer_about_a_key(fault: fn(&FaultyDisk), is_taken: bool) -> Checked {
     for (seed, holder) in itertools::iproduct!(0..20, 0..2) {
         let mut script = Script::new(seed);
         let mut nodes = [script.node("root-0")?, script.node("root-1")?];
         let key = script.enroll(GENESIS.member("root-0"), "subkey", Role::Subkey);
         nodes[holder].add(&script.revocation("root-0", &key)[1..])?;
         nodes[1 - holder].add(&key.chain)?;
-        nodes[1 - holder].disk.leave_free(0);
-        assert_ne!(script.meet(&mut nodes, |_| Ok(()))?[1 - holder], Outcome::Complete);
+        fault(&nodes[1 - holder].disk);
+        let outcome = script.meet(&mut nodes, |_| Ok(()))?[1 - holder];
+        assert_eq!(nodes[1 - holder].observer.model.revoked.contains(&key.key()), is_taken);
+        assert!(is_taken || outcome != Outcome::Complete);
     }
     Ok(())
 }

@@ -175,14 +175,13 @@ fn a_peer_whose_known_chain_falls_midway_may_show_its_other_one() -> Checked {
 fn a_stall_of_the_listeners_disk_while_a_meeting_opens_excuses_its_timeout() -> Checked {
     let mut script = Script::new(0);
     let mut nodes = [script.node("root-0")?, script.node("phone-a1")?];
-    // A meeting first stores what a full disk has passed over, and so has to read.
     let key = script.enroll(GENESIS.member("root-0"), "subkey", Role::Subkey);
     nodes[0].add(&script.revocation("root-0", &key))?;
     nodes[1].disk.leave_free(0);
     script.meet(&mut nodes, |_| Ok(()))?;
     nodes[1].disk.make_room();
-    let (delay, clock) = (Duration::from_secs(24), script.env.time.clone());
-    nodes[1].disk.disturb_reads(Outage { after: 0, reads: 1, delay, error: None, clock });
+    let delay = Duration::from_secs(24);
+    script.stall_next_opening(&mut nodes, delay)?;
     let mut link =
         Link::open(&mut nodes, [0, 1], LinkFaults::default(), &script.env, script.rng.fork())?.unwrap();
     assert_eq!(script.env.time.stalled(), delay);

@@ -15,10 +15,11 @@ use fastrand::Rng;
 use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Scope};
 use meetsync::platform::Disk;
 use meetsync::{Allowances, Caps, Device, Outcome, Settings};
-use meetsync_sim::checks::{CatchUp, Checked, Question};
+use meetsync_sim::checks::{Checked, Question};
+use meetsync_sim::contract::Harm;
 use meetsync_sim::link::{Link, LinkFaults};
 use meetsync_sim::machine::Corruption;
-use meetsync_sim::node::{Environment, Node, open_caught_up};
+use meetsync_sim::node::{Environment, Node};
 use meetsync_sim::recorder::Recorder;
 use meetsync_sim::world::genesis::GENESIS;
 use meetsync_sim::world::genesis::unenrolled;
@@ -54,8 +55,7 @@ impl Script {
             ..Settings::default()
         };
         let mut node = Node::new(GENESIS.member(name).clone(), settings, self.env.clone(), self.rng.fork());
-        node.observer.catch_up = CatchUp::Unseen;
-        node.start(open_caught_up).map(|()| node)
+        node.start_caught_up().map(|()| node)
     }
 
     fn sign(&self, author: &str, body: Body) -> Fact {
@@ -99,6 +99,18 @@ impl Script {
         let fact = author.sign_on(self.date, Body::Unknown { kind: u8::MAX, bytes: vec![0; bytes] });
         self.env.registry.register([&fact]);
         [&author.chain[..], &[fact]].concat()
+    }
+
+    /// A session reads as it opens only if the last has failed to. So the second node's next one waits for `delay`.
+    fn stall_next_opening(&mut self, nodes: &mut [Node], delay: Duration) -> Checked {
+        let clock = self.env.time.clone();
+        nodes[1].add(&self.revocation("root-0", GENESIS.member("phone-b1")))?;
+        nodes[1].stop(DiskFault::Kill);
+        nodes[1].start(Device::open)?;
+        nodes[1].disk.time_out(0, 1000);
+        self.meet(nodes, |_| Ok(()))?;
+        nodes[1].disk.disturb_reads(Outage { after: 0, reads: 1, delay, error: None, clock });
+        Ok(())
     }
 
     /// The first node dials the second, and `between` runs after each step.

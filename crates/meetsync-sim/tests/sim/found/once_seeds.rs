@@ -5,6 +5,7 @@ use std::sync::Arc;
 use meetsync::{Platform, Provenance, provision};
 use meetsync_sim::fleet::snapshots::provision_node;
 use meetsync_sim::link::liar::Lie;
+use meetsync_sim::node::home::is_home;
 
 use super::*;
 
@@ -14,12 +15,10 @@ fn a_stall_of_the_listeners_disk_while_a_meeting_opens_excuses_its_timeout() -> 
     let mut script = Script::new(0);
     let mut nodes = [script.node("root-0")?, script.node("root-1")?];
     nodes[0].add(&script.revocation("root-1", GENESIS.member("south")))?;
-    // A session reads as it opens only if a revocation waits in the spare.
     nodes[1].disk.leave_free(0);
     script.meet(&mut nodes, |_| Ok(()))?;
     nodes[1].disk.make_room();
-    let (delay, clock) = (Duration::from_secs(24), script.env.time.clone());
-    nodes[1].disk.disturb_reads(Outage { after: 0, reads: 1, delay, error: None, clock });
+    script.stall_next_opening(&mut nodes, Duration::from_secs(24))?;
     assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Cut; 2]);
     Ok(())
 }
@@ -136,9 +135,9 @@ fn a_device_awaits_what_it_declined_in_the_call_that_it_died_in() -> Checked {
     Ok(())
 }
 
-/// The witness gets the revocation from the device's spare, and so keeps back what it has cut off.
+/// The witness gets the revocation from the device, whose disk was full, and so keeps back what it has cut off.
 #[test]
-fn a_device_catches_up_without_what_a_revocation_in_its_spare_has_cut_off() -> Checked {
+fn a_device_catches_up_without_what_a_revocation_in_its_home_has_cut_off() -> Checked {
     let mut script = Script::new(0);
     let stolen = GENESIS.member("standby-a");
     let below = script.enroll(stolen, "below", Role::Device);
@@ -155,8 +154,8 @@ fn a_device_catches_up_without_what_a_revocation_in_its_spare_has_cut_off() -> C
     while link.is_open() && link.step(&mut nodes)? {}
     let observer = &nodes[1].observer;
     assert!(observer.is_confirmed() && !observer.model.holds(&below.enrollment()));
-    assert!(!observer.model.revoked.contains(&stolen.key()));
-    assert!(!nodes[1].ask(&Question::Trusted(stolen.key()))?);
+    assert!(observer.model.revoked.contains(&stolen.key()));
+    assert!(nodes[1].ask(&Question::Trusted(stolen.key()))?);
     Ok(())
 }
 
@@ -170,6 +169,7 @@ fn its_own_root_needs_no_second_word_while_the_disk_does_not_take_its_chain() ->
     let platform = Platform::on(Arc::new(node.disk.clone()));
     provision(&platform, Arc::new(snapshot), Provenance::Outside, &node.settings, &mut |_, _| {}).unwrap();
     node.observer.replace_store(Some(&root.observer));
+    node.record.provisioned(&root.record.inheritance(), true);
     node.stop(DiskFault::PowerLoss);
     node.disk.leave_free(0);
     node.start(Device::open)?;
@@ -189,8 +189,8 @@ fn a_stall_of_the_listeners_disk_while_a_meeting_opens_lengthens_its_timeouts() 
     nodes[1].disk.leave_free(0);
     script.meet(&mut nodes, |_| Ok(()))?;
     nodes[1].disk.make_room();
-    let (delay, time) = (Duration::from_secs(4), script.env.time.clone());
-    nodes[1].disk.disturb_reads(Outage { after: 0, reads: 1, delay, error: None, clock: time.clone() });
+    script.stall_next_opening(&mut nodes, Duration::from_secs(4))?;
+    let time = script.env.time.clone();
     let faults = LinkFaults { lie: Lie::Pry, lying_end: Some(1), ..LinkFaults::default() };
     let mut link = Link::open(&mut nodes, [0, 1], faults, &script.env, script.rng.fork())?.unwrap();
     let began = time.now();
@@ -209,7 +209,7 @@ fn a_stall_of_the_listeners_disk_while_a_meeting_opens_lengthens_its_timeouts() 
 }
 
 #[test]
-fn a_revocation_that_a_failed_provisioning_has_left_in_the_spare_is_passed_on() -> Checked {
+fn a_revocation_that_a_failed_provisioning_has_left_in_the_home_is_passed_on() -> Checked {
     let mut passed_on = 0;
     for (seed, after) in itertools::iproduct!(0..4, 0..40) {
         let mut script = Script::new(seed);
@@ -219,8 +219,8 @@ fn a_revocation_that_a_failed_provisioning_has_left_in_the_spare_is_passed_on() 
         nodes[1].disk.fail_after(after, DiskFault::Error);
         provision_node(&mut nodes, [0, 1], &mut script.rng)?;
         nodes[1].disk.stop_failing();
-        let spare = nodes[1].disk.image().into_iter().find(|(name, _)| name.starts_with("spare"));
-        if spare.is_some_and(|(_, bytes)| !script.env.registry.spot(&bytes).is_empty()) {
+        let home = nodes[1].disk.image().into_iter().find(|(name, _)| is_home(name));
+        if home.is_some_and(|(_, bytes)| !script.env.registry.spot(&bytes).is_empty()) {
             // The commit that failed is torn, and there is no room for another.
             nodes[1].disk.corrupt("facts-000000000000", Vec::clear);
             nodes[1].disk.leave_free(0);
@@ -229,7 +229,8 @@ fn a_revocation_that_a_failed_provisioning_has_left_in_the_spare_is_passed_on() 
             nodes[0].add(&stolen.chain)?;
             script.meet(&mut nodes, |_| Ok(()))?;
             let holds = nodes.each_ref().map(|node| node.observer.model.revoked.contains(&stolen.key()));
-            passed_on += usize::from(holds == [true, false]);
+            passed_on += usize::from(holds == [true, true]);
+            assert_eq!(holds[0], holds[1]);
         }
     }
     assert!(passed_on > 0);

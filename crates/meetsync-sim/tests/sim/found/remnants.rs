@@ -15,7 +15,7 @@ fn leave_as_remnant(script: &Script, node: &mut Node, roster: &Fact) -> Checked 
     after.retain(|name, _| !name.starts_with("index") && !name.starts_with("cards"));
     let with_cards = chain.iter().map(|link| link.bytes().len() + 80).sum();
     after.get_mut("facts-000000000000").unwrap()[..with_cards].fill(0);
-    node.observer.corrupted(Corruption::LostSector, script.env.registry.destroyed(&before, &after));
+    node.note_corruption(Corruption::LostSector, script.env.registry.destroyed(&before, &after));
     node.observer.note_harm_to("manifest");
     node.disk.restore(after);
     mend_after_losing_the_manifest(node)?;

@@ -1,0 +1,168 @@
+//! Promises 2 to 6, for an answer: it follows from the device's facts, and has a witness that knew no better.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use meetsync::fact::{Key, Scope};
+use meetsync::{Answer, Standing};
+use meetsync_testkit::Model;
+
+use super::meeting::Met;
+use super::{Difference, Kept, Lacked, Limit, Record, differences, live_chains, promise};
+use crate::question::{Question, Reply};
+
+impl Record {
+    /// It was asked at `time`. A slow disk may have made the reply come later.
+    pub fn replied(&mut self, question: &Question, reply: &Reply, time: Duration) -> Kept {
+        let age = match reply {
+            Reply::Refusal(error) => return self.refused(question, error),
+            Reply::Verdict(key, answer) => {
+                self.check_verdict(*key, question.team(), answer, time).map(|()| answer.age_seconds)
+            }
+            Reply::Roster(team, answer) => {
+                let given = answer.value.clone().map(|roster| (roster.version, roster.members));
+                let right = self.held.roster(team);
+                promise!(
+                    self,
+                    NoWrongRoster,
+                    given == right,
+                    "has {given:?} in force for {team}, not {right:?}"
+                );
+                self.check_team(team, &self.witnesses_of(answer, time)?).map(|()| answer.age_seconds)
+            }
+        }?;
+        let has_caught_up = self.has_caught_up();
+        promise!(
+            self,
+            NoStaleTrust,
+            has_caught_up,
+            "answers {question:?}, and has not caught up on its past"
+        );
+        self.answered(question, time.saturating_sub(Duration::from_secs(age + 1)));
+        Ok(())
+    }
+
+    /// It has listed these versions of the roster of `team` as being in conflict.
+    pub fn flagged(&self, team: &Scope, versions: &[u64]) -> Kept {
+        let right = self.held.conflicts(team);
+        promise!(self, NoWrongRoster, versions == right, "flags {versions:?} for {team}, not {right:?}");
+        Ok(())
+    }
+
+    fn check_verdict(&self, key: Key, team: Option<&Scope>, answer: &Answer<bool>, time: Duration) -> Kept {
+        let (held, standing) = (&self.held, self.held.standing(key));
+        let has_fallen = matches!(standing, Standing::Revoked | Standing::CutOff);
+        promise!(
+            self,
+            NoRevocationForgotten,
+            !(has_fallen && answer.value),
+            "says yes for {key:?}, which is {standing:?}"
+        );
+        let members = team.map(|team| held.roster(team).unwrap_or_default().1);
+        let right = members.map_or(held.is_trusted(key), |members| held.is_allowed(key, &members));
+        // Every device is held to the same function of its facts, so equal facts give equal answers.
+        promise!(
+            self,
+            NoDifferenceLeft,
+            answer.value == right,
+            "says {} of {key:?} in {team:?}",
+            answer.value
+        );
+        if has_fallen {
+            // No fact can undo this, so its witness may have fallen since.
+            let has_met = self.recent_meetings(self.terms.period, time).next().is_some();
+            promise!(self, NoStaleTrust, has_met, "answers, and has met no witness for the period");
+            return Ok(());
+        }
+        let witnesses = self.witnesses_of(answer, time)?;
+        if standing == Standing::Unknown {
+            let knew = |peer: &Model| live_chains(peer, key).iter().any(|chain| held.none_revoked(chain));
+            let is_borne_out =
+                self.has_word(&witnesses, |met| !knew(&met.peer_held) || !knew(&met.peer_holds.borrow()));
+            promise!(
+                self,
+                NoStaleTrust,
+                is_borne_out,
+                "denies {key:?}, and has compared that with no witness"
+            );
+            return Ok(());
+        }
+        if answer.value {
+            let is_clear = |key: &Key| self.has_word(&witnesses, |met| !met.peer_held.revoked.contains(key));
+            let is_borne_out = live_chains(held, key).iter().any(|chain| chain.iter().all(is_clear));
+            promise!(
+                self,
+                NoWitnessKnewBetter,
+                is_borne_out,
+                "says yes for {key:?}, whose fall its witnesses knew of"
+            );
+        }
+        team.map_or(Ok(()), |team| self.check_team(team, &witnesses))
+    }
+
+    /// No roster that could be in force is missing here and was held by all its witnesses.
+    fn check_team(&self, team: &Scope, witnesses: &[&Met]) -> Kept {
+        let lowest = self.held.roster(team).map_or(0, |(version, _)| version);
+        let Some(first) = witnesses.first() else { return Ok(()) };
+        for fact in first.peer_held.valid.values() {
+            let decides = fact.as_roster().is_some_and(|it| it.team == *team && it.version >= lowest);
+            if decides && !self.held.holds(fact) {
+                let chain = first.peer_held.chain(fact).collect_vec();
+                let lacked_it =
+                    |met: &Met| !met.peer_held.holds(fact) || !met.peer_holds.borrow().none_revoked(&chain);
+                let is_borne_out = !self.held.none_revoked(&chain) || self.has_word(witnesses, lacked_it);
+                promise!(
+                    self,
+                    NoWrongRoster,
+                    is_borne_out,
+                    "answers for {team} without {fact:?}, which its witnesses held"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether one of `witnesses` was `ignorant`, or may have said that it was.
+    fn has_word(&self, witnesses: &[&Met], is_ignorant: impl Fn(&Met) -> bool) -> bool {
+        witnesses.iter().any(|met| is_ignorant(met))
+            || self.excuse(Limit::B, witnesses.iter().any(|met| !met.is_honest), &"an answer")
+    }
+
+    /// An answer names its oldest witness. That must be true, and then no older one counts.
+    fn witnesses_of<T>(&self, answer: &Answer<T>, time: Duration) -> Kept<Vec<&Met>> {
+        let Answer { witness, age_seconds, .. } = answer;
+        let recent = self.recent_meetings(self.terms.period.min(Duration::from_secs(age_seconds + 1)), time);
+        let witnesses = recent.filter(|met| self.held.is_trusted_peer(met.peer)).collect_vec();
+        let has_met = witnesses.iter().any(|met| Some(met.peer) == *witness);
+        promise!(self, NoStaleTrust, has_met, "answers, but {witness:?} was no witness {age_seconds} s ago");
+        Ok(witnesses)
+    }
+
+    fn recent_meetings(&self, age: Duration, time: Duration) -> impl Iterator<Item = &Met> {
+        self.meetings
+            .iter()
+            .map(|met| &**met)
+            .filter(move |met| met.may_count.get() && time - met.began < age)
+    }
+
+    /// Whether it has its past, or has since got all that some peer began a meeting with.
+    pub(super) fn has_caught_up(&mut self) -> bool {
+        let has_made_up = |met: &Met| {
+            let peer_holds = met.peer_holds.borrow();
+            let lacked = differences(&met.peer_held, &peer_holds, &self.held);
+            let limit = |it: Difference| match it.what {
+                _ if !met.is_honest => Some(Limit::B),
+                _ if met.is_cramped && it.chain.len() > 1 => Some(Limit::E),
+                Lacked::Revocation(_) if self.has_had_disk_trouble => Some(Limit::A),
+                _ => None,
+            };
+            let limits: Option<Vec<Limit>> = lacked.map(limit).collect();
+            limits.is_some_and(|limits| {
+                limits.into_iter().dedup().all(|limit| self.excuse(limit, true, &"catching up"))
+            })
+        };
+        self.is_behind =
+            self.is_behind && !self.meetings.iter().any(|met| met.may_count.get() && has_made_up(met));
+        !self.is_behind
+    }
+}

@@ -1,0 +1,273 @@
+//! One device's history, as it is seen from outside.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fmt::Debug;
+use std::rc::Rc;
+use std::time::Duration;
+
+use meetsync::Allowances;
+use meetsync::fact::{Fact, FactId, Key, Scope};
+use meetsync_testkit::model::Facts;
+use meetsync_testkit::{Model, VirtualClock};
+
+use super::meeting::Met;
+use super::refusals::Given;
+use super::{Kept, Limit, promise};
+use crate::question::Question;
+use crate::recorder::Recorder;
+
+/// How a device was set up.
+#[derive(Clone, Default)]
+pub struct Terms {
+    pub name: String,
+    /// The keys above its own in its credentials, from a root down, and then its own.
+    pub chain: Vec<Key>,
+    pub period: Duration,
+    pub allowances: Allowances,
+    pub has_second_disk: bool,
+    /// It is built to take so little that ordinary work is to it a flood by many thieves.
+    pub is_strained: bool,
+}
+
+/// What is done to a disk behind a device's back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    FlippedBit,
+    /// To bytes, to a file, or to all files.
+    Damage,
+    OldFile,
+    OldDisk,
+}
+
+/// Its disks, after a call.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct DiskState {
+    pub is_short_of_room: bool,
+    /// How many reads and writes have failed, other than for want of room.
+    pub failures: u64,
+    /// Grows with those, and whenever the room changes.
+    pub faults: u64,
+}
+
+/// What a device tells an app that it holds.
+pub struct Listing<'a> {
+    pub held: &'a Rc<Model>,
+    pub pending: &'a Rc<BTreeSet<FactId>>,
+    /// The facts that it has not listed before, valid or not.
+    pub new: &'a [Fact],
+    /// It has listed everything, and not only what has arrived since it was last asked.
+    pub is_whole: bool,
+}
+
+/// What an operator has asked a device to sign.
+#[derive(Debug)]
+pub enum Request {
+    Revocation(Key),
+    Roster(Scope, Vec<Key>),
+}
+
+pub struct Record {
+    pub(super) terms: Terms,
+    pub(super) time: VirtualClock,
+    pub(super) recorder: Recorder,
+    /// What it listed last, and before its last call.
+    pub(super) held: Rc<Model>,
+    pub(super) before: Rc<Model>,
+    pub(super) pending: Rc<BTreeSet<FactId>>,
+    pub(super) pending_before: Rc<BTreeSet<FactId>>,
+    /// It has listed its facts after its last call.
+    pub(super) is_listed: bool,
+    /// Acknowledged, and not yet listed as valid.
+    pub(super) owed: Facts,
+    /// The keys whose revocations it has acknowledged.
+    pub(super) revoked: BTreeSet<Key>,
+    /// To its store, since that was last listed whole, and ever.
+    pub(super) unlisted_harm: Vec<Harm>,
+    pub(super) harms: usize,
+    /// To each disk, since it has had a start and maintenance in peace.
+    pub(super) unmended: [Vec<Harm>; 2],
+    pub(super) has_unmended_failure: bool,
+    has_started_since_harm: bool,
+    /// Its operator has asked it to drop what is cut off, since it was last listed whole.
+    pub(super) may_be_compacted: bool,
+    /// It is empty or has lost facts, and no meeting has yet made up for that.
+    pub(super) is_behind: bool,
+    /// Either disk has been empty or harmed.
+    pub(super) may_have_lost_past: bool,
+    /// To a device, a boot looks like an image that was put back.
+    pub(super) has_booted: bool,
+    pub(super) disks: DiskState,
+    pub(super) has_had_disk_trouble: bool,
+    pub(super) has_been_cramped: bool,
+    /// Grows whenever it stops, its disks give trouble, or its store is rewritten.
+    pub(super) upsets: u64,
+    /// How often it has lost facts.
+    pub(super) losses: u64,
+    /// Since it last lost facts.
+    pub(super) meetings: Vec<Rc<Met>>,
+    /// What its peers have added to each subtree.
+    pub(super) bytes_taken: BTreeMap<Vec<Key>, u64>,
+    pub(super) given: HashMap<Question, Given>,
+    pub(super) last_refusal: Option<(Option<Limit>, String)>,
+    request: Option<Request>,
+}
+
+impl Record {
+    pub fn new(nothing: Model, time: VirtualClock, recorder: Recorder) -> Self {
+        let held = Rc::new(nothing);
+        Self {
+            terms: Terms::default(),
+            time,
+            recorder,
+            before: held.clone(),
+            held,
+            pending: Rc::default(),
+            pending_before: Rc::default(),
+            is_listed: false,
+            owed: Facts::new(),
+            revoked: BTreeSet::new(),
+            unlisted_harm: Vec::new(),
+            harms: 0,
+            unmended: Default::default(),
+            has_unmended_failure: false,
+            has_started_since_harm: false,
+            may_be_compacted: false,
+            is_behind: true,
+            may_have_lost_past: true,
+            has_booted: false,
+            disks: DiskState::default(),
+            has_had_disk_trouble: false,
+            has_been_cramped: false,
+            upsets: 0,
+            losses: 0,
+            meetings: Vec::new(),
+            bytes_taken: BTreeMap::new(),
+            given: HashMap::new(),
+            last_refusal: None,
+            request: None,
+        }
+    }
+
+    /// It begins with the network, and so has no past to catch up on.
+    pub fn founded(&mut self) {
+        (self.is_behind, self.may_have_lost_past) = (false, false);
+    }
+
+    pub fn started(&mut self, terms: Terms) {
+        (self.terms, self.has_started_since_harm) = (terms, true);
+        self.has_been_cramped |= self.is_cramped();
+        self.upsets += 1;
+    }
+
+    pub fn stopped(&mut self, has_lost_power: bool) {
+        self.has_booted |= has_lost_power;
+        self.unlisted();
+    }
+
+    /// It is down, or says that it cannot read its store.
+    pub fn unlisted(&mut self) {
+        (self.is_listed, self.upsets) = (false, self.upsets + 1);
+    }
+
+    pub fn disks_are(&mut self, disks: DiskState) {
+        if disks != self.disks || disks.is_short_of_room {
+            (self.has_had_disk_trouble, self.upsets) = (true, self.upsets + 1);
+        }
+        self.has_unmended_failure |= disks.failures > self.disks.failures;
+        self.disks = disks;
+    }
+
+    pub fn harmed(&mut self, harm: Harm) {
+        self.unlisted_harm.push(harm);
+        self.harms += 1;
+        self.note_harm(0, harm);
+    }
+
+    pub fn second_disk_harmed(&mut self, harm: Harm) {
+        self.note_harm(1, harm);
+    }
+
+    fn note_harm(&mut self, disk: usize, harm: Harm) {
+        self.unmended[disk].push(harm);
+        (self.may_have_lost_past, self.has_started_since_harm, self.upsets) = (true, false, self.upsets + 1);
+    }
+
+    pub fn wiped(&mut self) {
+        self.harmed(Harm::Damage);
+        self.lose_past();
+        // Nothing is left of earlier harm, and no fact is owed any more.
+        (self.harms, self.unlisted_harm, self.owed) = Default::default();
+        self.held = Rc::new(Model::of(&self.held.charter, []));
+    }
+
+    /// Its wiped store has been filled from a snapshot of `source`, with whatever damage that had.
+    pub fn provisioned(&mut self, source: &Inheritance, is_whole: bool) {
+        self.is_behind = source.is_behind;
+        self.harms = source.harms + usize::from(!is_whole);
+    }
+
+    /// What a snapshot of it would pass on.
+    pub fn inheritance(&mut self) -> Inheritance {
+        Inheritance { is_behind: !self.has_caught_up(), harms: self.harms }
+    }
+
+    pub(super) fn lose_past(&mut self) {
+        (self.is_behind, self.losses) = (true, self.losses + 1);
+        (self.meetings, self.bytes_taken) = Default::default();
+    }
+
+    pub fn asked_to_compact(&mut self) {
+        (self.may_be_compacted, self.upsets) = (true, self.upsets + 1);
+        self.bytes_taken.clear();
+    }
+
+    /// It says that maintenance has nothing left to do, and no fault has touched that call.
+    pub fn rested(&mut self) {
+        if self.is_listed && self.has_started_since_harm && self.unlisted_harm.is_empty() {
+            (self.unmended, self.has_unmended_failure) = Default::default();
+        }
+    }
+
+    /// For its next call.
+    pub fn asked_to_sign(&mut self, request: Request) {
+        self.request = Some(request);
+    }
+
+    /// Promise 8. These are all the facts that its key has signed in its last call.
+    pub fn signed(&mut self, facts: &[Fact]) -> Kept {
+        let request = self.request.take();
+        for fact in facts {
+            let is_asked = match &request {
+                Some(Request::Revocation(key)) => fact.revoked_key() == Some(*key),
+                Some(Request::Roster(team, members)) => {
+                    fact.as_roster().is_some_and(|it| it.team == *team && it.members == *members)
+                }
+                None => false,
+            };
+            promise!(
+                self,
+                NothingUnasked,
+                is_asked,
+                "has signed {fact:?}, when it was asked for {request:?}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_cramped(&self) -> bool {
+        self.terms.allowances != Allowances::default()
+    }
+
+    /// Counts a use of `limit`, if that `applies`.
+    pub(super) fn excuse(&self, limit: Limit, applies: bool, what: &dyn Debug) -> bool {
+        if applies {
+            self.recorder.event(limit.name(), format_args!("{} {what:?}", self.terms.name));
+        }
+        applies
+    }
+}
+
+pub struct Inheritance {
+    is_behind: bool,
+    harms: usize,
+}

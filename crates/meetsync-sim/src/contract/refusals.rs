@@ -1,0 +1,163 @@
+//! Promises 10 to 12. A refusal is always safe, so these are what keep a device from refusing everything.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use meetsync::fact::Key;
+use meetsync::{Error, Staleness};
+use meetsync_testkit::Model;
+
+use super::meeting::Met;
+use super::{Kept, Limit, Record, differences, promise};
+use crate::question::Question;
+
+/// Under which answers are counted. Refusals are counted by their reasons, which all begin with `refused`.
+pub const ANSWERED: &str = "answered";
+
+/// An answer, and how the device stood when it gave that.
+pub(super) struct Given {
+    held: Rc<Model>,
+    upsets: u64,
+    /// Its witness was met no earlier than this.
+    since: Duration,
+}
+
+impl Record {
+    pub(super) fn answered(&mut self, question: &Question, since: Duration) {
+        self.recorder.count(ANSWERED);
+        self.given.insert(question.clone(), Given { held: self.held.clone(), upsets: self.upsets, since });
+    }
+
+    pub(super) fn refused(&mut self, question: &Question, error: &Error) -> Kept {
+        let (what, is_true, limit) = match error {
+            Error::Stale(why) => self.weigh(why),
+            _ => ("refused: disk", self.has_had_disk_trouble || self.may_have_lost_past, None),
+        };
+        self.recorder.count(what);
+        self.last_refusal = Some((limit, format!("{question:?}: {error:?}")));
+        promise!(
+            self,
+            RefusalsAreHonest,
+            is_true,
+            "refuses {question:?} for a reason that is not true: {error:?}"
+        );
+        // With the same facts and no fault, only what a peer has said can have ended the answer.
+        let has_lapsed = self.given.remove(question).is_some_and(|given| {
+            Rc::ptr_eq(&given.held, &self.held)
+                && given.upsets == self.upsets
+                && self.time.now() < given.since + self.terms.period
+        });
+        if has_lapsed && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
+            let is_excused = self.excuse(Limit::E, self.is_cramped(), question);
+            promise!(
+                self,
+                TheftStaysLocal,
+                is_excused,
+                "has answered {question:?}, and now refuses: {error:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// How the reason is counted, whether it can be true, and the limit under which it may outlast the faults.
+    fn weigh(&self, why: &Staleness) -> (&'static str, bool, Option<Limit>) {
+        let may_lack_witness = !self.has_witness_for_everything();
+        let may_be_old = self.may_have_lost_past || self.has_booted || self.has_had_disk_trouble;
+        let may_have_declined =
+            self.has_had_disk_trouble || self.may_have_lost_past || self.terms.is_strained;
+        match why {
+            Staleness::NotCaughtUp => {
+                ("refused: not caught up", may_be_old && may_lack_witness, Some(Limit::C))
+            }
+            Staleness::JustStarted => ("refused: just started", may_lack_witness, None),
+            Staleness::Expired { .. } => ("refused: expired", may_lack_witness, None),
+            Staleness::NotAgreed { .. } => ("refused: not agreed", may_lack_witness, None),
+            Staleness::Excluded => {
+                ("refused: excluded", self.has_fallen(self.key()) || may_have_declined, None)
+            }
+            Staleness::WitnessUntrusted { witness } => {
+                ("refused: witness untrusted", self.has_fallen(*witness), None)
+            }
+            Staleness::Unconfirmed { .. } => ("refused: unconfirmed", may_be_old, Some(Limit::C)),
+            Staleness::RevocationDeclined { .. } => ("refused: revocation declined", may_have_declined, None),
+            Staleness::NoRoom { subtree: None } => ("refused: disk full", self.has_had_disk_trouble, None),
+            Staleness::NoRoom { .. } => ("refused: subtree full", self.has_been_cramped, None),
+            Staleness::FactAwaited { .. } => {
+                ("refused: fact awaited", self.has_had_disk_trouble || self.has_been_cramped, None)
+            }
+            Staleness::EnrolledSince { key } => {
+                ("refused: enrolled since", self.held.grants_of(*key).next().is_some(), None)
+            }
+        }
+    }
+
+    /// Whether its own report of a recent meeting says that it has compared everything with a witness that still stands.
+    fn has_witness_for_everything(&self) -> bool {
+        let stands = |met: &Rc<Met>| {
+            met.is_whole.get()
+                && met.upsets == self.upsets
+                && self.time.now() - met.began < self.terms.period
+                && !self.may_have_fallen(met.peer)
+        };
+        !self.terms.is_strained
+            && !self.is_cramped()
+            && !self.may_have_fallen(self.key())
+            && self.meetings.iter().any(stands)
+    }
+
+    /// Whether some chain of `key` is cut off.
+    fn has_fallen(&self, key: Key) -> bool {
+        let is_own_fallen = key == self.key() && !self.held.none_revoked(&self.terms.chain);
+        is_own_fallen
+            || !self.held.is_trusted_peer(key)
+            || self.held.member_chains(key).any(|chain| !self.held.none_revoked(&chain))
+    }
+
+    /// The same, or a revocation on it may have found no room.
+    fn may_have_fallen(&self, key: Key) -> bool {
+        self.has_fallen(key) || self.has_had_disk_trouble || self.may_have_lost_every_copy()
+    }
+
+    /// Its operator has had to speak before it would answer again.
+    pub fn needed_operator(&mut self) -> Kept {
+        let may_be_old = self.may_have_lost_past || self.has_booted;
+        let is_excused = self.excuse(Limit::C, may_be_old, &"an operator")
+            || self.excuse(Limit::A, self.has_had_disk_trouble, &"an operator");
+        promise!(self, DevicesConverge, is_excused, "needs an operator, and has lost nothing");
+        self.is_behind = false;
+        Ok(())
+    }
+
+    /// Whether it has been a witness from the beginning.
+    pub fn has_whole_past(&self) -> bool {
+        !self.may_have_lost_past
+    }
+
+    /// It has just refused a question, although the faults have ended and it has met all trusted devices again and again.
+    pub fn refused_at_rest(&self, has_peer_with_whole_past: bool) -> Kept {
+        let Some((limit, refusal)) = &self.last_refusal else { return Ok(()) };
+        let is_excused = self.excuse(
+            Limit::C,
+            !has_peer_with_whole_past || (*limit == Some(Limit::C) && self.may_have_lost_past),
+            refusal,
+        );
+        promise!(self, DevicesConverge, is_excused, "does not answer again: {refusal}");
+        Ok(())
+    }
+}
+
+/// These are all the trusted devices. The faults have ended, and they have met again and again.
+pub fn check_converged(records: &[&Record]) -> Kept {
+    for (taker, giver) in itertools::iproduct!(records, records) {
+        promise!(taker, DevicesConverge, taker.is_listed, "does not mend itself");
+        let lacked = differences(&giver.held, &giver.held, &taker.held).next();
+        promise!(
+            taker,
+            DevicesConverge,
+            lacked.is_none(),
+            "still lacks {lacked:?}, which {} has",
+            giver.terms.name
+        );
+    }
+    Ok(())
+}

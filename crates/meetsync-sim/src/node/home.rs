@@ -1,0 +1,122 @@
+//! When a revocation may be kept out of force, and what the device then owes.
+//!
+//! A disk that is merely full is no reason: the home has room ahead. It takes a home that is missing, harmed or made
+//! small, or a disk that fails. The key is then **doubted**.
+
+use std::collections::BTreeSet;
+
+use meetsync::Device;
+use meetsync::fact::Key;
+use meetsync::platform::Disk;
+use meetsync_testkit::FaultyDisk;
+
+use super::Node;
+use crate::checks::{Checked, ensure};
+
+pub fn is_home(file: &str) -> bool {
+    file.contains("home") && !file.contains("made") && !file.contains("tmp")
+}
+
+fn has_home(disk: &FaultyDisk) -> bool {
+    disk.list().is_ok_and(|names| names.iter().any(|name| is_home(name)))
+}
+
+impl Node {
+    /// It may be handed revocations of `keys` in the next call.
+    pub fn offer(&mut self, keys: impl IntoIterator<Item = Key>) {
+        self.on_offer = (keys.into_iter().collect(), self.fault_count());
+    }
+
+    /// These may be in its home and not in its store: it could not judge them, or a provisioning failed to store them.
+    pub fn may_keep_revocations(&mut self, keys: &[Key]) {
+        self.observer.may_be_at_home.extend(keys);
+        self.may_doubt(keys);
+    }
+
+    pub(super) fn may_doubt(&mut self, keys: &[Key]) {
+        self.observer.maybe_doubted.extend(keys);
+        // Even their names may have had no room.
+        self.observer.may_have_alarm |= self.has_small_home() && self.observer.maybe_doubted.len() > 16;
+    }
+
+    fn has_small_home(&self) -> bool {
+        self.settings.caps.declined_revocations == 0
+    }
+
+    /// A disk that is merely full keeps no revocation of a trusted key out of force.
+    pub fn check_taken_on_full_disk(&self) -> Checked {
+        let Some(key) = self.observer.doubted.difference(&self.observer.model.revoked).next() else {
+            return Ok(());
+        };
+        let is_merely_full = !self.has_small_home()
+            && !self.is_corrupted
+            && !self.observer.is_unreadable
+            && self.observer.losses == 0
+            && !self.harmed_homes[0]
+            && !self.was_copy_ever_damaged
+            && self.disks().all(|disk| disk.failures() == 0 && has_home(disk));
+        ensure!(
+            RevocationDeclined,
+            !is_merely_full,
+            "{} is only full, and still trusts {key:?}",
+            self.name()
+        );
+        Ok(())
+    }
+
+    /// One file of the home has been harmed. If the other cannot stand in, nobody knows whose revocations are gone.
+    pub(super) fn review_alarm(&mut self) {
+        let may_be_behind = self.disk.has_failed() || self.observer.losses > 0 || !has_home(&self.disk);
+        self.observer.may_have_alarm |= match self.harmed_homes {
+            [true, _] if self.second_disk.is_none() || self.was_copy_ever_damaged => true,
+            [_, true] => may_be_behind || self.is_corrupted,
+            _ => false,
+        };
+    }
+
+    /// A restart forgets no doubt that a sound second disk has had the chance to note.
+    pub(super) fn carry_over_doubts(&mut self) {
+        let is_kept = self.second_disk.is_some() && !self.was_copy_ever_damaged;
+        let observer = &mut self.observer;
+        observer.doubted.retain(|key| is_kept && !observer.model.revoked.contains(key));
+    }
+
+    /// Maintenance has nothing left to do, on a sound disk.
+    pub(super) fn expect_home_in_force(&mut self) -> Checked {
+        if self.observer.is_unreadable || self.has_small_home() {
+            return Ok(());
+        }
+        let observer = &self.observer;
+        let unstored = observer.doubted.difference(&observer.model.revoked).next();
+        let is_lost = observer.may_have_alarm || (self.second_disk.is_none() && observer.losses > 0);
+        ensure!(
+            RevocationDeclined,
+            unstored.is_none() || is_lost,
+            "{} never stores {unstored:?}",
+            self.name()
+        );
+        let observer = &mut self.observer;
+        observer.maybe_doubted.retain(|key| !observer.model.revoked.contains(key));
+        Ok(())
+    }
+
+    /// What only an operator can do: hand in again the revocations that found no room and that no member holds
+    /// (limit A), and end an alarm (limit C).
+    pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked {
+        let mut keys = &self.observer.maybe_doubted - &self.observer.model.revoked;
+        if !self.observer.may_have_alarm {
+            keys.retain(|key| self.has_small_home() && !held_by_members.contains(key));
+        }
+        if !keys.is_empty() {
+            self.event("revocations handed in again", "");
+            self.add(&self.env.registry.revocations_of(&keys))?;
+        }
+        if self.observer.may_have_alarm {
+            self.event("declared handed in again", "");
+            if let Some(Ok(_)) = self.call(Device::declare_handed_in_again)? {
+                (self.observer.may_have_alarm, self.harmed_homes) = Default::default();
+            }
+        }
+        Ok(())
+    }
+}

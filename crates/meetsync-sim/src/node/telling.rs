@@ -1,0 +1,61 @@
+//! Tells the contract's judge what has gone into a device and what has come out.
+
+use meetsync::Caps;
+use meetsync_testkit::FaultyDisk;
+
+use super::Node;
+use crate::checks::Checked;
+use crate::contract::{DiskState, Harm, Listing, Terms};
+use crate::machine::Corruption;
+
+impl From<Corruption> for Harm {
+    fn from(corruption: Corruption) -> Self {
+        match corruption {
+            Corruption::FlippedBit => Self::FlippedBit,
+            Corruption::OldFile => Self::OldFile,
+            Corruption::OldDisk => Self::OldDisk,
+            Corruption::SpoiltByte
+            | Corruption::LostSector
+            | Corruption::Truncation
+            | Corruption::MissingFile => Self::Damage,
+        }
+    }
+}
+
+impl Node {
+    pub(super) fn tell_of_start(&mut self) {
+        self.record.started(Terms {
+            name: self.member.name.clone(),
+            chain: self.member.subtree(),
+            period: self.settings.stale_after,
+            allowances: self.settings.allowances,
+            has_second_disk: self.second_disk.is_some(),
+            is_strained: self.settings.caps != Caps::default(),
+        });
+    }
+
+    pub(super) fn tell_of_disks(&mut self) {
+        let counts = self.disks().map(FaultyDisk::fault_count).sum::<Option<u64>>();
+        let failures = self.disks().map(FaultyDisk::failures).sum();
+        self.record.disks_are(DiskState {
+            is_short_of_room: counts.is_none(),
+            failures,
+            faults: counts.unwrap_or(0),
+        });
+    }
+
+    pub(super) fn tell_of_listing(&mut self) -> Checked {
+        let (observer, registry) = (&self.observer, &self.env.registry);
+        if observer.is_unreadable {
+            self.record.unlisted();
+            return Ok(());
+        }
+        let listing = Listing {
+            held: &observer.model,
+            pending: &observer.pending,
+            new: &self.arrived,
+            is_whole: observer.was_read_through,
+        };
+        Ok(self.record.listed(&listing, |fact| registry.find(fact.bytes()).is_some())?)
+    }
+}
