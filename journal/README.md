@@ -87,6 +87,9 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [handover](handover.md) | An admin can leave without anyone needing a new key |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
+| [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
+| [crowds-of-callers](crowds-of-callers.md) | Callers wait for a place, so each announcement is read |
+| [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
 | [typed-and-saved](typed-and-saved.md) | One reader each for times, tickets, sheets and folders |
@@ -525,6 +528,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
 | [810](bugs/bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
 | [811](bugs/bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
+| [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
+| [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
+| [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
+| [933](bugs/bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
 
 ### Limits that have no test
 

@@ -7,17 +7,18 @@ use std::time::Duration;
 use meetsync::{Allowances, Settings};
 use serde::Deserialize;
 
-use crate::Callsign;
+use crate::{Address, Callsign, USUAL_PORT};
 
 /// The file's own comments, in [`Config::to_toml`], say what each setting does.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    pub listen: SocketAddr,
+    pub listen: Address,
     // Off if the file lacks the line, so that no device announces itself unasked; a new folder's file turns it on.
     // Turn it on wherever peers share a local network. Among 16 daemons that found each other, a revocation was in
     // force on all in 66 to 105 ms. See journal/peers-and-console.md.
     pub find_peers: bool,
+    /// Each is read as an [`Address`] by the daemon, so that a slip in one does not keep it from the others.
     pub peers: Vec<String>,
     #[serde(deserialize_with = "crate::duration::deserialize")]
     pub meet_every: Duration,
@@ -52,7 +53,7 @@ impl Default for Config {
     fn default() -> Self {
         let settings = Settings::default();
         Self {
-            listen: (Ipv4Addr::UNSPECIFIED, 7420).into(),
+            listen: SocketAddr::from((Ipv4Addr::UNSPECIFIED, USUAL_PORT)).into(),
             find_peers: false,
             peers: Vec::new(),
             meet_every: Duration::from_secs(300),
@@ -127,7 +128,8 @@ listen = "{listen}"
 # found there. It is off if this line is missing, and whenever `listen` is on loopback.
 find_peers = {find_peers}
 
-# Addresses to meet without being asked, such as ["192.168.4.1:7420", "base.example:7420"].
+# Addresses to meet without being asked, such as ["192.168.4.1", "base.example:7420"].
+# `meetsync status` names those that are not being met, and why.
 peers = {peers}
 
 # The longest pause between meetings with a peer when nothing is new. A revocation goes at once.

@@ -13,6 +13,7 @@
 //!
 //! The daemon and the commands are in `src/program`.
 
+mod address;
 pub mod api;
 mod callsign;
 pub mod client;
@@ -24,6 +25,7 @@ pub mod kiss;
 pub mod labels;
 pub mod text;
 
+pub use address::{Address, AddressError, USUAL_PORT};
 pub use callsign::Callsign;
 pub use client::{Client, ClientError};
 pub use config::Config;

@@ -39,7 +39,7 @@ pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,
 };
-pub use watching::{Attempt, EventsQuery, PastMeeting, PastMeetings, Peer, Peers};
+pub use watching::{Attempt, EventsQuery, PastMeeting, PastMeetings, Peer, Peers, UnmetPeer};
 
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;
@@ -66,6 +66,9 @@ pub struct Status {
     /// Where peers can dial this device. `None` if a command opened the folder and no daemon runs.
     #[schema(value_type = Option<String>)]
     pub listen: Option<SocketAddr>,
+    /// The listed peers that the daemon has never met, or did not meet at its last try.
+    #[serde(default)]
+    pub unmet_peers: Vec<UnmetPeer>,
     /// Whether a flush, a merge or a repair is under way or waiting.
     pub maintaining: bool,
     /// The first few roster conflicts that are not settled.
@@ -198,7 +201,7 @@ pub struct Conflicts {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MeetRequest {
-    /// `host:port`.
+    /// `host` or `host:port`.
     pub address: String,
     /// Cuts the meeting this long after link-up.
     pub limit_ms: Option<u64>,

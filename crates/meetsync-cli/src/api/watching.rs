@@ -34,3 +34,13 @@ pub struct Peers {
     pub finding: bool,
     pub peers: Vec<Peer>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UnmetPeer {
+    /// As it is written in the settings.
+    pub address: String,
+    /// Whether it has been met since the daemon started.
+    pub met_before: bool,
+    /// For people.
+    pub reason: String,
+}

@@ -1,7 +1,6 @@
 //! A command's exit code, and the reasons why it can fail.
 
 use std::io;
-use std::net::SocketAddr;
 
 use meetsync::ticket::{Cosigned, Invitation, Petition, Request, Ticket, TicketError, Welcome};
 use meetsync_admin::bundle::Paper;
@@ -41,7 +40,7 @@ pub enum Failure {
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error("cannot listen on {0}: {1}; choose another address with --listen, or in config.toml")]
-    Listen(SocketAddr, #[source] io::Error),
+    Listen(meetsync_cli::Address, #[source] io::Error),
     #[error(
         "the system refused something that meetsync needs ({0}); check its limits on memory, files and disk, and try again"
     )]

@@ -7,16 +7,15 @@ mod commands;
 mod daemon;
 mod failure;
 mod input;
+mod log;
 mod output;
 mod picture;
 mod qr;
 mod table;
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing::level_filters::LevelFilter;
 
 use args::{Args, Command};
 use failure::{Exit, Failure};
@@ -42,16 +41,11 @@ fn main() -> ExitCode {
         }
         Err(error) => error.exit(),
     };
-    let quiet =
-        if matches!(args.command, Command::Serve { .. }) { LevelFilter::INFO } else { LevelFilter::WARN };
-    tracing_subscriber::fmt()
-        .with_max_level(args.log.unwrap_or(quiet))
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        // Otherwise a closed stderr would make the logger panic, and take a meeting with it.
-        .log_internal_errors(false)
-        .init();
+    if matches!(args.command, Command::Serve { .. }) {
+        log::start_for_daemon(args.log);
+    } else {
+        log::start_for_command(args.log);
+    }
 
     let output = Output { json: args.json };
     ExitCode::from(commands::run(args, output).unwrap_or_else(|failure| output.failure(&failure)) as u8)

@@ -25,6 +25,7 @@ mod inputs;
 mod joining;
 mod keys_at_rest;
 mod labels;
+mod many_callers;
 mod no_room;
 mod openapi;
 mod outlook;

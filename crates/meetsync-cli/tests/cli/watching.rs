@@ -99,3 +99,15 @@ fn metrics_and_past_meetings_follow_what_happened() {
     let past = phone.client().past_meetings().unwrap().meetings;
     assert_eq!(past.iter().map(|past| past.meeting.report.facts_received).collect::<Vec<_>>(), [0, 2]);
 }
+
+#[test]
+fn metrics_are_in_the_format_of_the_textfile_collector_unless_openmetrics_is_asked_for() {
+    let root = Device::founder();
+    let _daemon = root.serve();
+    assert!(page(&root, "/v1/metrics").contains("\n# TYPE meetsync_unproved_calls_total counter\n"));
+    let mut open = String::new();
+    get(&root, "/v1/metrics", "Accept: application/openmetrics-text;version=1.0.0,*/*;q=0.1\r\n")
+        .read_to_string(&mut open)
+        .unwrap();
+    assert!(open.contains("\n# TYPE meetsync_unproved_calls counter\n") && open.ends_with("# EOF\n"));
+}

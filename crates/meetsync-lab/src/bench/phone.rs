@@ -46,7 +46,10 @@ impl Phone {
 
     fn start(bench: &Bench, ground: &Ground, who: Member, has_world: bool) -> Result<Self> {
         let daemon = bench.site.daemon(&bench.new_name());
-        let config = Config { listen: (Ipv4Addr::LOCALHOST, 0).into(), ..Config::default() };
+        let config = Config {
+            listen: std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into(),
+            ..Config::default()
+        };
         let (secret, credentials) =
             (ground.catalog.keys.secret(who.key), credentials(&ground.catalog, who.enrollment)?);
         let snapshot = has_world.then_some(ground.snapshot.as_path());

@@ -175,7 +175,7 @@ impl<'a> Part<'a> {
             // All folders first: a process forked while one is being laid out would hold on to its lock for a moment.
             crate::in_parallel((1..).zip(&nodes), |(place, node)| {
                 node.provision(
-                    &Config { listen: hosts.node_address(place)?, ..config.clone() },
+                    &Config { listen: hosts.node_address(place)?.into(), ..config.clone() },
                     &self.snapshot,
                     self.options.after_boot,
                 )

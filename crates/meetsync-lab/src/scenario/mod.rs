@@ -95,7 +95,7 @@ impl Header {
         let usual = Config::default();
         let stale_after_s = self.stale_after_s.unwrap_or(usual.stale_after.as_secs_f64());
         Ok(Config {
-            listen: (Ipv4Addr::LOCALHOST, 0).into(),
+            listen: std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into(),
             stale_after: Duration::try_from_secs_f64(stale_after_s / speed)
                 .context("`stale_after_s` is no time")?,
             ..usual

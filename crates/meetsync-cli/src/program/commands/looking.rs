@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indicatif::HumanDuration;
 use meetsync::Standing;
-use meetsync_cli::api::{Answer, Coverage, Reach, Status, Verdict};
+use meetsync_cli::api::{Answer, Coverage, Reach, Status, UnmetPeer, Verdict};
 use serde::Serialize;
 
 use super::{Context, KeyNames, allowances, describe, outlook};
@@ -51,7 +51,7 @@ pub fn status(context: &Context) -> Result<Exit> {
 
 fn status_text(
     names: &KeyNames,
-    Status { device, listen, conflicts, .. }: &Status,
+    Status { device, listen, unmet_peers, conflicts, .. }: &Status,
     teams: &str,
     notes: Vec<String>,
 ) -> String {
@@ -113,6 +113,14 @@ fn status_text(
     lines.extend(
         device.mended.iter().map(|damage| format!("The store was damaged ({damage}) and has been repaired.")),
     );
+    lines.extend(unmet_peers.iter().map(|UnmetPeer { address, met_before, reason }| {
+        let state = if *met_before {
+            "was not met at the last try"
+        } else {
+            "has not been met since the daemon started"
+        };
+        format!("The listed peer {address:?} {state}: {reason}.")
+    }));
     lines.extend(notes);
     lines.push(describe::conflicts(names, conflicts, None, true, |_| false));
     if !conflicts.conflicts.is_empty() {

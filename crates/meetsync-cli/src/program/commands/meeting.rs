@@ -1,24 +1,25 @@
-use std::net::{IpAddr, SocketAddr};
+use std::io;
 use std::time::Duration;
 
 use indicatif::{HumanBytes, HumanCount};
 use itertools::Itertools;
 use meetsync::{Fault, Outcome, Report, Standing, Status};
 use meetsync_cli::api::Activity;
-use meetsync_cli::{Client, Config};
+use meetsync_cli::{Address, Client};
 
 use super::describe::{self, MAX_SHOWN};
 use super::{Context, KeyNames, with_progress};
-use crate::daemon;
 use crate::failure::{Exit, Result};
 use crate::output::ProgressDisplay;
+use crate::{daemon, log};
 
 pub fn serve(
     Context { folder, output, .. }: &Context,
-    listen: Option<SocketAddr>,
+    listen: Option<Address>,
     bluetooth: bool,
 ) -> Result<Exit> {
-    daemon::serve(folder, listen, bluetooth, |ready| {
+    let output = *output;
+    let served = daemon::serve(folder, listen, bluetooth, move |ready| {
         let text = format!(
             "Device {:.8} is waiting for peers on {}. Its local API is on {}",
             ready.key,
@@ -28,14 +29,19 @@ pub fn serve(
         if let Err(error) = output.result(&ready, &text) {
             tracing::warn!(%error, "could not print the ready line");
         }
-    })?;
-    Ok(Exit::Yes)
+    });
+    log::flush();
+    match served {
+        // Its service starts it again only once it has exited.
+        Err(failure) if log::is_backed_up(io::stdout()) || log::is_backed_up(io::stderr()) => {
+            Ok(failure.exit())
+        }
+        served => served.map(|()| Exit::Yes),
+    }
 }
 
 pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result<Exit> {
     let mut client = context.client()?;
-    let with_usual_port = |ip: IpAddr| SocketAddr::new(ip, Config::default().listen.port()).to_string();
-    let address = &*address.parse().map_or_else(|_| address.to_owned(), with_usual_port);
     let before = if context.output.json { None } else { Some(client.status()?.device) };
     let show = |progress: &ProgressDisplay, activity: Activity| {
         let Some(meeting) = activity.meetings.iter().find(|open| open.dialed && open.address == address)

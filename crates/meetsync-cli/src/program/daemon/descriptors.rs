@@ -26,6 +26,10 @@ pub fn raise_limit() {
     }
 }
 
+pub fn limit() -> usize {
+    usize::try_from(getrlimit(Resource::Nofile).current.unwrap_or(WANTED)).unwrap_or(usize::MAX)
+}
+
 /// Accepts connections for up to half the limit. Further ones wait until one closes.
 pub struct Clients {
     listener: UnixListener,
@@ -39,8 +43,7 @@ pub struct Client {
 
 impl Clients {
     pub fn new(listener: UnixListener) -> Self {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(WANTED);
-        let places = usize::try_from(limit / 2).unwrap_or(usize::MAX).min(Semaphore::MAX_PERMITS);
+        let places = (limit() / 2).min(Semaphore::MAX_PERMITS);
         Self { listener, places: Arc::new(Semaphore::new(places)) }
     }
 }

@@ -9,7 +9,7 @@ use axum::response::Response;
 use meetsync::{DiskError, Outcome, Report, Side, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{self, ApiError, ErrorCode};
-use prometheus_client::encoding::{EncodeLabelSet, text};
+use prometheus_client::encoding::{EncodeLabelSet, prometheus_text, text};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -17,6 +17,13 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use super::{Node, maintenance};
+
+/// The two name a counter differently, and node_exporter's textfile collector reads only the second.
+#[derive(Clone, Copy)]
+pub enum Format {
+    OpenMetrics,
+    Prometheus,
+}
 
 /// What is counted as it happens. The rest is read off the device at each scrape.
 pub struct Metrics {
@@ -84,7 +91,7 @@ impl Metrics {
         self.unproved_calls.inc();
     }
 
-    pub fn render(&self, node: &Node) -> Result<String, ApiError> {
+    pub fn render(&self, node: &Node, format: Format) -> Result<String, ApiError> {
         let mut registry = Registry::with_prefix("meetsync");
         registry.register("meetings", "Meetings that have ended", self.meetings.clone());
         registry.register("meeting_seconds", "How long meetings took", self.meeting_seconds.clone());
@@ -96,7 +103,11 @@ impl Metrics {
             registry.register(name, help, ConstGauge::new(i64::try_from(value).unwrap_or(i64::MAX)));
         }
         let mut page = String::new();
-        text::encode(&mut page, &registry).map_err(|error| ErrorCode::Failed.because(error))?;
+        match format {
+            Format::OpenMetrics => text::encode(&mut page, &registry),
+            Format::Prometheus => prometheus_text::encode(&mut page, &registry),
+        }
+        .map_err(|error| ErrorCode::Failed.because(error))?;
         Ok(page)
     }
 }

@@ -32,8 +32,8 @@ use std::time::{Duration, Instant};
 
 use meetsync_cli::api::Ready;
 use meetsync_cli::folder::AtPath;
-use meetsync_cli::{DeviceFolder, FolderError};
-use tokio::net::{TcpListener, UnixListener};
+use meetsync_cli::{Address, DeviceFolder, FolderError};
+use tokio::net::{TcpListener, TcpSocket, UnixListener};
 use tokio::runtime::Runtime;
 use tokio::task::{JoinError, JoinSet};
 
@@ -50,22 +50,23 @@ const RESTARTED: &str = "MEETSYNC_RESTARTED";
 /// Short enough to find the gap between two commands of a script.
 const LOCK_POLL: Duration = Duration::from_millis(2);
 
-/// Runs the device until SIGTERM or SIGINT.
+/// Runs the device until SIGTERM or SIGINT. It does not wait for `on_ready`.
 pub fn serve(
     folder: &DeviceFolder,
-    listen: Option<SocketAddr>,
+    listen: Option<Address>,
     bluetooth: bool,
-    on_ready: impl FnOnce(Ready),
+    on_ready: impl FnOnce(Ready) + Send + 'static,
 ) -> Result<()> {
     signals::install();
     memory::limit_retention();
     descriptors::raise_limit();
     let mut node = open_node(folder)?;
+    let wanted = listen.unwrap_or_else(|| node.config.listen.clone());
+    let addresses = wanted.resolve();
     let runtime = runtime()?;
     let result = runtime.block_on(async {
         let stop = signals::stop_signal().map_err(Failure::System)?;
-        let wanted = listen.unwrap_or(node.config.listen);
-        let peers = TcpListener::bind(wanted).await.map_err(|error| Failure::Listen(wanted, error))?;
+        let peers = addresses.and_then(listen_on).map_err(|error| Failure::Listen(wanted, error))?;
         let listen = peers.local_addr().map_err(Failure::System)?;
         let socket = folder.socket();
         let clients = folder.bind(&node.lock)?;
@@ -78,11 +79,15 @@ pub fn serve(
         }
 
         let (network, key) = (node.device.network(), node.device.key());
-        on_ready(Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() });
+        let ready = Ready { listen, socket: socket.clone(), network, key, pid: std::process::id() };
+        std::thread::Builder::new().spawn(|| on_ready(ready)).map_err(Failure::System)?;
         let ran = run(node.clone(), peers, bluetooth, clients, stop).await;
-        std::fs::remove_file(&socket).at(&socket)?;
+        if let Err(error) = std::fs::remove_file(&socket).at(&socket) {
+            tracing::warn!(%error, "could not remove the API's socket");
+        }
         ran.map_err(|panic| Failure::System(io::Error::other(panic)))?;
         if node.restarts.load(Ordering::SeqCst) && signals::may_restart() {
+            crate::log::flush();
             Err(Failure::System(start_again(&node, listen)))
         } else {
             Ok(())
@@ -90,6 +95,22 @@ pub fn serve(
     });
     runtime.shutdown_background();
     result
+}
+
+/// Listens on the first of a host's addresses that this device has.
+fn listen_on(addresses: Vec<SocketAddr>) -> io::Result<TcpListener> {
+    let listen = |address: SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // The usual backlog of 128 would make the rest of a crowd call again a second later.
+        socket.listen(meetings::MAX_WAITING as u32)
+    };
+    let mut listener = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in addresses {
+        listener = listener.or_else(|_| listen(address));
+    }
+    listener
 }
 
 /// It waits for a command that has the folder as long as other commands do, but for no other daemon. A restart waits
@@ -122,6 +143,7 @@ async fn run(
     tasks.spawn(maintenance::run(node.clone()));
     tasks.spawn(following::run(node.clone()));
     tasks.spawn(memory::release_when_idle(node.clone()));
+    let answering = tasks.spawn(meetings::meet_callers(node.clone()));
     let accepting = tasks.spawn(meetings::accept(node.clone(), peers));
     last_to_end.spawn(peers::run(node.clone(), bluetooth));
     let clients = descriptors::Clients::new(clients);
@@ -136,6 +158,7 @@ async fn run(
     };
     tracing::info!("stopping");
     accepting.abort();
+    answering.abort();
     node.stop();
     if tokio::time::timeout(GRACE, async { while last_to_end.join_next().await.is_some() {} }).await.is_err()
     {
@@ -160,7 +183,8 @@ fn start_again(node: &Node, listen: SocketAddr) -> io::Error {
     let mut arguments = std::env::args_os();
     let mut command = Command::new(arguments.next().unwrap_or_default());
     node.console.hand_over(&mut command);
-    command.env(RESTARTED, "1").args(arguments).arg(format!("--listen={listen}")).exec()
+    let listen = format!("--listen={listen}");
+    command.env(RESTARTED, "1").args(arguments.filter(|argument| *argument != *listen)).arg(&listen).exec()
 }
 
 fn runtime() -> Result<Runtime> {

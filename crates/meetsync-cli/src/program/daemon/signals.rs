@@ -7,23 +7,30 @@ use std::{io, mem, ptr};
 use tokio::signal::unix::{SignalKind, signal};
 
 const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
+/// None of these asks for an end: a terminal closes or objects to output, a log is rotated, or a file is at its limit.
+const IGNORED_SIGNALS: [libc::c_int; 5] =
+    [libc::SIGHUP, libc::SIGTTOU, libc::SIGUSR1, libc::SIGUSR2, libc::SIGXFSZ];
 
 /// While it is set, there are meetings to cut and requests to finish before the process ends.
 static IS_SERVING: AtomicBool = AtomicBool::new(false);
 static IS_STOP_ASKED: AtomicBool = AtomicBool::new(false);
 
-/// Until [`stop_signal`], a signal ends the process at once. The store survives that at any point.
+/// Call it before any thread is started. Until [`stop_signal`], a signal ends the process at once. The store survives that at any point.
 #[expect(unsafe_code, reason = "no safe wrapper exists")]
 pub fn install() {
     // SAFETY: `on_stop` does only what a handler may.
     unsafe {
-        // A terminal that closes must not end the device. Unlike a handler, this outlasts an `exec`.
-        libc::signal(libc::SIGHUP, libc::SIG_IGN);
+        // Unlike a handler, this outlasts an `exec`.
+        for number in IGNORED_SIGNALS {
+            libc::signal(number, libc::SIG_IGN);
+        }
         for number in STOP_SIGNALS {
             libc::signal(number, on_stop as extern "C" fn(libc::c_int) as libc::sighandler_t);
         }
     }
-    mask_stop_signals(libc::SIG_UNBLOCK);
+    // Rust ignores it, but undoes that just before an `exec`, while meetings still write to their cut links.
+    mask(libc::SIG_BLOCK, &[libc::SIGPIPE]);
+    mask(libc::SIG_UNBLOCK, &STOP_SIGNALS);
 }
 
 /// The handlers are in place when this returns, so a signal sent right after the ready line is not missed.
@@ -42,7 +49,7 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 /// Call it on the thread that is to `exec`. It says no if a stop was asked for. A later signal ends this process,
 /// or waits until the next has called [`install`].
 pub fn may_restart() -> bool {
-    mask_stop_signals(libc::SIG_BLOCK);
+    mask(libc::SIG_BLOCK, &STOP_SIGNALS);
     IS_SERVING.store(false, SeqCst);
     !IS_STOP_ASKED.load(SeqCst)
 }
@@ -57,12 +64,12 @@ extern "C" fn on_stop(_: libc::c_int) {
 }
 
 #[expect(unsafe_code, reason = "no safe wrapper exists")]
-fn mask_stop_signals(how: libc::c_int) {
+fn mask(how: libc::c_int, signals: &[libc::c_int]) {
     // SAFETY: the set is plain data, and outlives the calls.
     unsafe {
         let mut set = mem::zeroed();
         libc::sigemptyset(&mut set);
-        for number in STOP_SIGNALS {
+        for &number in signals {
             libc::sigaddset(&mut set, number);
         }
         libc::pthread_sigmask(how, &set, ptr::null_mut());

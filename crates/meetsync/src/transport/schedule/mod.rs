@@ -150,8 +150,11 @@ impl Schedule {
     }
 
     /// Adds a configured address, which is tried for as long as the schedule lives, whether or not it
-    /// answers.
+    /// answers. Listing it again makes it due at once, as when its name has come to mean another host.
     pub fn listed(&mut self, address: String) {
+        if let Some(entry) = self.entries.get_mut(&address) {
+            entry.bring_forward(self.clock.uptime());
+        }
         self.add(address, AddressSource::Listed);
     }
 

@@ -6,6 +6,7 @@ use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
+use meetsync_cli::Address;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -48,7 +49,11 @@ impl Port {
 }
 
 fn tcp(address: &str) -> io::Result<OwnedFd> {
-    let stream = TcpStream::connect(address)?;
+    let address: Address = address.parse().map_err(io::Error::other)?;
+    address
+        .port()
+        .ok_or_else(|| io::Error::other("a modem's address needs a port, such as 127.0.0.1:8001"))?;
+    let stream = TcpStream::connect(&*address.resolve()?)?;
     // A modem that has lost its power closes nothing, and the channel may be quiet for days.
     SockRef::from(&stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
     stream.set_nonblocking(true)?;

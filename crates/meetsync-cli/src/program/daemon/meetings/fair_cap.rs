@@ -15,7 +15,7 @@ pub struct FairCap<Origin, Entry> {
     entries: Vec<(Vec<Origin>, Entry)>,
 }
 
-impl<Origin: Copy + Eq + Hash, Entry: PartialEq> FairCap<Origin, Entry> {
+impl<Origin: Copy + Eq + Hash, Entry> FairCap<Origin, Entry> {
     pub fn new(places: usize) -> Self {
         Self { places, entries: Vec::new() }
     }
@@ -26,6 +26,29 @@ impl<Origin: Copy + Eq + Hash, Entry: PartialEq> FairCap<Origin, Entry> {
         if self.entries.len() <= self.places {
             return None;
         }
+        Some(self.entries.remove(self.oldest_of_busiest()?).1)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.entries.len() >= self.places
+    }
+
+    /// The oldest entry of the busiest origin.
+    pub fn next_to_go(&self) -> Option<&Entry> {
+        Some(&self.entries[self.oldest_of_busiest()?].1)
+    }
+
+    /// Takes out the newest `eligible` entry of the origin that has the fewest. So no backlog is ahead of a newcomer,
+    /// whose link may last only seconds.
+    pub fn take_quietest(&mut self, eligible: impl Fn(&Entry) -> bool) -> Option<Entry> {
+        let candidates =
+            self.entries.iter().enumerate().rev().filter(|(_, (_, entry))| eligible(entry)).collect_vec();
+        let counts = candidates.iter().map(|(_, (origin, _))| origin).counts();
+        let (index, _) = *candidates.iter().min_by_key(|(_, (origin, _))| counts[origin])?;
+        Some(self.entries.remove(index).1)
+    }
+
+    fn oldest_of_busiest(&self) -> Option<usize> {
         let mut candidates = (0..self.entries.len()).collect_vec();
         for depth in 0..self.entries.iter().map(|(origin, _)| origin.len()).max()? {
             let branch = |index: &usize| self.entries[*index].0.get(depth);
@@ -34,12 +57,11 @@ impl<Origin: Copy + Eq + Hash, Entry: PartialEq> FairCap<Origin, Entry> {
             let busiest = candidates.iter().map(branch).find(|branch| counts[branch] == *most)?;
             candidates.retain(|index| branch(index) == busiest);
         }
-        let oldest = *candidates.first()?;
-        Some(self.entries.remove(oldest).1)
+        candidates.first().copied()
     }
 
-    pub fn leave(&mut self, entry: &Entry) {
-        self.entries.retain(|(_, other)| other != entry);
+    pub fn leave(&mut self, is_leaving: impl Fn(&Entry) -> bool) {
+        self.entries.retain(|(_, entry)| !is_leaving(entry));
     }
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
@@ -59,5 +81,17 @@ mod tests {
         assert_eq!(displaced, [1, 2, 3]);
         assert_eq!(room.enter(vec!["newcomer"], 6), Some(4));
         assert_eq!(room.enter(vec!["another"], 7), Some(0), "among equals, the oldest goes");
+    }
+
+    #[test]
+    fn a_crowd_is_served_after_the_others_and_its_newest_first() {
+        let mut room = FairCap::new(9);
+        for (entry, origin) in ["crowd", "honest", "crowd", "crowd", "crowd"].into_iter().enumerate() {
+            room.enter(vec![origin], entry);
+        }
+        assert_eq!(
+            std::iter::from_fn(|| room.take_quietest(|entry| *entry != 3)).collect_vec(),
+            [1, 4, 2, 0]
+        );
     }
 }

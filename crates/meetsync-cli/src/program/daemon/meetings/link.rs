@@ -2,6 +2,7 @@
 
 use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use meetsync::fact::Key;
@@ -11,6 +12,8 @@ use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::Socket;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 /// How long to wait for the peer's own hang-up.
 const LINGER: Duration = Duration::from_secs(2);
@@ -47,6 +50,17 @@ impl Link {
     pub fn describe(&self) -> Option<OpenMeeting> {
         let report = self.so_far.lock().clone().filter(|report| report.peer.is_some())?;
         Some(OpenMeeting { address: self.address.clone(), dialed: self.side == Side::Dialer, report })
+    }
+
+    /// Waits until the peer has said something or has gone. If that cannot be watched, it does not wait.
+    #[expect(unsafe_code, reason = "no safe wrapper exists")]
+    pub async fn readable(&self) {
+        // SAFETY: the borrow keeps this same descriptor open for as long as it is registered.
+        if let Ok(watched) =
+            unsafe { AsyncFd::register_with_interest(self.stream.as_fd(), Interest::READABLE) }
+        {
+            let _ = watched.readable().await;
+        }
     }
 
     /// Ends the meeting from another thread.

@@ -1,39 +1,40 @@
 //! Meetings over sockets, each on a thread of its own. The library shares out the memory and the processor.
 
+mod connecting;
 mod fair_cap;
 mod link;
+mod lobby;
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use itertools::Itertools;
 use meetsync::fact::Key;
 use meetsync::{Report, Side};
+use meetsync_cli::Address;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use socket2::Socket;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::Node;
+pub use connecting::resolve;
 use fair_cap::FairCap;
 use link::Link;
+pub use lobby::MAX_WAITING;
+use lobby::{Caller, Lobby};
 
-/// How many callers may be proving their keys at once.
-const MAX_STRANGERS: usize = 128;
-
-const CONNECT_TIME: Duration = Duration::from_secs(10);
 const MEETINGS_REMEMBERED: usize = 100;
 
 /// Callers who have proved no key are kept apart, so however many come, they end no meeting under way and
 /// stop none that this device dials.
 pub struct Meetings {
-    /// Callers that are not admitted yet, by IP address. Those without one, as on Bluetooth, count as one
-    /// origin.
-    strangers: Mutex<FairCap<Option<IpAddr>, Arc<Link>>>,
+    strangers: Arc<Lobby>,
     admitted: Mutex<FairCap<Key, Arc<Link>>>,
     dialed: Mutex<Vec<Arc<Link>>>,
     dial_turns: Semaphore,
@@ -44,7 +45,7 @@ pub struct Meetings {
 impl Meetings {
     pub fn new(max_meetings: NonZeroUsize) -> Self {
         Self {
-            strangers: Mutex::new(FairCap::new(MAX_STRANGERS)),
+            strangers: Arc::new(Lobby::new()),
             admitted: Mutex::new(FairCap::new(max_meetings.get())),
             dialed: Mutex::default(),
             dial_turns: Semaphore::new(max_meetings.get().min(Semaphore::MAX_PERMITS)),
@@ -72,13 +73,13 @@ impl Meetings {
     }
 
     pub fn cut_all(&self) {
-        self.strangers.lock().entries().for_each(|link| link.cut());
+        self.strangers.cut_all();
         self.admitted.lock().entries().for_each(|link| link.cut());
         self.dialed.lock().iter().for_each(|link| link.cut());
     }
 
     fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
-        self.strangers.lock().leave(link);
+        self.strangers.leave(link);
         let mut admitted = self.admitted.lock();
         if let Some(displaced) = admitted.enter(chain, link.clone()) {
             tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
@@ -97,53 +98,94 @@ impl Drop for Registration {
     fn drop(&mut self) {
         let meetings = &self.node.meetings;
         self.link.cut();
-        meetings.strangers.lock().leave(&self.link);
-        meetings.admitted.lock().leave(&self.link);
+        meetings.strangers.leave(&self.link);
+        meetings.admitted.lock().leave(|link| *link == self.link);
         meetings.dialed.lock().retain(|link| *link != self.link);
     }
 }
 
-/// Meets whoever calls.
+/// Takes every call.
 pub async fn accept(node: Arc<Node>, listener: TcpListener) {
     loop {
-        let call = listener.accept().await;
-        let answered =
-            call.and_then(|(stream, from)| answer(&node, tuned(stream)?, from.to_string(), Some(from.ip())));
-        if let Err(error) = answered {
-            // The usual cause, too many open files, would come straight back.
+        match listener.accept().await.and_then(|(stream, from)| Ok((connecting::tuned(stream)?, from))) {
+            Ok((socket, from)) => drop(answer(&node, socket, from.to_string(), Some(from.ip()))),
+            Err(error) => {
+                // The usual cause, too many open files, would come straight back.
+                tracing::warn!(%error, "could not take a call");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        }
+        // Only once its other tasks have run does the lobby know who has spoken, and who has been hung up on.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Takes a call on a socket that does not block. What it returns is closed when the call has ended.
+pub fn answer(node: &Node, socket: Socket, from: String, ip: Option<IpAddr>) -> oneshot::Receiver<()> {
+    let (ended, has_ended) = oneshot::channel();
+    node.meetings.strangers.enter(Arc::new(Link::new(socket, from, Side::Listener)), ip, ended);
+    has_ended
+}
+
+/// Meets each caller when its turn comes.
+pub async fn meet_callers(node: Arc<Node>) {
+    loop {
+        let Caller { link, ended, .. } = node.meetings.strangers.next().await;
+        let registration = Registration { node: node.clone(), link };
+        let started = spawn(move || {
+            let _ended = ended;
+            let Registration { node, link } = &registration;
+            if let Err(error) = run_meeting(node, link, None, |chain| node.meetings.admit(link, chain)) {
+                tracing::warn!(from = link.address(), %error, "could not meet a caller");
+            }
+        });
+        if let Err(error) = started {
             tracing::warn!(%error, "could not take a call");
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }
 }
 
-/// Meets a caller on a socket that does not block. What it returns is closed when the meeting has ended.
-pub fn answer(
-    node: &Arc<Node>,
-    socket: Socket,
-    from: String,
-    ip: Option<IpAddr>,
-) -> io::Result<oneshot::Receiver<()>> {
-    let link = Arc::new(Link::new(socket, from, Side::Listener));
-    if let Some(displaced) = node.meetings.strangers.lock().enter(vec![ip], link.clone()) {
-        displaced.cut();
-    }
-    let registration = Registration { node: node.clone(), link };
-    let (ended, has_ended) = oneshot::channel();
-    spawn(move || {
-        let _ended = ended;
-        let Registration { node, link } = &registration;
-        if let Err(error) = run_meeting(node, link, None, |chain| node.meetings.admit(link, chain)) {
-            tracing::warn!(from = link.address(), %error, "could not meet a caller");
-        }
-    })?;
-    Ok(has_ended)
+/// Dials a peer and waits for the meeting's end. If the caller stops waiting, the meeting is cut.
+pub async fn dial(
+    node: Arc<Node>,
+    MeetRequest { address, limit_ms }: MeetRequest,
+) -> Result<Report, ApiError> {
+    let host: Address = address.parse().map_err(|error| ErrorCode::BadRequest.because(error))?;
+    let found = connecting::resolve_in_time(&host).await;
+    let found =
+        found.map_err(|error| ErrorCode::Unreachable.because(format!("cannot find {host}: {error}")))?;
+    dial_any(&node, &address, found, limit_ms).await
 }
 
-/// Dials a peer and waits for the meeting's end. If the caller stops waiting, the meeting is cut.
-pub async fn dial(node: Arc<Node>, request: MeetRequest) -> Result<Report, ApiError> {
+/// As [`dial`], for a host that has been looked up. It goes through the addresses until a key is proved at one.
+pub async fn dial_any(
+    node: &Arc<Node>,
+    name: &str,
+    mut untried: Vec<SocketAddr>,
+    limit_ms: Option<u64>,
+) -> Result<Report, ApiError> {
     let _turn = node.meetings.dial_turns.acquire().await.map_err(|error| failed(&error))?;
-    dial_over(&node, connect(&request.address).await?, request, IfMeetingAlready::GoOn).await
+    let mut unproved = None;
+    loop {
+        let socket = match connecting::connect(&mut untried).await {
+            Ok(socket) => socket,
+            Err(error) => return unproved.ok_or_else(|| unreachable(name, &untried, &error)),
+        };
+        let request = MeetRequest { address: name.into(), limit_ms };
+        let report = dial_over(node, socket, request, IfMeetingAlready::GoOn).await?;
+        if report.peer.is_some() {
+            return Ok(report);
+        }
+        unproved = Some(report);
+    }
+}
+
+fn unreachable(name: &str, tried: &[SocketAddr], error: &io::Error) -> ApiError {
+    let (name, tried) = (name.trim(), tried.iter().join(" or "));
+    let place = if name == tried { tried } else { format!("{name} at {tried}") };
+    ErrorCode::Unreachable
+        .because(format!("cannot reach {place}: {error}; see that the peer is in range and serving"))
 }
 
 /// What a dialer does if its peer proves a key with which another meeting is under way.
@@ -188,29 +230,6 @@ pub async fn dial_over(
 
 fn failed(error: &dyn std::error::Error) -> ApiError {
     ErrorCode::Failed.because(format!("the meeting failed: {error}"))
-}
-
-fn tuned(stream: TcpStream) -> io::Result<Socket> {
-    let socket = Socket::from(stream.into_std()?);
-    let tuned = socket.set_tcp_nodelay(true);
-    // What waits in the kernel can no longer be overtaken by a revocation, so little may wait there.
-    #[cfg(any(target_os = "linux", target_os = "android"))]
-    let tuned = tuned.and_then(|()| socket.set_tcp_notsent_lowat(16 << 10));
-    if let Err(error) = tuned {
-        tracing::debug!(%error, "could not tune a connection");
-    }
-    Ok(socket)
-}
-
-async fn connect(address: &str) -> Result<Socket, ApiError> {
-    let connected = tokio::time::timeout(CONNECT_TIME, TcpStream::connect(address)).await;
-    connected.map_err(io::Error::from).flatten().and_then(tuned).map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidInput => {
-            ErrorCode::BadRequest.because(format!("{address:?} is not an address; write it as HOST:PORT"))
-        }
-        _ => ErrorCode::Unreachable
-            .because(format!("cannot reach {address}: {error}; see that the peer is in range and serving")),
-    })
 }
 
 /// Runs a meeting to its end. It is cut `limit` after link-up.

@@ -4,6 +4,7 @@
 #[cfg_attr(not(target_os = "linux"), path = "no_bluetooth.rs")]
 mod bluetooth;
 mod discovery;
+mod listed;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,28 +13,34 @@ use meetsync::transport::{Next, Schedule};
 use meetsync_cli::api::{self, ErrorCode, MeetRequest};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::{Node, meetings, threads};
 use bluetooth::Bluetooth;
+use listed::ListedPeers;
 
 pub struct PeerFinder {
     schedule: Mutex<Schedule>,
+    pub listed: ListedPeers,
     rescheduled: Notify,
     is_finding: AtomicBool,
 }
 
 impl PeerFinder {
-    pub fn new(schedule: Schedule) -> Self {
+    pub fn new(schedule: Schedule, listed: &[String]) -> Self {
         Self {
             schedule: Mutex::new(schedule),
+            listed: ListedPeers::new(listed),
             rescheduled: Notify::new(),
             is_finding: AtomicBool::new(false),
         }
     }
 
     pub fn describe(&self) -> api::Peers {
-        api::Peers { finding: self.is_finding.load(Relaxed), peers: self.schedule.lock().peers() }
+        let mut peers = self.schedule.lock().peers();
+        peers.extend(self.listed.unresolved());
+        api::Peers { finding: self.is_finding.load(Relaxed), peers }
     }
 
     fn reschedule(&self, change: impl FnOnce(&mut Schedule)) {
@@ -50,9 +57,12 @@ pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
     if !finds && !uses_bluetooth && node.config.peers.is_empty() {
         return;
     }
-    for address in &node.config.peers {
-        node.peers.reschedule(|schedule| schedule.listed(address.clone()));
-    }
+    let following = async {
+        JoinSet::from_iter(node.peers.listed.all().map(|peer| peer.clone().follow(node.clone())))
+            .join_all()
+            .await;
+        std::future::pending().await
+    };
     let finding = async {
         if finds {
             discovery::run(&node, listen).await;
@@ -62,6 +72,7 @@ pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
         let bluetooth = Arc::new(Bluetooth::default());
         tokio::select! {
             () = bluetooth.run(&node), if uses_bluetooth => {}
+            () = following => {}
             () = dial_when_due(&node, &bluetooth) => {}
             () = watch_for_news(&node) => {}
             () = node.stopped() => {}
@@ -90,13 +101,16 @@ async fn dial(node: Arc<Node>, bluetooth: Arc<Bluetooth>, address: String, psm: 
     let meeting = {
         let (node, address) = (node.clone(), address.clone());
         async move {
+            if let Some(peer) = node.peers.listed.get(&address) {
+                return peer.dial(&node).await;
+            }
             match bluetooth.dial(&node, &address, psm).await {
                 Some(report) => report,
                 None => meetings::dial(node, MeetRequest { address, limit_ms: None }).await,
             }
         }
     };
-    // The try must end even if it panics, as looking up a host's name does with no thread to spare.
+    // The try must end even if it panics.
     let report = tokio::spawn(meeting).await.unwrap_or_else(|panic| Err(ErrorCode::Failed.because(panic)));
     let report = report.inspect_err(|error| tracing::debug!(address, %error, "could not meet a peer")).ok();
     node.peers.reschedule(|schedule| schedule.ended(&address, report.as_ref()));

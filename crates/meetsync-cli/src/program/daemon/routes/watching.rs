@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::HeaderMap;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Sse, sse};
 use meetsync::{Event, Watcher};
 use meetsync_cli::api::{ApiError, ErrorCode, EventsQuery, PastMeetings, Peers};
@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use super::Shared;
 use super::plumbing::{Query, Reply, bad_request, blocking, respond};
 use crate::daemon::Node;
+use crate::daemon::metrics::Format;
 
 /// Timers stand still while the machine sleeps, and freshness does not, so no wait for staleness is longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -94,13 +95,19 @@ pub async fn peers(State(node): Shared) -> Reply {
     respond(&node.peers.describe())
 }
 
-/// Metrics for Prometheus, as OpenMetrics text.
+/// Metrics in Prometheus's text format, or in OpenMetrics if `Accept` names that.
 #[utoipa::path(
     get,
     path = "/v1/metrics",
-    responses((status = OK, body = String, content_type = "application/openmetrics-text"))
+    responses((status = OK, content((String = "text/plain"), (String = "application/openmetrics-text"))))
 )]
-pub async fn metrics(State(node): Shared) -> Reply {
-    let text = blocking(node, |node| node.metrics.render(node)).await?;
-    Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text).into_response())
+pub async fn metrics(State(node): Shared, headers: HeaderMap) -> Reply {
+    let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|kinds| kinds.to_str().ok());
+    let (format, kind) = if accepted.any(|kinds| kinds.contains("application/openmetrics-text")) {
+        (Format::OpenMetrics, "application/openmetrics-text; version=1.0.0; charset=utf-8")
+    } else {
+        (Format::Prometheus, "text/plain; version=0.0.4; charset=utf-8")
+    };
+    let text = blocking(node, move |node| node.metrics.render(node, format)).await?;
+    Ok(([(CONTENT_TYPE, kind)], text).into_response())
 }

@@ -36,7 +36,12 @@ const LINGER: Duration = Duration::from_secs(1);
 
 pub enum RadioChannel {
     L2cap(SeqPacket),
-    Gatt { packets: Packets, writer: CharacteristicWriter },
+    Gatt {
+        packets: Packets,
+        writer: CharacteristicWriter,
+    },
+    /// A caller over GATT that nothing can be sent to. Its announcement still counts.
+    OneWay(mpsc::Receiver<Vec<u8>>),
 }
 
 /// What comes from the peer over GATT.
@@ -107,8 +112,23 @@ impl RadioChannel {
                 until_closed(flow.send(from_meeting, &writer), flow.receive(packets, &writer, to_meeting))
                     .await
             }
+            Self::OneWay(packets) => receive_first_packets(packets, to_meeting).await,
         }
     }
+}
+
+/// A caller that hears nothing says all that it has to say at once.
+async fn receive_first_packets(
+    mut packets: mpsc::Receiver<Vec<u8>>,
+    mut meeting: WriteHalf<'_>,
+) -> Result<()> {
+    while let Ok(Some(packet)) = tokio::time::timeout(LINGER, packets.recv()).await
+        && let Some((granted, data)) = packet.split_first()
+        && *granted != END
+    {
+        meeting.write_all(data).await?;
+    }
+    Ok(())
 }
 
 /// Receiving goes on for a moment after sending has ended, in whichever way: the peer may have left bytes worth

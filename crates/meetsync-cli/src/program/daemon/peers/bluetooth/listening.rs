@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bluer::gatt::CharacteristicWriter;
 use bluer::gatt::local::{
@@ -23,6 +24,8 @@ use crate::daemon::{Node, meetings};
 const BACKLOG: u32 = 8;
 /// Far more than a caller's credit allows, in packets of the smallest MTU.
 const MAX_WAITING_PACKETS: usize = 1024;
+/// A caller writes as soon as it has subscribed.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 pub struct Listener {
     pub psm: Option<u8>,
@@ -99,39 +102,79 @@ impl Listener {
     }
 }
 
+/// BlueZ 5.82 gives each subscriber a writer. 5.66 gives one only while no other is open, and tells of no further
+/// subscriber, so a caller may write without having one.
 #[derive(Default)]
 struct GattCallers {
-    yet_to_write: HashMap<Address, CharacteristicWriter>,
-    meeting: HashMap<Address, mpsc::Sender<Vec<u8>>>,
+    yet_to_write: HashMap<Address, (CharacteristicWriter, Instant)>,
+    /// One that has ended stays for a while, so that its last packets are not taken for a new call.
+    meeting: HashMap<Address, (mpsc::Sender<Vec<u8>>, Instant)>,
 }
 
 impl GattCallers {
     fn subscribe(&mut self, writer: CharacteristicWriter) {
-        self.yet_to_write.retain(|_, writer| writer.is_closed().is_ok_and(|is_closed| !is_closed));
-        self.meeting.retain(|_, packets| !packets.is_closed());
-        self.yet_to_write.insert(writer.device_address(), writer);
+        self.forget_the_silent();
+        self.meeting.remove(&writer.device_address());
+        self.yet_to_write.insert(writer.device_address(), (writer, Instant::now()));
     }
 
     /// A caller's first packet gives its channel.
     fn write(&mut self, from: Address, packet: Vec<u8>) -> Option<RadioChannel> {
-        let channel = self.yet_to_write.remove(&from).map(|writer| {
+        self.forget_the_silent();
+        let channel = (!self.meeting.contains_key(&from)).then(|| {
             let (sender, packets) = mpsc::channel(MAX_WAITING_PACKETS);
-            self.meeting.insert(from, sender);
-            RadioChannel::Gatt { packets: Packets::Written(packets), writer }
+            self.meeting.insert(from, (sender, Instant::now()));
+            match self.yet_to_write.remove(&from) {
+                Some((writer, _)) => RadioChannel::Gatt { packets: Packets::Written(packets), writer },
+                None => RadioChannel::OneWay(packets),
+            }
         });
-        if self.meeting.get(&from)?.try_send(packet).is_err() {
-            self.meeting.remove(&from);
+        let (sender, heard) = self.meeting.get_mut(&from)?;
+        *heard = Instant::now();
+        if sender.try_send(packet).is_err() {
+            // A stream cannot go on after a gap, so this ends its meeting.
+            *sender = mpsc::channel(1).0;
         }
         channel
+    }
+
+    /// A subscriber that never writes must not keep what may be the only writer.
+    fn forget_the_silent(&mut self) {
+        self.yet_to_write.retain(|_, (_, since)| since.elapsed() < LONGEST_SILENCE);
+        self.meeting.retain(|_, (packets, heard)| !packets.is_closed() || heard.elapsed() < LONGEST_SILENCE);
     }
 }
 
 fn answer(node: &Arc<Node>, channel: RadioChannel, from: Address) {
     let node = node.clone();
     tokio::spawn(async move {
-        if let Err(error) = channel.carry(|socket| meetings::answer(&node, socket, name_of(from), None)).await
+        if let Err(error) =
+            channel.carry(|socket| Ok(meetings::answer(&node, socket, name_of(from), None))).await
         {
             tracing::warn!(%from, %error, "could not take a call");
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+    use tokio::net::UnixStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_caller_for_which_bluez_gives_no_writer_is_heard_once() {
+        let (mut callers, from) = (GattCallers::default(), Address::new([1; 6]));
+        let channel = callers.write(from, b"\0announce".into()).unwrap();
+        for packet in [&b"\0ment"[..], b"\xff"] {
+            assert!(callers.write(from, packet.into()).is_none());
+        }
+        let heard = channel.carry(|socket| {
+            let (mut stream, mut heard) = (UnixStream::from_std(socket.into())?, String::new());
+            Ok(async move { stream.read_to_string(&mut heard).await.map(|_| heard) })
+        });
+        assert_eq!(heard.await.unwrap().unwrap(), "announcement");
+        assert!(callers.write(from, b"\0late".into()).is_none());
+    }
 }

@@ -7,7 +7,7 @@ use if_addrs::IfAddr;
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
 
-const GROUP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(224, 0, 0, 251), 5353);
+pub const GROUP: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(224, 0, 0, 251), 5353);
 
 /// One of this device's addresses at which it can be dialed.
 #[derive(Clone, Copy, PartialEq)]
@@ -67,6 +67,13 @@ impl Air {
             socket.set_multicast_if_v4(&network.ip).and_then(|()| socket.send_to(packet, &GROUP.into()))
         {
             tracing::debug!(%error, from = %network.ip, "could not send to the local network");
+        }
+    }
+
+    /// As [`Air::send`], to one asker.
+    pub fn reply(&self, to: SocketAddrV4, packet: &[u8]) {
+        if let Err(error) = SockRef::from(&self.0).send_to(packet, &to.into()) {
+            tracing::debug!(%error, %to, "could not answer a query");
         }
     }
 

@@ -20,13 +20,15 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::daemon::Node;
-use air::{Air, Network};
+use air::{Air, GROUP, Network};
 
 const LOOK_FOR_NETWORKS_EVERY: Duration = Duration::from_secs(5);
 /// A peer can come into range with no change to any network, as on a mesh.
 const REPEAT_EVERY: Duration = Duration::from_secs(15);
 /// However many ask, as RFC 6762 says.
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// A query's source can be forged, so that the answers go to a victim.
+const ONE_SHOT_REPLIES_PER_PAUSE: u32 = 16;
 const SECONDS_TO_LIVE: u16 = 120;
 /// Several times as many as the schedule keeps.
 const MAX_NEIGHBOURS: usize = 1024;
@@ -117,6 +119,9 @@ impl Presence {
         for announcer in self.announcers.iter_mut().filter(|one| one.network.holds(*from.ip())) {
             if heard.asks_all || heard.asks_for.contains(&announcer.name) {
                 announcer.next_announcement = announcer.next_announcement.min(announcer.quiet_until);
+                if let Some(air) = self.air.as_ref().filter(|_| from.port() != GROUP.port()) {
+                    announcer.reply(air, from, packet);
+                }
             }
             // All hear the answers, so one question does for a whole network.
             if heard.asks_all && announcer.pause == REPEAT_EVERY {
@@ -163,6 +168,8 @@ struct Announcer {
     name: String,
     next_announcement: Instant,
     quiet_until: Instant,
+    /// To one-shot queries, until the next announcement.
+    replies_left: u32,
     next_query: Instant,
     /// After the next query. It is short at first, in case packets are lost.
     pause: Duration,
@@ -178,6 +185,7 @@ impl Announcer {
             name,
             next_announcement: now,
             quiet_until: now,
+            replies_left: 0,
             next_query: now,
             pause: LEAST_PAUSE,
         })
@@ -187,6 +195,7 @@ impl Announcer {
     fn send_due(&mut self, air: &Air, now: Instant) -> Instant {
         if self.next_announcement <= now {
             self.announce(air, SECONDS_TO_LIVE);
+            self.replies_left = ONE_SHOT_REPLIES_PER_PAUSE;
             (self.quiet_until, self.next_announcement) = (now + LEAST_PAUSE, now + self.pause);
         }
         if self.next_query <= now {
@@ -194,6 +203,16 @@ impl Announcer {
             (self.next_query, self.pause) = (now + self.pause, REPEAT_EVERY.min(2 * self.pause));
         }
         self.next_announcement.min(self.next_query)
+    }
+
+    /// A resolver that asks from a port of its own does not listen to the group.
+    fn reply(&mut self, air: &Air, to: SocketAddrV4, query: &[u8]) {
+        if self.replies_left > 0
+            && let Some(reply) = packets::one_shot_reply(query, &self.name, self.address)
+        {
+            self.replies_left -= 1;
+            air.reply(to, &reply);
+        }
     }
 
     fn announce(&self, air: &Air, seconds_to_live: u16) {

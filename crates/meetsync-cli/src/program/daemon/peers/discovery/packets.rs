@@ -12,6 +12,8 @@ const MAX_NAME_BYTES: usize = 255;
 const MAX_POINTERS: usize = 8;
 /// A device announces only itself. The rest is room for a router that answers for several.
 const MAX_SERVICES: usize = 16;
+/// Such a resolver hears of no change, so it must soon forget.
+const ONE_SHOT_SECONDS: u16 = 10;
 
 const A: u16 = 1;
 const PTR: u16 = 12;
@@ -40,17 +42,37 @@ pub fn query() -> Vec<u8> {
 
 /// `instance` is also the host's name, and has at most 63 bytes. With no seconds to live, it is a goodbye.
 pub fn announcement(instance: &str, address: SocketAddrV4, seconds: u16) -> Vec<u8> {
+    [numbers(&[0, RESPONSE | AUTHORITATIVE, 0, 4, 0, 0]), records(instance, address, seconds, UNIQUE)]
+        .concat()
+}
+
+/// The answer to a resolver that knows nothing of multicast, as RFC 6762 has it in section 6.7.
+pub fn one_shot_reply(query: &[u8], instance: &str, address: SocketAddrV4) -> Option<Vec<u8>> {
+    let mut reader = Reader { packet: query, at: 0 };
+    let (id, _flags, count, _others) =
+        (reader.number()?, reader.number()?, reader.number()?, reader.bytes::<6>()?);
+    let start = reader.at;
+    for _ in 0..count {
+        reader.name()?;
+        reader.bytes::<4>()?;
+    }
+    // They keep their place in the packet, so compressed names still point to the same.
+    let questions = &query[start..reader.at];
+    let head = numbers(&[id, RESPONSE | AUTHORITATIVE, count, 4, 0, 0]);
+    Some([&head, questions, &records(instance, address, ONE_SHOT_SECONDS, SHARED)].concat())
+}
+
+fn records(instance: &str, address: SocketAddrV4, seconds: u16, own_class: u16) -> Vec<u8> {
     let under = |domain: &[u8]| [&[instance.len() as u8], instance.as_bytes(), domain].concat();
     let (name, host) = (under(SERVICE), under(LOCAL));
     let record = |owner: &[u8], kind, class, data: &[u8]| {
         [owner, &numbers(&[kind, class, 0, seconds, data.len() as u16]), data].concat()
     };
     [
-        numbers(&[0, RESPONSE | AUTHORITATIVE, 0, 4, 0, 0]),
         record(SERVICE, PTR, SHARED, &name),
-        record(&name, SRV, UNIQUE, &[&numbers(&[0, 0, address.port()])[..], &host].concat()),
-        record(&name, TXT, UNIQUE, &[0]),
-        record(&host, A, UNIQUE, &address.ip().octets()),
+        record(&name, SRV, own_class, &[&numbers(&[0, 0, address.port()])[..], &host].concat()),
+        record(&name, TXT, own_class, &[0]),
+        record(&host, A, own_class, &address.ip().octets()),
     ]
     .concat()
 }
@@ -176,7 +198,9 @@ mod tests {
         for at in 0..packet.len() {
             assert_eq!(read(&packet[..at]), None);
             for byte in 0..=u8::MAX {
-                read(&[&packet[..at], &[byte], &packet[at + 1..]].concat());
+                let changed = [&packet[..at], &[byte], &packet[at + 1..]].concat();
+                read(&changed);
+                one_shot_reply(&changed, "ab", ADDRESS);
             }
         }
     }
