@@ -3,7 +3,8 @@ import argparse
 import sys
 from pathlib import Path
 
-from .judge import judge_folder
+from . import contract
+from .judge import GROUPS, judge_folder
 from .record import kit, local
 from .record.machine import Machine
 
@@ -61,7 +62,7 @@ def main():
         load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS]
         options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb, options.old_program)
         options.skew = 0.01
-    findings = judge_folder(options.history, options.skew)
+    findings = judge_folder(options.history, options.skew, (contract, *GROUPS))
     print(findings)
     return 1 if findings.violations else 0
 

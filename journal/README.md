@@ -107,6 +107,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [small-caps](small-caps.md) | The simulator overflows every list, and counts work |
 | [flood-search](flood-search.md) | A search for the most harmful flood |
 | [real-faults](real-faults.md) | An independent checker of real machines that lose power |
+| [contract-judge-of-real-runs](contract-judge-of-real-runs.md) | A second judge of the same record, which knows only the contract and counts refusals |
 | [checking-agreement](checking-agreement.md) | Judging from requests and replies alone whether a yes was allowed |
 | [attacks](attacks.md) | What got in when each design was attacked, and what held |
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |

@@ -7,17 +7,17 @@ from .items import Items
 GROUPS = facts, durability, second_copy, verdicts, revocations, travel, meetings, replays, freshness, agreement, reasons, requests, datagrams, feeds, ending
 
 
-def judge(files, skew):
+def judge(files, skew, groups=GROUPS):
     history, findings = History(files, skew), Findings()
     history.items = Items(history)
     travel.note_waiting_notices(history)
     visits.work_out(history)
     travel.note_waiting_notices(history)  # the visits need the notices, and show which others a repair may have stranded
     readiness.work_out(history)
-    for group in GROUPS:
+    for group in groups:
         group.check(history, findings)
     return findings
 
 
-def judge_folder(folder, skew):
-    return judge(read_folder(folder), skew)
+def judge_folder(folder, skew, groups=GROUPS):
+    return judge(read_folder(folder), skew, groups)

@@ -9,6 +9,11 @@ CONVERGENCE = "the fleet converges"
 
 
 def check(history, findings):
+    snapshots.check(history, findings, check_convergence(history, findings))
+
+
+def check_convergence(history, findings):
+    """Returns the devices that are left."""
     final = {}
     for device in history.keys:
         timeline = history.timelines[device]
@@ -23,7 +28,6 @@ def check(history, findings):
     for device in final.keys() - honest:
         unaware = [each for each in honest if not trusts[each].finished(history.keys[device])]
         findings.require(not unaware, CONVERGENCE, device, f"is left out as revoked or cut off, but {unaware} do not know that")
-    snapshots.check(history, findings, honest)
     camps = defaultdict(list)
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
@@ -35,3 +39,4 @@ def check(history, findings):
             findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
             findings.require(run.answers("status")[-1].body["confirmed"], CONVERGENCE, device, "ends unconfirmed")
     findings.require(len(camps) <= 1, CONVERGENCE, "the fleet", f"ended in camps: {list(camps.values())}")
+    return honest

@@ -5,6 +5,7 @@ import sys
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass
+from typing import Any
 
 from .rules import Catalog, Trust
 
@@ -176,6 +177,8 @@ class Run:
 
 
 class History:
+    items: Any  # set by `judge`
+
     def __init__(self, files, skew):
         self.skew = skew
         self.keys, self.device_at, self.views, self.signed_at = {}, {}, {}, {}

@@ -5,19 +5,21 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from ..judge import judge_folder
+from .. import contract
+from ..judge import GROUPS, judge_folder
 from ..record import local
 
 EVIDENCE = ("answers judged", "sides of complete meetings judged", "restarts that owed facts", "bad facts offered", "events judged",
             "facts taken from peers", "answers held against their witnesses", "replays that were answered",
-            "revocations that owed a notice", "revocations taken from peers", "reasons judged", "teams listed as agreed")
+            "revocations that owed a notice", "revocations taken from peers", "reasons judged", "teams listed as agreed",
+            "contract: questions soon after a finished meeting", "contract: yeses held against their witnesses")
 
 
 class RealRun(unittest.TestCase):
     def test_the_promises_hold(self):
         folder = Path(tempfile.mkdtemp(prefix="checker"))
         history = local.run(os.environ["MEETSYNC"], folder, machines=2, seconds=25, load_options=["--fault-gap=4", "--flood=300", "--flood-gap=3"])
-        findings = judge_folder(history, skew=0.01)
+        findings = judge_folder(history, skew=0.01, groups=(contract, *GROUPS))
         self.assertFalse(findings.violations, f"\n{findings}\nThe run is kept in {folder}")
         for evidence in EVIDENCE:
             self.assertTrue(findings.counts[evidence], f"no {evidence}\n{findings}")

@@ -1,0 +1,37 @@
+"""Holds a history against docs/promises.md, and knows no mechanism and no cap of the design.
+
+It excuses only the contract's limits, and counts each use of one. From `judge/` it takes the reading of the record,
+the trust rules, and those checks that need nothing else.
+"""
+from ..judge import ending, facts, feeds, freshness, meetings, verdicts
+from ..judge.findings import Findings
+from ..judge.history import History
+from . import keeping, refusals, witnesses
+from .lines import ASKED, CONVERGES, FRESH, KEPT, SAME, VERDICTS, FiledUnder
+
+
+def check(history: History, findings: Findings) -> None:
+    facts.check(history, FiledUnder(findings, KEPT, {facts.CONSENT: ASKED}))
+    verdicts.check(history, FiledUnder(findings, VERDICTS))
+    check_meetings(history, FiledUnder(findings, SAME))
+    ending.check_convergence(history, FiledUnder(findings, CONVERGES))
+    for timeline in history.timelines.values():
+        keeping.check_facts(history, findings, timeline)
+        keeping.check_revocations(history, findings, timeline)
+        keeping.check_operator(findings, timeline)
+    for run in history.runs:
+        witnesses.check(history, findings, run)
+        for export in run.answers("export"):
+            feeds.check_export(history, FiledUnder(findings, KEPT), export)
+    for run in history.couriers:
+        freshness.check_recruit(history, FiledUnder(findings, FRESH, {freshness.FRESH_KEY: None}), run)
+    refusals.check(history, findings)
+
+
+def check_meetings(history: History, findings: Findings) -> None:
+    for run in history.runs:
+        for meeting in run.answers("meetings"):
+            far = history.far_ends(meeting)
+            if meeting.body["outcome"] in ("complete", "partial") and len(far) == 1 and far[0].sound_until >= meeting.end + history.skew:
+                meetings.check_side(history, findings, meeting, run, far[0])
+                meetings.check_side(history, findings, meeting, far[0], run)

@@ -1,0 +1,107 @@
+"""A refusal is always safe, so it is counted, and its reason is held to the plain meaning of its words."""
+import math
+
+from ..judge.findings import Findings
+from ..judge.freshness import acts_fresh, may_be_enrolled_since
+from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
+from ..judge.reasons import QUESTIONS, may_be_revoked
+from ..judge.rules import Trust, within
+from .lines import ANSWERS, HONEST, LOCAL
+
+# Of the questions that follow a finished meeting with a witness. A thief's subtree and a lost past explain far fewer.
+MOST_REFUSED_SHARE = 0.5
+LEAST_QUESTIONS = 20
+
+
+def check(history: History, findings: Findings) -> None:
+    due = refused = 0
+    for run in history.runs:
+        for call in run.all_calls:
+            if call.error in ("disk_full", "failed"):
+                findings.require(call.free < TIGHT_DISK_BYTES, HONEST, call, f"says {call.error} of a sound disk with room")
+        first_answer = min((call.end for call in run.calls if acts_fresh(call)), default=math.inf)
+        for call in (call for call in run.calls if call.op in QUESTIONS and (call.body or call.staleness)):
+            findings.count(f"contract: questions {'answered' if call.body else 'refused'}")
+            if trusts := run.trusts_around(call):
+                is_due = is_answer_due(history, call, trusts[1])
+                due, refused = due + is_due, refused + (is_due and not call.body)
+                if call.staleness:
+                    check_reason(history, findings, call, is_due, first_answer, *trusts)
+    findings.count("contract: questions soon after a finished meeting", due)
+    findings.count("contract: questions soon after a finished meeting, refused", refused)
+    findings.require(due < LEAST_QUESTIONS or refused <= due * MOST_REFUSED_SHARE, ANSWERS, "the fleet", f"refused {refused} of {due} questions after a finished meeting")
+
+
+def is_answer_due(history: History, call: Call, held: Trust) -> bool:
+    """In the period it has finished a meeting with a sound peer that called itself a witness, and both are still trusted."""
+    run, period = call.run, history.boots[0]["stale_after"]
+    if run.on_damage or not held.trusted(history.keys[run.device]):
+        return False
+    for visit in run.contacts:
+        meeting, peer = visit.meeting, visit.peer
+        if meeting.run is run and meeting.body and meeting.end < call.start and call.end < meeting.start + period:
+            outcome, before = meeting.body["outcome"], meeting.start - history.skew
+            # One that leaves out a thief's subtree is enough, but for a device that has lost its past.
+            is_finished = outcome == "complete" or outcome == "partial" and claimed_to_be_witness(run, before)
+            is_sound = len(history.far_ends(meeting)) == 1 and not had_disk_trouble(history, peer, meeting.end)
+            if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
+                return True
+    return False
+
+
+def claimed_to_be_witness(run: Run, time: float) -> bool:
+    return any(status.body["confirmed"] for status in run.statuses() if status.end < time)
+
+
+def check_reason(history: History, findings: Findings, call: Call, is_due: bool, first_answer: float, before: Trust, after: Trust) -> None:
+    run, staleness = call.run, call.staleness
+    own_key, period, reason = history.keys[run.device], history.boots[0]["stale_after"], staleness["reason"]
+    met = [visit for visit in run.contacts if visit.start <= call.end]
+    lacked_room = had_disk_trouble(history, run, call.end)
+    match reason:
+        case "not_caught_up":
+            is_true = not is_due and not any(status.body["caught_up"] for status in run.answers("status") if status.end < call.start)
+        case "just_started":
+            is_true = not is_due and call.start < first_answer
+        case "expired":
+            is_true = not is_due and any(visit.start + max(period, staleness["seconds"]) <= call.end for visit in met)
+        case "excluded":
+            above = {own_key}.union(*history.catalog.lineages(own_key))
+            is_true = not after.trusted(own_key) or lacked_room and any(may_be_revoked(history, key) for key in above)
+        case "witness_untrusted":
+            is_true = any(history.keys[visit.peer.device] == staleness["witness"] for visit in met) and not after.trusted(staleness["witness"])
+        case "unconfirmed":
+            is_true = bool(met) or has_lost_something(history, run)
+        case "revocation_declined":
+            is_true = lacked_room and may_be_revoked(history, staleness["key"])
+        case "enrolled_since":
+            is_true = any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in met)
+        case "no_room" | "fact_awaited" | "not_agreed":
+            is_true, has_cause = True, not is_due if reason == "not_agreed" else lacked_room
+            if not has_cause:
+                is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
+                findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)
+                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}")
+        case _:
+            is_true = False
+    findings.require(is_true, HONEST, call, f"refused as {staleness}")
+
+
+def had_disk_trouble(history: History, run: Run, time: float) -> bool:
+    return any(each.tight_since <= time or each.on_damage for each in history.runs_of[run.device] if each.start <= run.start)
+
+
+def has_lost_something(history: History, run: Run) -> bool:
+    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] < run.start)
+    return any(event["event"] == "emptied" or event.get("kind") in ("wipe", "restore", "new disk", *DAMAGE) for event in events)
+
+
+def may_rest_on_a_thief(history: History, call: Call, before: Trust, after: Trust) -> bool:
+    """Whether the key or the team lies below an admin whom the recorder has had flood its subtree. An unknown key may."""
+    catalog, key, team = history.catalog, call.args.get("key"), call.args.get("team")
+    thieves = {each for each in history.items.fillable_keys if after.standing(each) != "unknown"}
+    if key and not before.trusted(key):
+        return bool(thieves) and (before.standing(key) == "unknown" or not before.finished(key))
+    above = {each for lineage in catalog.lineages(key) for each in lineage[1:]}
+    scopes = (catalog.body(id)["scope"] for each in thieves for id in catalog.enrollments[each])
+    return bool(thieves & above) or team is not None and any(within(team, scope) for scope in scopes)

@@ -1,0 +1,79 @@
+"""The contract's judge catches every lie that the documents' judge does, but for those that break no line of the contract."""
+import unittest
+
+from .. import contract
+from ..contract.lines import ANSWERS, CONVERGES, FINAL, HONEST
+from ..judge import agreement, durability, feeds, freshness, judge, meetings, replays, revocations, travel
+from . import test_doctored, test_limits, test_witnesses
+from .limits import Limits
+from .story import COMPLETE, FIRST, SIGNED, Story, page, stale
+from .witnesses import Witnesses
+
+TABLES = (Story, test_doctored.LIES), (Limits, test_limits.LIES), (Witnesses, test_witnesses.LIES)
+# What only the documents promise.
+OTHER_PROMISES = {
+    feeds.EVENTS, feeds.CURSORS, meetings.OUTSIDERS, meetings.TOLD, replays.REPLAY, replays.HIDDEN, agreement.WITNESS, agreement.UNHEARD,
+    freshness.FRESH_KEY, revocations.ALWAYS, revocations.RESERVE, durability.PENDING, travel.ALLOWANCE, travel.TAKEN, travel.SENT,
+    revocations.DECLINED,  # limit A
+    freshness.CONFIRM,  # limit B
+}
+OTHER_LIES = {
+    # Messages, reports and exit codes.
+    "the snapshot is called unsound, with so much room", "first meeting", "thief calls", "status after a crash", "exit code",
+    # Rosters from a meeting that was cut: limit A.
+    "an old roster", "a dropped member", "no member", "an unknown admin",
+    # Single refusals with a reason that may be true. The contract's judge only counts those.
+    "explanation", "a key beside it", "no for a revoked key", "no for a cut-off key", "another branch", "once confirmed",
+}
+
+
+def violations(story, lies):
+    """Only one of the stories has an ending."""
+    found = judge([story(lies).events], 0.001, [contract]).violations
+    return {promise for promise in found if promise != CONVERGES or story is Story}
+
+
+class Refuser(Story):
+    def chapters(self):
+        return (self.refusing,)
+
+    def refusing(self):
+        for device in "ab":
+            self.start(device, *FIRST)
+            self.link(device)
+        self.call("a", "meetings", COMPLETE, address="b")
+        for _ in range(20):
+            self.call("a", "trusted", stale("unconfirmed", branch="B"), "each question", key="B")
+        self.follow("a")
+
+
+class Forgetter(Story):
+    def chapters(self):
+        return self.first_meeting, self.rosters, self.theft, self.forgetting
+
+    def forgetting(self):
+        for kind in self.said("faults", ["wipe"]):
+            self.note("fault", device="b", kind=kind)
+        self.start("b", *FIRST, "rc", label="afterwards", caught_up=False)
+
+
+class Contract(unittest.TestCase):
+    def test_the_honest_stories_pass(self):
+        for story, _ in TABLES:
+            self.assertEqual(violations(story, {}), set())
+
+    def test_each_lie_against_the_contract_is_caught(self):
+        missed = [(promise, label) for story, lies in TABLES for promise, label, lie in lies if not violations(story, {label: lie})]
+        self.assertEqual({label for promise, label in missed if promise not in OTHER_PROMISES}, OTHER_LIES)
+
+    def test_refusing_everything_with_a_plausible_reason_fails(self):
+        self.assertEqual(violations(Refuser, {}), {ANSWERS})
+        self.assertEqual(violations(Refuser, {"each question": {"answer": "trusted"}}), set())
+        self.assertEqual(violations(Refuser, {"each question": stale("just_started")}), {ANSWERS, HONEST})
+
+    def test_only_harm_to_every_copy_excuses_a_forgotten_revocation(self):
+        forgotten = {"facts afterwards": page(*FIRST)}
+        self.assertEqual(violations(Forgetter, {}), set())
+        self.assertIn(FINAL, violations(Forgetter, forgotten))
+        self.assertNotIn(FINAL, violations(Forgetter, {**forgotten, "faults": ["second copy", "wipe"]}))
+        self.assertIn(FINAL, violations(Forgetter, {"facts afterwards": page(*FIRST, *SIGNED), "faults": ["second copy"]}))
