@@ -95,6 +95,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [typed-and-saved](typed-and-saved.md) | One reader each for times, tickets, sheets and folders |
 | [three-days](three-days.md) | Where three new users stumbled, and what was changed |
 | [cold-read](cold-read.md) | Where a new developer stumbled, and what was changed |
+| [platforms](platforms.md) | Where the code disagreed with Android, iOS and others |
 | [packages](packages.md) | How the wheel, the Debian package and the Android code are built and checked |
 
 **How it is tested**

@@ -22,6 +22,8 @@ private const val MAX_NEIGHBOURS = 256
 private const val BEACON_NAME_LENGTH = 18
 /** Android demotes a scan that goes on for long. */
 private const val RESCAN_MINUTES = 4L
+/** The profile's 300 seconds, in Android's units of 10 ms. The radio counts them also while the schedule's thread sleeps. */
+private const val LONGEST_ADVERTISEMENT = 30_000
 
 /**
  * Finds neighbours over Bluetooth LE and meets them, until it is closed. Make it while Bluetooth is on, and make
@@ -115,8 +117,12 @@ class BluetoothTransport(
             override fun onAdvertisingSetStarted(set: AdvertisingSet?, power: Int, status: Int) {
                 if (status != ADVERTISE_SUCCESS) Log.w(TAG, "cannot advertise: error $status")
             }
+
+            override fun onAdvertisingEnabled(set: AdvertisingSet?, isOn: Boolean, status: Int) {
+                if (!isOn) logFailure { schedule.advertise(listener.psm?.toUByte()) }
+            }
         }
-        manager.adapter.bluetoothLeAdvertiser?.startAdvertisingSet(parameters, data, response, null, null, advertising)
+        manager.adapter.bluetoothLeAdvertiser?.startAdvertisingSet(parameters, data, response, null, null, LONGEST_ADVERTISEMENT, 0, advertising)
     }
 
     private fun stopAdvertising() {

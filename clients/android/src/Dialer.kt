@@ -5,6 +5,7 @@ import android.bluetooth.*
 import android.content.Context
 import java.io.IOException
 import java.util.UUID
+import java.util.concurrent.atomic.AtomicBoolean
 
 private const val LARGEST_MTU = 517
 
@@ -27,6 +28,7 @@ private fun openChannel(peer: BluetoothDevice, psm: Int): Link? = untilClosed {
 private class GattClient(context: Context, peer: BluetoothDevice) : BluetoothGattCallback(), AutoCloseable {
     private val operations = Operations()
     @Volatile private var mtu = DEFAULT_MTU
+    private val awaitsMtu = AtomicBoolean()
     @Volatile private var link: GattLink? = null
     private val gatt: BluetoothGatt = peer.connectGatt(context, false, this, BluetoothDevice.TRANSPORT_LE)
         ?: throw IOException("Bluetooth is off")
@@ -45,6 +47,7 @@ private class GattClient(context: Context, peer: BluetoothDevice) : BluetoothGat
     }
 
     fun openLink(): Link {
+        awaitsMtu.set(true)
         operations.await(gatt.requestMtu(LARGEST_MTU))
         val toDialer = characteristic(TO_DIALER)
         val subscription = toDialer.getDescriptor(SUBSCRIPTION) ?: throw IOException("the peer does not notify")
@@ -70,8 +73,8 @@ private class GattClient(context: Context, peer: BluetoothDevice) : BluetoothGat
 
     override fun onMtuChanged(gatt: BluetoothGatt, mtu: Int, status: Int) {
         if (status == BluetoothGatt.GATT_SUCCESS) this.mtu = mtu
-        // A refusal only means small packets.
-        operations.ended(BluetoothGatt.GATT_SUCCESS)
+        // Android also calls this unasked, on a link whose MTU is already set. A refusal only means small packets.
+        if (awaitsMtu.getAndSet(false)) operations.ended(BluetoothGatt.GATT_SUCCESS)
     }
 
     override fun onCharacteristicChanged(gatt: BluetoothGatt, changed: BluetoothGattCharacteristic) {

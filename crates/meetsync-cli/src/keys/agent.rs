@@ -76,7 +76,7 @@ impl Signer for AgentKey {
         let unreachable = |error| SignError::KeyStore(KeyError::NoAgent(self.key, error).to_string());
         let holds = |signature: &Signature| self.key.has_signed(message, signature);
         signature_in(&self.ask(&request).map_err(unreachable)?).filter(holds).ok_or_else(|| {
-            SignError::KeyStore("ssh-agent refused; unlock it, or load the key again with `ssh-add`".into())
+            SignError::KeyStore("ssh-agent refused; unlock it, or load the key again with `ssh-add`, without `-h`, which allows only logins".into())
         })
     }
 
