@@ -225,7 +225,9 @@ impl Network {
 }
 
 pub fn settings() -> Settings {
-    Settings { flush_after_facts: 200, verify_threads: 2, ..Settings::default() }
+    // Most tests make many devices, and some copy their disks again and again.
+    let caps = meetsync::Caps { home_bytes: 1 << 20, name_bytes: 256 << 10, ..Default::default() };
+    Settings { flush_after_facts: 200, verify_threads: 2, caps, ..Settings::default() }
 }
 
 /// Opens a new device that has caught up. Only a root can found, so it takes over the store that one founded.

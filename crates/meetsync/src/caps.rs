@@ -21,8 +21,10 @@ pub struct Caps {
     /// How many admins of one team an answer's basis lists one by one. With more, it lists the subtrees that
     /// it can do without.
     pub team_admins: usize,
-    /// How many revocations that a full disk has declined are remembered one by one.
-    pub declined_revocations: usize,
+    /// The home's room for whole revocations, at most.
+    pub home_bytes: usize,
+    /// Its room for the names of those that do not fit. A region's allowance can enroll 4.6 MB of names.
+    pub name_bytes: usize,
     /// How many subtrees are remembered as full. Forgetting one only costs finding that out again.
     pub known_full: usize,
     /// How many subtrees one meeting leaves out one by one.
@@ -48,7 +50,8 @@ impl Default for Caps {
             retiring_spans: 256,
             further_enrollments: 16,
             team_admins: 256,
-            declined_revocations: 256,
+            home_bytes: 4 << 20,
+            name_bytes: 6 << 20,
             known_full: 16,
             left_out: 60,
             probes_per_sponsor: 256,

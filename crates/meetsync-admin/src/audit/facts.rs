@@ -4,8 +4,8 @@ use super::WellSigned;
 use super::distinct::Distinct;
 use super::valid_set::{Judgement, Valid, ValidSet};
 use meetsync::fact::{Body, FactId, Role};
-use meetsync::store::Result;
 use meetsync::store::address::mark_id;
+use meetsync::store::{Record, Result};
 
 pub struct Facts {
     /// In the order of their ids.
@@ -41,7 +41,11 @@ impl Facts {
             marks.insert(mark_id(&[], Role::Admin, root));
         }
         for record in log.records() {
-            let fact = record?.fact;
+            let Record { fact, pending, .. } = record?;
+            // A quiet revocation is in force, but is not held.
+            if pending && fact.via().is_none() {
+                continue;
+            }
             let (kind, is_live) = match (set.judge(&fact), fact.body()) {
                 (Judgement::Invalid, _) => continue,
                 (Judgement::Pending, _) => (Kind::Pending, false),

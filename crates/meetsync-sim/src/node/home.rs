@@ -40,7 +40,7 @@ impl Node {
     }
 
     fn has_small_home(&self) -> bool {
-        self.settings.caps.declined_revocations == 0
+        self.settings.caps.home_bytes < 128 << 10
     }
 
     /// A disk that is merely full keeps no revocation of a trusted key out of force.

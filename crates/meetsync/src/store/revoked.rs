@@ -5,12 +5,19 @@ use super::address::{self, Span, Tier};
 use super::error::Result;
 use super::index::entry::successor;
 use super::index::schema;
+use super::log::Record;
 use super::view::View;
 use crate::fact::{Key, Role};
 
 const MARKS_AT_ONCE: usize = 4096;
 
 impl View {
+    /// A **quiet** revocation is in force, but is not held: it is neither listed nor offered. It may be a thief's junk, and
+    /// matters to no peer until its key has a live enrollment. It is then added again.
+    pub fn is_quiet(&self, record: &Record) -> Result<bool> {
+        Ok(record.pending && record.fact.via().is_none() && self.get(&record.fact.id())?.is_none())
+    }
+
     /// Visits the revoked keys that begin with one of `first_bytes`. Both are in ascending order.
     pub fn visit_revoked(
         &self,

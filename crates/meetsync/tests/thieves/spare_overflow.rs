@@ -18,7 +18,7 @@ use crate::spare::Tablet;
 /// Its spare has four slots, and places for 64 keys.
 pub fn start_small(scene: &Tablet) -> Device {
     let platform = scene.platform(Arc::new(scene.store.clone()), Arc::new(scene.copy.clone()));
-    let settings = Settings { caps: Caps { declined_revocations: 4, ..Caps::default() }, ..settings() };
+    let settings = Settings { caps: Caps { home_bytes: 4096, ..Caps::default() }, ..settings() };
     Device::open(platform, scene.net.teams[21][4].identity(), settings).unwrap()
 }
 

@@ -302,7 +302,7 @@ fn control_a_stored_revocation_leaves_none_behind_that_it_cuts_off() -> Checked 
 #[test]
 fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> Checked {
     let mut script = Script::new(0);
-    script.caps.declined_revocations = 1;
+    script.caps.home_bytes = 600;
     let mut nodes = [script.node("root-0")?, script.node("root-1")?];
     let lost = ["phone-b1", "phone-c1", "phone-c2"].map(|name| GENESIS.member(name));
     lost.iter().try_for_each(|key| nodes[0].add(&key.chain))?;

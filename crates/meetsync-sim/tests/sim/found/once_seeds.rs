@@ -87,7 +87,7 @@ fn a_witness_with_a_second_sponsor_clears_the_first_while_a_skipped_subtree_stay
 #[test]
 fn a_mark_on_its_own_chain_ends_even_the_no_for_a_revoked_key() -> Checked {
     let mut script = Script::new(0);
-    script.caps.declined_revocations = 1;
+    script.caps.home_bytes = 600;
     let (stolen, mut nodes) =
         (GENESIS.member("phone-a2"), [script.node("standby-a")?, script.node("north")?]);
     nodes[0].add(&script.revocation("north", stolen))?;

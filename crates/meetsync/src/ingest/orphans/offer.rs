@@ -69,10 +69,14 @@ impl Placed<'_> {
     }
 }
 
+pub(super) fn offered(all: &BTreeMap<Key, Orphan>) -> impl Iterator<Item = (&Key, &Orphan)> {
+    all.iter().filter(|(_, orphan)| !orphan.is_quiet)
+}
+
 pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<OrphanOffer> {
     let (mut groups, mut group_of, mut signers) =
         (BTreeMap::<_, Vec<_>>::new(), HashMap::new(), HashMap::new());
-    for (key, orphan) in orphans {
+    for (key, orphan) in offered(orphans) {
         let above = match (&orphan.enrolled, signers.get(&orphan.signer)) {
             (Some(enrolled), _) => enrolled.sponsor.clone(),
             (None, Some(subtree)) => Subtree::clone(subtree),

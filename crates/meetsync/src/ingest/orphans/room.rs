@@ -16,9 +16,13 @@ const ONE_SIGNER: usize = 256;
 /// A root's subtree has half of this.
 const NETWORK: usize = 32_768;
 pub(super) const UNKNOWN_SIGNERS: usize = 1024;
+/// The same two for quiet revocations, which have a room of their own: 256 for a tablet, and 512 for a team.
+const QUIET_NETWORK: usize = 4096;
+const QUIET_UNKNOWN_SIGNERS: usize = 256;
 
 pub(super) struct Room<'a> {
     view: &'a View,
+    is_for_quiet: bool,
     /// They are counted only once some room is needed.
     uncounted: Option<&'a Orphans>,
     /// The first subtree of each signer that has been looked up.
@@ -30,8 +34,13 @@ pub(super) struct Room<'a> {
 
 impl<'a> Room<'a> {
     pub fn new(view: &'a View, held: &'a Orphans) -> Self {
+        Self::of(view, held, false)
+    }
+
+    pub fn of(view: &'a View, held: &'a Orphans, is_for_quiet: bool) -> Self {
         Self {
             view,
+            is_for_quiet,
             uncounted: Some(held),
             subtrees: HashMap::new(),
             by_signer: HashMap::new(),
@@ -43,8 +52,9 @@ impl<'a> Room<'a> {
     pub fn count(&mut self) -> Result<()> {
         let Some(held) = self.uncounted.take() else { return Ok(()) };
         let unpaid = held.by_key.values().filter(|orphan| orphan.enrolled.is_none());
-        let signers =
-            unpaid.map(|orphan| orphan.signer).chain(held.taken_since.iter().map(|(_, signer)| *signer));
+        let later = held.taken_since.iter().map(|(_, signer, is_quiet)| (*signer, *is_quiet));
+        let all = unpaid.map(|orphan| (orphan.signer, orphan.is_quiet)).chain(later);
+        let signers = all.filter(|(_, is_quiet)| *is_quiet == self.is_for_quiet).map(|(signer, _)| signer);
         for (count, signer) in signers.sorted().dedup_with_count() {
             let subtree = self.subtree_of(signer)?;
             self.charge(subtree, count);
@@ -59,17 +69,21 @@ impl<'a> Room<'a> {
         let fits = match (signer, &subtree) {
             (Some(signer), Some(subtree)) => {
                 let has_room = |depth| {
-                    self.by_subtree.get(&subtree.up_to(depth)).is_none_or(|used| *used < NETWORK >> depth)
+                    self.by_subtree.get(&subtree.up_to(depth)).is_none_or(|used| *used < self.most_at(depth))
                 };
                 self.by_signer.get(&signer).is_none_or(|used| *used < ONE_SIGNER)
                     && (1..=subtree.len()).all(has_room)
             }
-            _ => self.by_unknown < UNKNOWN_SIGNERS,
+            _ => self.by_unknown < if self.is_for_quiet { QUIET_UNKNOWN_SIGNERS } else { UNKNOWN_SIGNERS },
         };
         if fits {
             self.charge(subtree, 1);
         }
         Ok(fits)
+    }
+
+    fn most_at(&self, depth: usize) -> usize {
+        (if self.is_for_quiet { QUIET_NETWORK } else { NETWORK }) >> depth
     }
 
     fn subtree_of(&mut self, signer: Key) -> Result<Option<Subtree>> {
@@ -95,7 +109,8 @@ impl<'a> Room<'a> {
         };
         add(self.by_signer.entry(*key).or_default(), ONE_SIGNER);
         for depth in (1..=subtree.len()).rev() {
-            add(self.by_subtree.entry(subtree.up_to(depth)).or_default(), NETWORK >> depth);
+            let most = self.most_at(depth);
+            add(self.by_subtree.entry(subtree.up_to(depth)).or_default(), most);
         }
         self.by_unknown += all - count;
     }

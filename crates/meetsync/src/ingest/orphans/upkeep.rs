@@ -22,7 +22,9 @@ impl Ledger {
     /// A digest of the keys of the orphans. `None` if they cannot be listed in about so many `reads`.
     pub(crate) fn orphans_digest(&self, reads: u64) -> Result<Option<[u8; 32]>> {
         self.if_soon_listed(reads, |orphans| {
-            *orphans.digest.get_or_insert_with(|| digest_of(orphans.by_key.keys()))
+            *orphans
+                .digest
+                .get_or_insert_with(|| digest_of(offer::offered(&orphans.by_key).map(|(key, _)| key)))
         })
     }
 

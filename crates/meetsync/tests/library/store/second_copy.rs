@@ -241,7 +241,7 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
 
 /// The files of the copy itself. The spare lies beside them, and never changes its size.
 fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
-    tamper::contents(disk).into_iter().filter(|(name, _)| !name.starts_with("spare-"))
+    tamper::contents(disk).into_iter().filter(|(name, _)| !name.starts_with("home-"))
 }
 
 fn file_of(disk: &dyn Disk) -> (String, Vec<u8>) {

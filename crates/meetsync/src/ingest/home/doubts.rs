@@ -6,15 +6,45 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Ledger;
-use crate::fact::Key;
-use crate::store::{Generation, Name, Position, Record, Result, Subtree, SubtreeSet, View};
+use super::Home;
+use super::contents::Contents;
+use crate::fact::{Fact, Key};
+use crate::ingest::Ledger;
+use crate::store::{Generation, HomeRecord, Name, Position, Record, Result, Subtree, SubtreeSet, View};
 
 #[derive(Clone, Default)]
-pub(crate) struct Doubts(pub(super) Arc<BTreeSet<Name>>);
+pub(crate) struct Doubts(Arc<BTreeSet<Name>>);
 
-pub(super) fn name_of(key: &Key) -> Name {
+fn name_of(key: &Key) -> Name {
     key.0.as_chunks().0[0]
+}
+
+pub(super) fn revoked_name(revocation: &Fact) -> Option<Name> {
+    revocation.revoked_key().as_ref().map(name_of)
+}
+
+impl Home {
+    pub(super) fn is_doubted(&self, name: &Name) -> bool {
+        self.doubts.lock().0.contains(name)
+    }
+
+    pub(super) fn doubt(&self, names: impl Iterator<Item = Name>) {
+        let doubts = &mut self.doubts.lock().0;
+        for name in names {
+            _ = doubts.contains(&name) || Arc::make_mut(doubts).insert(name);
+        }
+    }
+
+    /// Lets go of the keys that are neither named nor unapplied.
+    pub(super) fn review_doubts(&self, contents: &Contents) {
+        let mut names =
+            BTreeSet::from_iter(self.unapplied.lock().iter().filter_map(|(it, _)| revoked_name(it)));
+        names.extend(contents.records().iter().flat_map(HomeRecord::names));
+        let doubts = &mut self.doubts.lock().0;
+        if **doubts != names {
+            *doubts = names.into();
+        }
+    }
 }
 
 impl Doubts {
@@ -77,19 +107,19 @@ impl Places {
     }
 }
 
-/// Whether the name can be let go. One that was never `judged` may be of a key that nobody has enrolled.
-pub(super) fn is_settled(ledger: &Ledger, view: &View, name: &Name, is_judged: bool) -> Result<bool> {
-    let roots = view.roots().iter().filter(|root| name_of(root) == *name).map(|root| Ok(Some(*root)));
-    for key in view.enrollments_with_prefix(name)?.map(|it| it.map(|it| it.fact.subject())).chain(roots) {
-        if !key?.map_or(Ok(true), |key| view.is_revoked(&key))? {
-            return Ok(false);
-        }
-    }
-    Ok((!is_judged && ledger.store().is_confirmed())
-        || view.revoking_any(name)?.next().transpose()?.is_some())
-}
-
 impl Ledger {
+    /// Whether the name can be let go. One that was never `judged` may be of a key that nobody has enrolled.
+    pub(super) fn is_settled(&self, view: &View, name: &Name, is_judged: bool) -> Result<bool> {
+        let roots = view.roots().iter().filter(|root| name_of(root) == *name).map(|root| Ok(Some(*root)));
+        for key in view.enrollments_with_prefix(name)?.map(|it| it.map(|it| it.fact.subject())).chain(roots) {
+            if !key?.map_or(Ok(true), |key| view.is_revoked(&key))? {
+                return Ok(false);
+            }
+        }
+        Ok((!is_judged && self.store().is_confirmed())
+            || view.revoking_any(name)?.next().transpose()?.is_some())
+    }
+
     /// Take them before the view: a key leaves them once a later view has its revocation.
     pub(crate) fn doubts(&self) -> Doubts {
         self.home.doubts.lock().clone()
