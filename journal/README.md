@@ -64,6 +64,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [allowances](allowances.md) | Each subtree has a bounded share of the disk |
 | [caps](caps.md) | A full list never changes an answer, and a peer pays in bytes for the work that it causes |
 | [datagrams](datagrams.md) | A revocation fits 106 bytes, with no connection |
+| [older-peers](older-peers.md) | A peer from before release 0.1.0 only swaps revocations |
 | [bluetooth](bluetooth.md) | A beacon of 13 bytes, and one schedule and one loop for every kind of link |
 | [revocation-first](revocation-first.md), [floods](floods.md) | The first design's handshake, and its recognition of floods (*superseded*) |
 
@@ -381,7 +382,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [431](bugs/bug-431-a-lost-card-that-cannot-be-read.md) | A lost card that could not be read stopped every answer, and `compact` too | fixed |
 | [440](bugs/bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
 | [441](bugs/bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
-| [442](bugs/bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | fixed if that carrier dials; otherwise **open**: not tried |
+| [442](bugs/bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | ended: [such a peer gets no exchange](older-peers.md) |
 | [443](bugs/bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` was not tried |
 | [481](bugs/bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed up to a bound, beyond which a teammate's is shelved. **Open** on a tight disk, if the shelf is lost, and for neighbours: not tried |
 | [490](bugs/bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
@@ -549,11 +550,9 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
 | [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
 | [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md#why-it-stays-open) | If `before-KEY` is unreadable and an earlier release enrolled the key, nothing names the earlier key |
-| [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device of an earlier release still forgets the revocation on a chain that it refuses |
 | [178](bugs/bug-178-an-orphan-made-midway.md), [217](bugs/bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
 | [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
-| [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carries a snapshot of an earlier release can take its orphans out |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |

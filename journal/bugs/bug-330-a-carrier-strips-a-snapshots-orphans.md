@@ -36,3 +36,7 @@ A snapshot that an earlier release took can still be stripped, since it has sign
 No honest snapshot failed to count. On the library, 150 stores had random orphans, second sponsors and notices that waited or were unauthorised, with meetings, compactions, lost indexes and flipped bits between. Each snapshot counted, of either provenance, also beside a second copy with another orphan.
 With real processes, a store of `d65c0dc` with a cut-off key's revocation gave snapshots that count, before and after the upgrade, compacted or not.
 The changed set-up is right: the stand-in must hold what the frozen store does. That test signs in the new way, so only `test_upgrading.py` covers the earlier signature.
+
+## Ended
+
+The earlier signature no longer counts: see [older peers](../older-peers.md).

@@ -29,3 +29,7 @@ One commit in the first such meeting.
 A device of an earlier release still forgets such a revocation.
 
 The history checker then failed a run, in which a stranger called a revoked device and kept that device's own revocation. A shown chain has always had it, and the caller used to drop it. The judge now allows a revocation of a key on the called device's own chains.
+
+## Ended
+
+A device of an earlier release is now no witness, so no yes here rests on what it forgot: see [older peers](../older-peers.md).

@@ -11,12 +11,16 @@ def follow(meeting):
     """Ends when the leader says Bye."""
     transfer = meeting.transfer
     spare_cells, serving, owes_finished, is_same = {}, set(), False, False
+    told = None
     while True:
+        if not is_same and told != (told := meeting.orphans.fingerprint()):
+            meeting.orphans.say("Fingerprint", told)
         match meeting.step():
             case ("Everything", fingerprint, _vouches):
                 if is_same := fingerprint == meeting.fingerprint_of_everything(1):
                     meeting.send("Everything", meeting.fingerprint_of_everything(0), meeting.vouches)
                     meeting.agree(EVERYTHING)
+                    meeting.orphans.is_same = True
             case ("Ask", *_) if is_same:
                 pass
             case ("Ask", id, span, their_estimator, most, divide):

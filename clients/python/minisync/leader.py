@@ -25,11 +25,25 @@ def lead(meeting):
         if answer.args != (expected,):
             raise MeetingFailed("the follower claims the same items, with another fingerprint") from None
         meeting.agree(EVERYTHING)
+        meeting.orphans.is_same = True
     _drain(meeting)
-    if meeting.outcome != "complete":
+    if not meeting.is_agreed():
         meeting.send("Finished")
         _await(meeting, "Finished")
+    _swap_orphans(meeting)
     meeting.send("Bye")
+
+
+def _swap_orphans(meeting):
+    """One round. Nothing comes from elsewhere during this side's meetings, so none needs a second."""
+    orphans = meeting.orphans
+    if orphans.is_same:
+        return
+    if orphans.followers != orphans.fingerprint():
+        orphans.begin_round()
+        _drain(meeting)
+    orphans.is_same = True
+    orphans.say("Same")
 
 
 def _reconcile(meeting, span, depth):
@@ -109,6 +123,6 @@ def _await(meeting, *names):
 
 
 def _drain(meeting):
-    while not meeting.transfer.is_idle():
+    while not meeting.transfer.is_idle() or meeting.orphans.is_in_round():
         if message := meeting.step():
             raise MeetingFailed(f"the follower said {message[0]} out of turn")

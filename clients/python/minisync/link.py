@@ -12,7 +12,9 @@ from .reader import Reader, Refused
 from .signatures import Purpose, is_good, message
 
 VERSIONS = 3, 3
+FULL_MEETINGS = 1
 FIRST_OPTIONAL_MESSAGE = 64
+KNOWN_OPTIONAL = 66, 68
 MAX_PLAINTEXT = 65535 - 16
 MAX_MESSAGE = 192 * 1024
 
@@ -44,7 +46,7 @@ class Link:
         # The package forgets this state, and the peer's static key with it, when the handshake ends.
         handshake = self.noise.noise_protocol.handshake_state
         proof = signer.sign(message(Purpose.LINK_KEY, network, bytes(static.public_key)))
-        ours = signer.key + proof + bytes(VERSIONS) + bytes(4)
+        ours = signer.key + proof + bytes(VERSIONS) + FULL_MEETINGS.to_bytes(4)
         their_handshake = (
             self._open_as_dialer(ours, announcement) if is_dialer else self._open_as_listener(announcement)
         )
@@ -61,7 +63,7 @@ class Link:
         self._write(BYTES.write(data))
 
     def receive(self):
-        """The next message that is neither padding nor optional."""
+        """The next message that is neither padding nor an unknown optional one."""
         while True:
             reader = Reader(self.plaintext)
             try:
@@ -72,7 +74,7 @@ class Link:
                 self._read_more()
                 continue
             self.plaintext = reader.take(reader.left())
-            if data and data[0] < FIRST_OPTIONAL_MESSAGE:
+            if data and (data[0] < FIRST_OPTIONAL_MESSAGE or data[0] in KNOWN_OPTIONAL):
                 return data
 
     def _open_as_dialer(self, payload, announcement):

@@ -11,6 +11,7 @@ from .facts import Role, decode, read_file, write_file
 from .items import EVERYTHING, TIERS, Items
 from .link import Link, MeetingFailed
 from .messages import CHANGED, MESSAGE
+from .orphans import Orphans
 from .packing import pack
 from .reader import Reader
 from .transfer import Transfer
@@ -20,6 +21,7 @@ MAX_CHAINS = 8
 MAX_EARLY_MESSAGES = 20
 ANNOUNCED_BYTES = 366
 ANNOUNCED_CELLS = 44
+NO_ACCOUNT = "RevokedIn", [], []
 ABOUT_THE_PEER = {"Revocation", "Bye", "ShowChain", "Chain", "Refuse"}
 log = logging.getLogger(__name__)
 
@@ -69,11 +71,14 @@ class Meeting:
     def __init__(self, link, key, store, vouches):
         self.link, self.key, self.store, self.vouches = link, key, store, vouches
         self.items, self.transfer = Items(store), Transfer(store, self.send)
+        self.orphans = Orphans(self)
+        self.accounted = []  # the subtrees that are full at the peer, and for which this side has accounted
+        self.accounts_heard = 0
         self.outcome = "cut"  # or "complete" or "refused"; this client names no subtrees, so never "partial"
         self.agreed = []
         self.has_changed = False  # the peer has taken back its answers about some subtree
         self.pieces = b""
-        self.heard = []  # every message of the peer's
+        self.heard = []  # the peer's messages, but for those about orphans
         self.early = deque()  # those that came before its chain
         self.is_admitted = False
 
@@ -81,9 +86,12 @@ class Meeting:
         try:
             self._hear_announcement()
             self._admit()
+            self.send(*NO_ACCOUNT)
             part(self)
         except Over:
             pass
+        if self.outcome != "refused" and self.is_agreed() and self.orphans.is_done():
+            self.outcome = "complete"
 
     def send(self, *message):
         log.debug("> %.300r", message)
@@ -103,16 +111,24 @@ class Meeting:
         elif name == "Probe":
             self.transfer.on_probe(*fields)
         elif name == "Revoked":
-            # Whatever it does not need is dropped when it comes.
-            held = {key[:8] for key in self.store.revocations}
-            self.transfer.send_acknowledged("Probe", [prefix for prefix in fields[0] if prefix not in held])
+            self._probe(*fields)
         elif name == "KnownFull":
             (self.transfer.full_at_peer,) = fields
+            self._account_for(*fields)
         elif name == "LeftOut":
             if fields[0] == CHANGED:
-                self.has_changed, self.outcome = True, "cut"
+                self.has_changed = True
         elif name == "Ack":
+            self._account_for(fields[2])
             self.transfer.on_ack(*fields)
+        elif name == "Orphans":
+            self.orphans.hear(*fields)
+            if fields[0][0] == "Fingerprint":
+                return self.step()  # It only goes ahead of another message.
+        elif name == "RevokedIn":
+            self._hear_account(*fields)
+        elif name == "Marks":
+            pass  # The peer has no room where this side gives accounts, so all that it can say is `Through`.
         elif name in ("Facts", "Latest"):
             revoked = len(self.store.revocations)
             (self.transfer.on_facts if name == "Facts" else self.transfer.on_latest)(*fields)
@@ -124,20 +140,44 @@ class Meeting:
 
     def fingerprint_of_everything(self, side):
         """`side` is 0 for the follower's, and 1 for the leader's."""
-        return sets.fingerprint(self.items.ids(EVERYTHING), blake3(bytes([side]), key=self.link.salt).digest())
+        salt = blake3(bytes([side]) + self.orphans.digest(), key=self.link.salt).digest()
+        return sets.fingerprint(self.items.ids(EVERYTHING), salt)
 
     def agree(self, span):
         self.agreed.append(span)
+
+    def is_agreed(self):
         reached = EVERYTHING[0]
         for start, end in sorted(self.agreed):
             reached = max(reached, end) if start <= reached else reached
-        if reached == EVERYTHING[1] and not self.has_changed:
-            self.outcome = "complete"
+        return reached == EVERYTHING[1] and not self.has_changed
+
+    def _account_for(self, subtrees):
+        """The peer has no room in these. This side names no revoked key there, and only says whether it has any."""
+        marks = [*self.items.within(TIERS[0]), *self.items.within(TIERS[2])]
+        sponsors = [self.store.chain(mark.fact) for mark in marks if mark.fact]
+        for full in subtrees:
+            if full and full not in self.accounted and any(chain[: len(full)] == full for chain in sponsors):
+                self.accounted.append(full)
+                self.send("RevokedIn", [], [full])
+
+    def _hear_account(self, named, _unnamed):
+        """It asks for the named keys, and does not search for the others."""
+        self.accounts_heard += 1
+        self._probe(key for _, keys in named for key in keys)
+        self.send("Marks", ("Through", self.accounts_heard))
+
+    def _probe(self, prefixes):
+        """Whatever it does not need is dropped when it comes."""
+        held = {key[:8] for key in self.store.revocations}
+        self.transfer.send_acknowledged("Probe", [prefix for prefix in prefixes if prefix not in held])
 
     def _receive(self):
-        message = MESSAGE.read(Reader(self.link.receive()))
+        while (message := MESSAGE.read(Reader(self.link.receive()))) == NO_ACCOUNT:
+            pass
         log.debug("< %.300r", message)
-        self.heard.append(message)
+        if message[0] != "Orphans":
+            self.heard.append(message)
         return message
 
     def _hear_announcement(self):
@@ -222,6 +262,9 @@ class Meeting:
             if name == "Revocation" and left:
                 left -= 1
                 groups.take_revocation(self.store, decode(*fields))
+            elif name == "LastWords":
+                self.send("Bye")  # It asks for no more than the first.
+                raise Over
             elif name in ABOUT_THE_PEER:
                 self._about_the_peer(name, *fields)
 

@@ -10,7 +10,27 @@ SHORT_IDS = list_of(fixed(8))
 MISSING, GARBLED, DECLINED = range(3)
 FULL, CHANGED, UNVOUCHED = range(3)
 
+NAMES = SHORT_IDS, list_of(fields(fixed(8), VARINT))
+ORPHANS = one_of(
+    Fingerprint=[fixed(16)],
+    Same=[],
+    Names=[*NAMES, SHORT_IDS, list_of(fields(fixed(8), BYTE))],
+    Want=[SHORT_IDS],
+    Revocations=[BYTES, BOOL],
+    Done=[BOOL],
+    WantPages=[SHORT_IDS],
+    Page=NAMES,
+    Held=[fixed(16)],
+    More=[fixed(32), BOOL, SHORT_IDS],
+    Inquire=[list_of(fixed(3))],
+    Found=[SHORT_IDS, SHORT_IDS],
+)
+MARKS = one_of(
+    Ask=[SPAN], Listed=[SHORT_IDS], Parts=[list_of(fields(BOUND, fixed(16)))], Want=[SHORT_IDS], Through=[BYTE]
+)
+
 MESSAGE = one_of(
+    {"RevokedIn": 66, "Marks": 68},
     Revocation=[BYTES],
     Bye=[],
     ShowChain=[],
@@ -37,6 +57,10 @@ MESSAGE = one_of(
     Everything=[fixed(16), BOOL],
     AskAgain=[BYTE],
     Revoked=[SHORT_IDS],
+    Orphans=[ORPHANS],
+    LastWords=[one_of(Names=[SHORT_IDS], Want=[SHORT_IDS], Revocations=[BYTES])],
+    RevokedIn=[list_of(fields(SUBTREE, SHORT_IDS)), list_of(SUBTREE)],
+    Marks=[MARKS],
 )
 
 PREFIX, KEY, SIGNATURE = fixed(4), fixed(32), fixed(64)

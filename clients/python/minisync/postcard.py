@@ -50,17 +50,18 @@ def fields(*codecs):
     )
 
 
-def one_of(**variants):
-    """Numbered in the order given. A value is (name, *fields)."""
-    names = list(variants)
+def one_of(numbers=None, /, **variants):
+    """Numbered in the order given, but for those in `numbers`. A value is (name, *fields)."""
+    numbers = {name: place for place, name in enumerate(variants)} | (numbers or {})
+    names = {number: name for name, number in numbers.items()}
 
     def read(reader):
         number = VARINT.read(reader)
-        if number >= len(names):
+        if number not in names:
             raise Refused("malformed", f"{number} is the number of nothing")
         return names[number], *fields(*variants[names[number]]).read(reader)
 
-    return Codec(read, lambda value: VARINT.write(names.index(value[0])) + fields(*variants[value[0]]).write(value[1:]))
+    return Codec(read, lambda value: VARINT.write(numbers[value[0]]) + fields(*variants[value[0]]).write(value[1:]))
 
 
 VARINT = Codec(_read_varint, _write_varint)

@@ -70,8 +70,8 @@ def test_a_notice_carries_the_revocation_of_an_unenrolled_key(world, device, me,
     assert complete(device, meet()).transfer.forms == ["notice"] * (holder == "device")
     world.enroll(b, "alone"), world.enroll(b, "carried")
     give_both(device, store, world.facts[-2:])
-    for actor, expected in (alone, "trusted"), (carried, "revoked"):
-        assert (Verdicts(store).standing(actor.key) if holder == "device" else standing(device, actor)) == expected
+    for actor in alone, carried:  # The first has crossed as an orphan.
+        assert (Verdicts(store).standing(actor.key) if holder == "device" else standing(device, actor)) == "revoked"
 
 
 def test_the_revocation_in_a_notice_counts_without_the_notices_chain(world):
@@ -176,3 +176,14 @@ def test_random_stores_end_with_the_verdicts_of_their_union(world, device, store
         union.add(fact)
     complete(device, meet())
     assert Verdicts(store).trusted == Verdicts(union).trusted
+
+
+@HOLDERS
+@pytest.mark.parametrize("count", [1, 200], ids=["named", "in pages"])
+def test_orphans_cross(world, device, store, meet, hand, holder, count):
+    root = world.roots[0]
+    keys = [world.enroll(root, f"unheard {n}") for n in range(count + 1)]
+    *many, one = [world.revoke(root, key) for key in keys]
+    hand(holder, many, [one])
+    complete(device, meet())
+    assert all(key.key in store.revocations and standing(device, key) == "revoked" for key in keys)

@@ -127,14 +127,16 @@ class ConfirmedUnderAnEarlierRelease(EarlierRelease):
         self.date_ahead("first")
         self.assertTrue(self.trusts_its_admin("first"))
 
-    def test_a_snapshot_that_it_signed_still_counts(self):
+    def test_a_snapshot_that_it_signed_gives_its_facts_and_catches_nobody_up(self):
+        """Its signature does not cover the orphans, so a carrier could have taken one out."""
         subprocess.run(["tar", "-C", self.home, "-xf", Path(__file__).with_name("earlier-snapshot.tar.gz")], check=True)
         for name, options in ("first", ()), ("by-root", ("--same-machine",)):
             tablet = self.device(name)
             for folder in list(tablet.dir.glob("store*")):
                 shutil.rmtree(folder)
-            tablet.ok("provision", self.home / "snapshot", *options)
-            self.assertTrue(tablet.ok("status")["confirmed"])
+            self.assertGreater(tablet.ok("provision", self.home / "snapshot", *options)["facts"], 1)
+            status = tablet.ok("status")
+            self.assertEqual((status["confirmed"], status["stale"]["reason"]), (False, "not_caught_up"))
 
     @known_issue(284, "the thief is trusted")
     def test_by_its_thiefs_snapshot(self):

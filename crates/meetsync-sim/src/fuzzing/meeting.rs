@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::meeting::wire::{Channel, Message, Offer};
+use meetsync::meeting::wire::{Channel, Message};
 use meetsync::platform::Entropy;
 use meetsync::{Device, Identity, Outcome, Session, Settings, Side};
 use meetsync_testkit::disk::Image;
@@ -183,7 +183,7 @@ fn victim(time: &VirtualClock) -> Device {
 fn channel_of(member: &Member, side: Side) -> Channel {
     let entropy = fixture::entropy();
     let [_store_id, link_seed, seed] = [(); 3].map(|()| entropy.seed().expect("it never fails"));
-    channel(member, link_seed, side, seed).offering(Offer::with_all_features())
+    channel(member, link_seed, side, seed)
 }
 
 fn drain(session: &mut Session) -> Vec<u8> {

@@ -109,8 +109,7 @@ impl End {
     /// A channel with the same secrets as this end's, which can therefore read and write in its place.
     pub fn twin_channel(&self, nodes: &[Node]) -> Channel {
         let node = &nodes[self.node];
-        let features =
-            if self.is_listening { Offer::UNREADABLE } else { Offer::with_all_features().features };
+        let features = if self.is_listening { Offer::UNREADABLE } else { Offer::default().features };
         channel(&node.member, node.link_seed, self.side, self.seed)
             .offering(Offer { features, ..Offer::default() })
     }

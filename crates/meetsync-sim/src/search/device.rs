@@ -7,7 +7,6 @@ use std::sync::Arc;
 use fastrand::Rng;
 use meetsync::fact::Body;
 pub use meetsync::fact::{Fact, FactId, Key, Role};
-use meetsync::meeting::wire::Offer;
 use meetsync::platform::work;
 use meetsync::store::address::mark_id;
 use meetsync::store::sums::{Counts, Sketch, Sum};
@@ -121,7 +120,9 @@ impl TrialDevice {
         time: &VirtualClock,
         open: impl FnOnce(Platform) -> Result<Device>,
     ) -> Result<Self> {
-        let entropy = Arc::new(SeededEntropy::new(Rng::with_seed(member.via().short())));
+        // As in the test kit, `MEETSYNC_SEED` tries other salts.
+        let run = std::env::var("MEETSYNC_SEED").map_or(0, |run| FactId::of(run.as_bytes()).short());
+        let entropy = Arc::new(SeededEntropy::new(Rng::with_seed(member.via().short() ^ run)));
         let clock = Arc::new(DeviceClock::boot(time));
         let device =
             open(Platform { clock, entropy: entropy.clone(), ..Platform::on(Arc::new(storage.0.clone())) })?;
@@ -174,8 +175,7 @@ impl TrialDevice {
     pub fn meet_with_tap(&self, dials: bool) -> Result<(LinkEnd, Tap)> {
         let side = if dials { Side::Dialer } else { Side::Listener };
         let session = self.device.meet(side)?;
-        let channel = channel(&self.member, self.link_seed, side, self.entropy.last())
-            .offering(Offer::with_all_features());
+        let channel = channel(&self.member, self.link_seed, side, self.entropy.last());
         let tap = Tap::new(channel);
         Ok((LinkEnd { session, storage: self.storage.clone(), received: tap.unread.clone() }, tap))
     }

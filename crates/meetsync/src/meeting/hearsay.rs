@@ -9,7 +9,7 @@ use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
 use crate::store::Subtree;
 
-/// Its number on the wire. It is optional, so an earlier release skips it.
+/// Its number on the wire.
 pub const NUMBER: u8 = 65;
 /// Two chains. A device in doubt may have more, and its peer looks only at the last.
 pub const MAX_KEYS: usize = 2 * (MAX_CHAIN + 1);

@@ -3,7 +3,7 @@
 //! Nobody searches such a subtree, and only a few of its facts are sent. So neither side can tell from what crosses
 //! whether a revocation has not. Instead the sender accounts for **every** mark that it holds there: it names the key, or
 //! says that it has more below some sponsor than it names. The side without room awaits whatever it cannot show that it
-//! has. From a peer that gives no such account it awaits revocations in the whole subtree.
+//! has.
 //! A side that has room asks for the named keys instead, and searches for the others (`mark_search`).
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ use crate::ingest::MAX_NAMED_KEYS;
 use crate::store::address::{self, Spans, Tier};
 use crate::store::{self, Position, Subtree, SubtreeSet, View, busiest_subtree, in_fair_order};
 
-/// Its number on the wire. It is optional, so an earlier release skips it.
+/// Its number on the wire.
 pub const NUMBER: u8 = 66;
 /// The most subtrees in each of its lists.
 const MAX_PARTS: usize = 16;
@@ -50,19 +50,12 @@ pub struct LeftBehind {
     awaited: Option<u8>,
     /// Wherever this side has said in this meeting that it has no room. The peer's word makes it wait nowhere else.
     was_full: SubtreeSet,
-    /// How many accounts have come, with the empty one, and with how many others this side has said that it is through.
+    /// How many accounts have come, and with how many this side has said that it is through.
     heard: usize,
     through: u8,
-    /// Where it awaits all, since the peer gives no account.
-    unaccounted: SubtreeSet,
 }
 
 impl LeftBehind {
-    /// Whether the peer gives accounts and reads them. If so, it begins the exchange with an empty one.
-    pub fn is_known_to_peer(&self) -> bool {
-        self.heard > 0
-    }
-
     pub fn note_full(&mut self, subtree: &Subtree) {
         self.was_full.insert(subtree, MAX_ACCOUNTS);
     }
@@ -82,7 +75,7 @@ impl LeftBehind {
 
     /// The number of accounts that have come, unless the peer has been told it.
     pub fn say_through(&mut self) -> Option<u8> {
-        let accounts = u8::try_from(self.heard.saturating_sub(1)).ok()?;
+        let accounts = u8::try_from(self.heard).ok()?;
         (std::mem::replace(&mut self.through, accounts) != accounts).then_some(accounts)
     }
 
@@ -126,7 +119,7 @@ impl LeftBehind {
         self.heard += 1;
         let names: usize = named.0.iter().map(|(_, keys)| keys.0.len()).sum();
         let mut subtrees = named.0.iter().map(|(subtree, _)| subtree).chain(&unnamed.0);
-        if self.heard > 1 + MAX_ACCOUNTS
+        if self.heard > MAX_ACCOUNTS
             || names > MAX_NAMED_KEYS
             || named.0.len().max(unnamed.0.len()) > MAX_PARTS
             || subtrees.any(|subtree| subtree.len() > MAX_CHAIN + 1)
@@ -145,17 +138,6 @@ impl LeftBehind {
             wanted.extend(view.revoking_any(&key)?.next().is_none().then_some(key));
         }
         Ok((wanted, to_search))
-    }
-
-    /// For a peer that gives no account.
-    pub fn await_all(&mut self, host: &Host, left_out: &[Subtree]) -> Result<()> {
-        for (full, left) in self.was_full.iter().cartesian_product(left_out) {
-            if let Some(subtree) = narrower(full, left).filter(|subtree| !self.unaccounted.holds(subtree)) {
-                host.ledger.await_revocations([(subtree.clone(), None)])?;
-                self.unaccounted.insert(subtree, MAX_ACCOUNTS);
-            }
-        }
-        Ok(())
     }
 }
 

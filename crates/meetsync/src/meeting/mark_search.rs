@@ -16,7 +16,7 @@ use crate::store::address::{self, Address, Span, Tier};
 use crate::store::sums::{Counts, Digest};
 use crate::store::{self, Item, Subtree, SubtreeSet, View};
 
-/// Its number on the wire. It goes only to a peer that gives accounts.
+/// Its number on the wire.
 pub const NUMBER: u8 = 68;
 /// The most marks that are listed, or wanted, at once.
 const MAX_LISTED: usize = 256;
@@ -100,16 +100,6 @@ impl MarkSearch {
             }
         }
         None
-    }
-
-    pub fn asked(&self) -> Option<&Span> {
-        self.asked.as_ref()
-    }
-
-    /// Ends the question that was asked, of whose span only these `parts` are left to search.
-    pub fn go_on_with(&mut self, parts: Vec<Span>) {
-        self.asked = None;
-        parts.into_iter().for_each(|part| self.push(part));
     }
 
     /// Returns those that this side lacks.

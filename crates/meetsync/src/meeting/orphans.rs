@@ -34,7 +34,7 @@ pub struct OrphanSwap {
     side: Side,
     salt: [u8; 32],
     peer: Option<Key>,
-    /// Both sides have had the same revoked keys at some moment, or the peer is of a release that swaps no orphans.
+    /// Both sides have had the same revoked keys at some moment, or the leader has said that no round follows.
     is_needless: bool,
     /// The last fingerprint that the follower has told.
     followers: Option<Fingerprint>,
@@ -111,7 +111,7 @@ impl OrphanSwap {
             side: parameters.side,
             salt: parameters.salt,
             peer: parameters.peer.last().copied(),
-            is_needless: !parameters.swaps_orphans,
+            is_needless: false,
             followers: None,
             at_last_round: None,
             expected: None,

@@ -9,7 +9,7 @@ use meetsync::{Error, Outcome, Side, Staleness};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, last_words, raw, tell};
+use crate::by_hand::{Call, assert_ended_because, channel_of, last_words, raw, tell};
 use crate::leading::facts_heard;
 
 fn forged(fact: &Fact) -> Fact {
@@ -228,7 +228,7 @@ fn a_strangers_bytes_buy_time_on_a_slow_link_and_an_admitted_peers_talk_buys_non
 fn no_news_is_sent_until_the_peer_has_joined_in() {
     let net = Network::new();
     let device = net.device(&net.teams[20][4], &[]);
-    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
+    let mut call = Call::over(channel_of(&net.teams[3][3], Side::Listener), Side::Listener, &device);
     give(&device, &[net.depose(5)]);
     assert_eq!(facts_heard(call.listen()), 0);
     assert_eq!(facts_heard(call.say([raw(&[])]).listen()), 1);

@@ -1,7 +1,7 @@
 //! A peer that speaks the protocol by hand.
 
 use meetsync::fact::Fact;
-use meetsync::meeting::wire::{Channel, Message, Packed};
+use meetsync::meeting::wire::{Channel, Message, Offer, OrphanMessage, Packed};
 use meetsync::store::Subtree;
 use meetsync::{Device, Report, Session, Side};
 use meetsync_testkit::Member;
@@ -16,16 +16,21 @@ pub struct Call {
 }
 
 impl Call {
-    /// `side` is the thief's.
+    /// `side` is the thief's. As the leader it begins by saying that no orphans are to be swapped.
     pub fn new(thief: &Member, side: Side, victim: &Device) -> Self {
-        Self::over(channel_of(thief, side), side, victim)
+        let first = (side == Side::Listener).then_some(Message::Orphans(OrphanMessage::Same));
+        Self::begin(channel_of(thief, side), side, victim, first)
     }
 
     /// Goes through the handshake.
     pub fn over(channel: Channel, side: Side, victim: &Device) -> Self {
+        Self::begin(channel, side, victim, None)
+    }
+
+    fn begin(channel: Channel, side: Side, victim: &Device, first: Option<Message>) -> Self {
         let session = victim.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
         let mut call = Self { channel, session, heard: Vec::new() };
-        call.listen().say([]).listen();
+        call.listen().say(first).listen();
         call
     }
 
@@ -49,6 +54,11 @@ impl Call {
 
 pub fn channel_of(thief: &Member, side: Side) -> Channel {
     channel(thief, [7; 32], side, [8; 32])
+}
+
+/// A call by a program from before release 0.1.0.
+pub fn outdated(peer: &Member, side: Side, device: &Device) -> Call {
+    Call::over(channel_of(peer, side).offering(Offer { versions: 3..=3, features: 0 }), side, device)
 }
 
 /// `victim` dials `thief`, who says each of `flights` in turn and ignores the answers.

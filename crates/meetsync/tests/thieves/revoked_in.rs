@@ -3,15 +3,14 @@
 use std::collections::VecDeque;
 
 use meetsync::fact::{Body, Role};
-use meetsync::meeting::wire::{Bound, Contents, Items, List, MarkMessage, Message, RevokedIn, WireSpan};
-use meetsync::store::address::Tier;
-use meetsync::store::sums::Digest;
-use meetsync::{Allowances, Device, Error, Settings, Side, Staleness};
+use meetsync::meeting::wire::{Bound, List, MarkMessage, Message, RevokedIn, WireSpan};
+use meetsync::store::address::{self, Tier};
+use meetsync::{Allowances, Device, Error, Outcome, Settings, Side, Staleness};
 use meetsync_testkit::link::meet;
-use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, raw, subtree_of};
+use crate::by_hand::{Call, assert_ended_because, last_words, outdated, raw, subtree_of};
 
 fn tight_device(net: &Network) -> Device {
     let allowances = Allowances { device_bytes: 1000, team_bytes: 200_000, ..Default::default() };
@@ -52,20 +51,22 @@ fn it_counts_only_where_the_device_has_no_room() {
     assert!(!waits(&net, &device, admin, Role::Device));
 }
 
+/// One from before release 0.1.0 would give no account, so it gets no exchange.
 #[test]
-fn a_peer_that_gives_none_may_have_held_back_any_in_that_subtree() {
-    for is_earlier_release in [true, false] {
+fn a_peer_that_gives_none_leaves_no_wait_and_an_outdated_one_fills_nothing() {
+    for is_outdated in [true, false] {
         let net = Network::new();
         let ([admin, full, mate, ..], device) = (&net.teams[4][..], tight_device(&net)) else {
             unreachable!()
         };
-        let peer = &net.teams[3][3];
+        let (peer, subkeys) = (&net.teams[3][3], full.subkeys(4));
         let mut call =
-            if is_earlier_release { Call::new(peer, Side::Listener, &device) } else { call(peer, &device) };
-        call.say([raw(&full.subkeys(4))]);
+            if is_outdated { outdated(peer, Side::Listener, &device) } else { call(peer, &device) };
+        call.say([raw(&subkeys)]);
+        assert_eq!(count_held(&device, &subkeys) == 0, is_outdated);
+        assert_eq!(call.session.report().outcome == Outcome::Refused, is_outdated);
         give(&device, &[admin.amend_on(1 << 20, full, |terms| terms.allowance_mb = 1).enrollment()]);
-        let waiting = [full, mate].map(|tablet| waits(&net, &device, tablet, Role::Subkey));
-        assert_eq!(waiting, [is_earlier_release, false]);
+        assert_eq!([full, mate].map(|tablet| waits(&net, &device, tablet, Role::Subkey)), [false; 2]);
     }
 }
 
@@ -116,72 +117,26 @@ fn marks_that_were_not_asked_about_or_are_too_many_end_the_meeting() {
     }
 }
 
-/// The carrier is played by hand. Until the leader has finished, it shows the leader's own items.
+/// It would not say which revoked keys it has in its full subtree, so nothing may rest on its word.
 #[test]
-fn a_full_carrier_of_an_earlier_release_that_dials_is_asked_for_its_revoked_keys() {
-    let net = Network::new();
-    let ([admin, tablet, ..], device) = (&net.teams[4][..], tight_device(&net)) else { unreachable!() };
-    let subkey = net.enroll(tablet, Role::Subkey);
-    let facts = [subkey.enrollment(), net.revoke(tablet, &subkey)];
-    let carrier = net.device(&net.teams[3][3], &facts);
-    let (mut call, mut holder) = (Call::new(&net.teams[3][3], Side::Dialer, &device), &device);
-    let full = || List(vec![subtree_of(admin)]);
-    call.say([
-        Message::KnownFull(full()),
-        Message::Ack { messages: 0, failed: List::default(), full: full() },
-    ]);
-    while !call.listen().heard.is_empty() {
-        for message in std::mem::take(&mut call.heard) {
-            let replies = match message {
-                Message::Ask(ask) => {
-                    let (view, span) = (holder.ledger().store().view().unwrap(), ask.span.resolve().unwrap());
-                    let items = view.items(&span, usize::MAX).unwrap();
-                    let listed = items.iter().map(|item| *item.id.0.first_chunk().unwrap()).collect();
-                    let fingerprint =
-                        view.sum(&span, &Digest::default()).unwrap().fingerprint(&call.channel.salt());
-                    let count = items.len() as u64;
-                    vec![Message::Contents(Contents::new(
-                        ask.id,
-                        count,
-                        fingerprint,
-                        true,
-                        Items::Listed(listed),
-                    ))]
-                }
-                Message::Want { id, .. } => vec![raw(&facts[..1]), raw(&facts[1..]), Message::Served(id)],
-                Message::Finished => {
-                    holder = &carrier;
-                    vec![Message::Finished]
-                }
-                Message::Probe(_) => {
-                    vec![Message::Ack { messages: 1, failed: List::default(), full: List::default() }]
-                }
-                _ => Vec::new(),
-            };
-            call.say(replies);
-        }
+fn a_full_carrier_from_before_the_release_is_no_witness_and_hands_over_revocations() {
+    for side in [Side::Dialer, Side::Listener] {
+        let net = Network::new();
+        let ([admin, tablet, ..], device) = (&net.teams[4][..], tight_device(&net)) else { unreachable!() };
+        let mut call = outdated(&net.teams[3][3], side, &device);
+        let full = || List(vec![subtree_of(admin)]);
+        let span = WireSpan::of(&address::everything());
+        call.say([
+            Message::KnownFull(full()),
+            Message::Ack { messages: 0, failed: List::default(), full: full() },
+            Message::Agreed { span, vouches: true },
+        ]);
+        call.listen().say([Message::Finished, last_words(&net.revoke(admin, tablet))]).listen();
+        let report = call.session.finish();
+        assert_eq!((report.outcome, report.witnessed), (Outcome::Refused, false));
+        assert!(is_revoked(&device, tablet));
+        assert!(matches!(device.is_trusted(&admin.key()), Err(Error::Stale(_))));
     }
-    assert!(is_revoked(&device, &subkey), "{:?}", call.session.finish());
-}
-
-/// An earlier release that is dialed says no more than this, whichever revoked keys it has there.
-#[test]
-#[should_panic(expected = "it trusts a key whose revocation its peer held")] // Known issue: bug 442.
-fn nothing_stays_with_a_full_carrier_of_an_earlier_release() {
-    let net = Network::new();
-    let (admin, device) = (&net.teams[4][0], tight_device(&net));
-    let full = || List(vec![subtree_of(admin)]);
-    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
-    call.say([
-        Message::KnownFull(full()),
-        Message::Ack { messages: 0, failed: List::default(), full: full() },
-    ]);
-    call.listen().say([Message::Finished]).listen();
-    let has_asked = call.count_heard(|message| matches!(message, Message::Ask(_) | Message::Want { .. })) > 0;
-    assert!(
-        has_asked || waits(&net, &device, admin, Role::Device),
-        "it trusts a key whose revocation its peer held"
-    );
 }
 
 #[test]
@@ -200,7 +155,7 @@ fn a_deputys_own_false_account_leaves_no_wait_once_it_is_revoked() {
     assert!(!waits(&net, &device, admin, Role::Device), "an honest key waits");
 }
 
-/// A peer that declines a fact before it has the empty account takes the sender for an earlier release, and awaits all.
+/// A peer of release 0.1.0 that declines a fact before it has the empty account awaits all.
 #[test]
 fn no_late_fact_goes_ahead_of_the_empty_account() {
     let net = Network::new();

@@ -7,7 +7,7 @@ use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
-use crate::by_hand::{Call, assert_ended_because, channel_of, raw};
+use crate::by_hand::{Call, assert_ended_because, channel_of, last_words, outdated, raw};
 
 /// One release cannot be both ends, so each device meets the other's key on a channel that offers only a later
 /// version, and gets the other's very messages.
@@ -40,6 +40,35 @@ fn with_no_version_in_common_revocations_are_swapped_and_both_say_why() {
     }
     assert!(is_revoked(&dialer, &net.teams[4][0]) && is_revoked(&listener, &net.teams[3][0]));
     assert_eq!(count_held(&listener, &ordinary), 0);
+}
+
+#[test]
+fn a_peer_from_before_the_release_only_swaps_revocations() {
+    for side in [Side::Dialer, Side::Listener] {
+        let net = Network::new();
+        let (thefts, ordinary) =
+            (Vec::from_iter((5..20).map(|team| net.depose(team))), net.filler_in(0..3, 5));
+        let device = net.device(&net.teams[20][4], &thefts);
+        let mut call = outdated(&net.teams[21][4], side, &device);
+        call.say([raw(&ordinary), last_words(&net.depose(3))]).listen();
+        let [Message::Announcement(_), latest @ .., Message::Refuse { listening: true, .. }] =
+            &call.heard[..]
+        else {
+            panic!("{:?}", call.heard)
+        };
+        let pushed = Vec::from_iter(latest.iter().flat_map(|said| match said {
+            Message::Latest(packed) => packed.to_vec(),
+            _ => panic!("it has said {said}"),
+        }));
+        assert!(
+            thefts.iter().all(|fact| pushed.windows(fact.bytes().len()).any(|bytes| bytes == fact.bytes()))
+        );
+        let report = call.session.finish();
+        assert_eq!((report.outcome, report.witnessed), (Outcome::Refused, false));
+        assert_ended_because(report, "only revocations were swapped");
+        assert!(is_revoked(&device, &net.teams[3][0]));
+        assert_eq!(count_held(&device, &ordinary), 0);
+    }
 }
 
 #[test]

@@ -5,12 +5,11 @@ use crate::meeting::codec::{List, ShortId};
 use crate::meeting::left_behind::RevokedIn;
 use crate::meeting::mark_search::{self, MarkMessage};
 use crate::meeting::message::{Message, Step};
-use crate::meeting::{Failure, Host, Result, Side};
+use crate::meeting::{Failure, Host, Result};
 
 impl Exchange {
     pub(super) fn owes_account(&self) -> bool {
-        self.left_behind.is_known_to_peer()
-            && self.left_behind.untold(&self.full, self.progress.full()).is_some()
+        self.left_behind.untold(&self.full, self.progress.full()).is_some()
     }
 
     /// Whether either side may yet ask for revoked keys of an account.
@@ -20,9 +19,6 @@ impl Exchange {
 
     /// It does not wait for the facts that are sent all the same, since the meeting may be cut before those have crossed.
     pub(super) fn account_for_left_behind(&mut self, host: &Host) -> Result<()> {
-        if !self.left_behind.is_known_to_peer() {
-            return self.left_behind.await_all(host, self.progress.full());
-        }
         while let Some(account) = self.left_behind.tell(host, &self.full, self.progress.full())? {
             // The peer may hang up on either of these, before it has read what follows.
             let may_end = |message: &Message| matches!(message, Message::Ack { .. } | Message::Finished);
@@ -36,6 +32,9 @@ impl Exchange {
     }
 
     pub(super) fn hear_account(&mut self, host: &Host, account: RevokedIn) -> Result<()> {
+        if account.is_empty() {
+            return Ok(());
+        }
         let (keys, subtrees) = self.left_behind.hear(host, account)?;
         self.probes.want(keys);
         subtrees.iter().for_each(|subtree| self.mark_search.add(subtree));
@@ -62,13 +61,6 @@ impl Exchange {
         Ok(())
     }
 
-    pub(super) fn hear_of_earlier_marks(&mut self, host: &Host, message: Message) -> Result<()> {
-        let (view, salt) = (host.view()?, &self.parameters.salt);
-        let (reply, listed) = self.earlier_marks.hear(&mut self.mark_search, &view, salt, message)?;
-        self.outgoing.extend(reply);
-        self.note_listed(host, &listed)
-    }
-
     /// Takes this side's next step in either side's search of marks.
     pub(super) fn search_marks(&mut self, host: &Host) -> Result<()> {
         // The next list waits until the facts of the last have crossed, so the queue never overflows.
@@ -79,22 +71,12 @@ impl Exchange {
             }
             self.outgoing.push(Message::Marks(answer));
         }
-        let (is_earlier, full_here) = (!self.left_behind.is_known_to_peer(), self.left_behind.was_full());
-        // A follower that had the same items answers no questions.
-        let may_ask = self.parameters.side == Side::Listener && !self.reconciler.is_same();
-        if is_earlier && may_ask && self.reconciler.has_stopped_asking() {
-            self.earlier_marks.add(&mut self.mark_search, self.progress.full(), full_here);
-        }
         if !self.probes.is_done() {
             return Ok(());
         }
         // A thief decides how long the search is, so it comes after all that an answer elsewhere needs.
         if self.reconciler.has_stopped_asking() && self.orphans.has_had_round() {
-            self.outgoing.extend(if is_earlier {
-                self.earlier_marks.next(&mut self.mark_search, &host.view()?, full_here)?
-            } else {
-                self.mark_search.next(full_here).map(Message::Marks)
-            });
+            self.outgoing.extend(self.mark_search.next(self.left_behind.was_full()).map(Message::Marks));
         }
         if self.mark_search.is_done() {
             self.outgoing

@@ -196,12 +196,12 @@ impl ExchangeContext<'_> {
 }
 
 /// The leader's and the follower's fingerprints of all items. They differ, so a peer cannot answer by repeating
-/// one. Where orphans are swapped, they cover the revoked keys too.
+/// one. They cover the revoked keys too.
 fn fingerprints_of_all(context: &ExchangeContext, view: &View) -> Result<[[u8; 16]; 2]> {
     let (digest, parameters) = (view.sum(&address::everything(), &Digest::default())?, context.parameters);
-    let revoked = parameters.swaps_orphans.then(|| context.host.ledger.revoked_digest(view)).transpose()?;
+    let revoked = context.host.ledger.revoked_digest(view)?;
     Ok([Side::Listener, Side::Dialer].map(|side| {
-        let covered = [&[side as u8], revoked.as_slice().as_flattened()].concat();
+        let covered = [&[side as u8][..], &revoked].concat();
         digest.fingerprint(blake3::keyed_hash(&parameters.salt, &covered).as_bytes())
     }))
 }

@@ -1,7 +1,7 @@
 //! What a thief's orphans may cost, and whose they cannot crowd out.
 
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{List, Message, Offer, OrphanMessage};
+use meetsync::meeting::wire::{List, Message, OrphanMessage};
 use meetsync::{Device, Fault, Outcome, Side};
 use meetsync_testkit::link::{both_ways, meet, meet_through};
 use meetsync_testkit::network::{count_held, give, is_revoked};
@@ -160,7 +160,7 @@ fn start_of(revocation: &Fact) -> [u8; 8] {
 
 /// A leader that has named these revocations as signed by `signer`.
 fn offer(net: &Network, victim: &Device, signer: &Member, revocations: &[Fact]) -> Call {
-    let channel = channel_of(&net.teams[0][4], Side::Listener).offering(Offer::with_all_features());
+    let channel = channel_of(&net.teams[0][4], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, victim);
     let keys = revocations.iter().map(|revocation| (start_of(revocation), 0)).collect();
     let signers = List(vec![*signer.key().0.first_chunk().unwrap()]);
@@ -214,7 +214,7 @@ fn page(signer: &Member, revocations: &[Fact]) -> Message {
 
 /// A leader that has offered so many pages.
 fn offer_pages(net: &Network, victim: &Device, pages: u64) -> Call {
-    let channel = channel_of(&net.teams[0][4], Side::Listener).offering(Offer::with_all_features());
+    let channel = channel_of(&net.teams[0][4], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, victim);
     let ((signers, keys, further), chosen) = (Default::default(), (0..pages).map(u64::to_le_bytes).collect());
     call.say([Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further })]).listen();

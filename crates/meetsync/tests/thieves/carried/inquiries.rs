@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
-use meetsync::meeting::wire::{List, Message, MoreOrphans, Offer, OrphanMessage};
+use meetsync::meeting::wire::{List, Message, MoreOrphans, OrphanMessage};
 use meetsync::{Device, Side};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked};
@@ -117,7 +117,7 @@ fn no_page_is_skipped_with_a_key_or_a_signer_that_only_the_hearer_knows() {
 
 /// A leader that says that it has more orphans than it names, with that `digest`.
 fn call_with_more(net: &Network, victim: &Device, caller: usize, digest: [u8; 32]) -> Call {
-    let channel = channel_of(&net.teams[caller][4], Side::Listener).offering(Offer::with_all_features());
+    let channel = channel_of(&net.teams[caller][4], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, victim);
     let (signers, keys, chosen, further, strangers) = Default::default();
     let more = OrphanMessage::More(MoreOrphans { digest, is_whole: false, strangers });

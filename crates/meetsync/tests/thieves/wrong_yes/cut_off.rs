@@ -2,7 +2,7 @@
 
 use itertools::iproduct;
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{LastWords, Message, Offer};
+use meetsync::meeting::wire::{LastWords, Message};
 use meetsync::{Device, Outcome, Side};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
@@ -188,7 +188,7 @@ fn a_refused_peer_that_names_keys_and_hands_over_none_is_asked_no_more() {
     let net = Network::new();
     let (stolen, revocations) = thefts(&net);
     let victim = device(&net, &net.teams[21][4], &[net.depose(0)]);
-    let channel = channel_of(&net.teams[0][0], Side::Listener).offering(Offer::with_all_features());
+    let channel = channel_of(&net.teams[0][0], Side::Listener);
     let named = stolen.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
     let (names, mut call) =
         (Message::LastWords(LastWords::Names(named)), Call::over(channel, Side::Listener, &victim));
@@ -207,7 +207,7 @@ fn a_forged_revocation_among_the_further_ones_ends_the_hearing() {
     forged[150] ^= 1;
     for is_forged in [false, true] {
         let victim = device(&net, &net.teams[21][4], &[net.depose(0)]);
-        let channel = channel_of(&net.teams[0][0], Side::Listener).offering(Offer::with_all_features());
+        let channel = channel_of(&net.teams[0][0], Side::Listener);
         let named = stolen.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
         let first = if is_forged { &forged[..] } else { revocations[0].bytes() };
         let sent =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use itertools::iproduct;
 use meetsync::Side;
 use meetsync::fact::{Fact, Role, file};
-use meetsync::meeting::wire::{LastWords, Message, Offer};
+use meetsync::meeting::wire::{LastWords, Message};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::count_held;
 use meetsync_testkit::{Member, Network};
@@ -57,7 +57,7 @@ fn a_revocation_that_leaves_the_named_key_trusted_buys_no_bytes() {
     let named = tablets.iter().map(|tablet| *tablet.key().0.first_chunk().unwrap()).collect();
     let sent = file::encode(tablets.iter().map(look_alike).collect::<Vec<_>>());
     let turn = [LastWords::Names(named), LastWords::Revocations(sent.into())].map(Message::LastWords);
-    let channel = channel_of(&net.teams[0][0], Side::Listener).offering(Offer::with_all_features());
+    let channel = channel_of(&net.teams[0][0], Side::Listener);
     let mut call = Call::over(channel, Side::Listener, &victim);
     for _ in 0..120 {
         call.say(turn.clone()).listen();

@@ -250,8 +250,7 @@ impl Leader {
     }
 
     fn start_tasks(&mut self, context: &ExchangeContext) -> Result<()> {
-        // The last number then goes to `earlier_marks`.
-        while self.open.len() < (MAX_OPEN_SPANS - u8::from(self.has_finished)).into() {
+        while self.open.len() < MAX_OPEN_SPANS.into() {
             let window = self.lookahead.window(context);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.
             let unanswered = self.open.values().filter(|open| open.is_unanswered());

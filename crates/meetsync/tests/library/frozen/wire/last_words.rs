@@ -19,5 +19,5 @@ fn they_are_still_written_and_read_in_the_same_way() {
         assert_eq!(encode(&Message::LastWords(message)), bytes);
         assert_is_read_and_written_back::<Message>(&bytes);
     }
-    assert_eq!(Offer::with_all_features().features & 1, 1);
+    assert_eq!(Offer::default().features & 1, 1);
 }

@@ -1,4 +1,4 @@
-//! A peer of the first release, for the rules whose meaning is not in the bytes: hints and `Want`, `cells_to_come`,
+//! A peer of release 0.1.0, for the rules whose meaning is not in the bytes: hints and `Want`, `cells_to_come`,
 //! `AskAgain`, `Revoked` and `Everything`.
 //!
 //! A recording would also freeze what today's device chooses to ask and to hint. So this peer answers by the rules of
@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key, Role};
-use meetsync::meeting::wire::{Announcement, Channel, List, Message, Packed};
+use meetsync::meeting::wire::{Announcement, Channel, List, Message, Offer, OrphanMessage, Packed};
 use meetsync::store::View;
 use meetsync::store::address::{self, Span};
 use meetsync::store::sums::{Digest, Sum};
@@ -21,6 +21,8 @@ use meetsync_testkit::{Member, key, roots};
 
 use super::{channel, encode};
 use crate::support::Phone;
+
+const RELEASED: Offer = Offer { versions: 3..=3, features: 1 };
 
 type Short = [u8; 8];
 
@@ -48,7 +50,8 @@ impl Link {
     /// `side` is the old peer's.
     pub fn new(owner: &Member, side: Side, device: &Phone, announcement: Option<Message>) -> Self {
         let session = device.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
-        let mut link = Self { channel: channel(owner, side), session, heard: VecDeque::new() };
+        let mut link =
+            Self { channel: channel(owner, side).offering(RELEASED), session, heard: VecDeque::new() };
         [announcement, None].into_iter().for_each(|message| link.cross(message));
         link
     }
@@ -64,7 +67,7 @@ impl Link {
         while let Some(bytes) = self.session.transmit() {
             self.channel.read(&bytes, &mut heard).unwrap();
         }
-        // The library's channel knows optional messages, which the first release skips.
+        // No subtree is full here, and no device in doubt, so the optional messages say nothing.
         self.heard.extend(heard.into_iter().filter(|message| message.to_bytes().unwrap()[0] < 64));
     }
 }
@@ -163,6 +166,17 @@ impl OldPeer {
                     self.acknowledge();
                     self.send(|fact| fact.revoked_key().is_some_and(|key| keys.0.contains(&short(&key.0))));
                 }
+                Message::Orphans(OrphanMessage::Names { keys, .. }) if keys.0.is_empty() => {
+                    let (signers, keys, chosen, further) = Default::default();
+                    self.link.say(Message::Orphans(OrphanMessage::Names { signers, keys, chosen, further }));
+                    self.link.say(Message::Orphans(OrphanMessage::Done { is_disk_full: false }));
+                }
+                Message::Orphans(
+                    OrphanMessage::Fingerprint(_)
+                    | OrphanMessage::Held(_)
+                    | OrphanMessage::Same
+                    | OrphanMessage::Done { .. },
+                ) => {}
                 Message::Announcement(_) | Message::Latest(_) | Message::KnownFull(_) => {}
                 message => return Some(message),
             }
@@ -201,7 +215,12 @@ impl OldPeer {
 
     /// For `Everything`: 1 from the leader, and 0 from the follower.
     fn fingerprint_of_all(&self, sender: u8) -> [u8; 16] {
-        let salt = blake3::keyed_hash(&self.link.channel.salt(), &[sender]);
+        let held = self.facts.iter().filter(|fact| self.store.fact(&fact.id()).unwrap().is_some());
+        let keys = held.filter_map(Fact::revoked_key).map(|key| key.0).sorted().collect_vec();
+        let parts =
+            keys.chunk_by(|a, b| a[0] == b[0]).flat_map(|part| *blake3::hash(part.as_flattened()).as_bytes());
+        let revoked = blake3::derive_key("meetsync 3 revoked keys", &parts.collect_vec());
+        let salt = blake3::keyed_hash(&self.link.channel.salt(), &[&[sender][..], &revoked].concat());
         self.sum(&address::everything(), Digest::default()).fingerprint(salt.as_bytes())
     }
 
