@@ -44,6 +44,8 @@ pub struct Contact {
     pub counts: Cell<bool>,
     /// The peer is in doubt, having caught up from this confirmed device alone. It keeps that fresh, but is no second word.
     pub echoes: Cell<bool>,
+    /// The peer has lost its store too, and says that its second copy is whole. That may be a second word.
+    pub remembers: Cell<bool>,
     /// The device has reported it as complete, and its honest peer as a witness.
     pub is_whole: Cell<bool>,
     /// The subtrees that have been full at the peer since then.

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use itertools::Itertools;
 use meetsync::Intake;
 use meetsync::fact::Fact;
 
@@ -47,9 +48,14 @@ impl Record {
         self.check_owed()
     }
 
-    /// Whether its store has suffered more than promise 1 covers, since it was last listed whole.
+    /// Whether it has suffered more than promise 1 covers, and has not had the peace to mend that.
     fn is_damaged(&self) -> bool {
-        !self.unlisted_harm.is_empty() && (self.unlisted_harm != [Harm::FlippedBit] || self.harms > 1)
+        self.is_store_damaged() || self.may_have_lost_every_copy()
+    }
+
+    fn is_store_damaged(&self) -> bool {
+        let harm = &self.unmended[0];
+        !harm.is_empty() && (harm != &[Harm::FlippedBit] || self.harms > 1)
     }
 
     fn check_nothing_lost(&mut self) -> Kept {
@@ -72,6 +78,8 @@ impl Record {
         }
         // An old file and other harm can add up to a store as it once was.
         let is_put_back = harm.contains(&Harm::OldDisk) || (harm.contains(&Harm::OldFile) && self.harms > 1);
+        // So does an old copy of the only file that had a fact.
+        let is_put_back = is_put_back || (self.unmended.iter().flatten().contains(&Harm::OldFile) && self.has_had_disk_trouble);
         if self.is_behind && self.excuse(Limit::C, is_put_back, &harm) {
             self.is_behind = false;
         }
@@ -113,7 +121,7 @@ impl Record {
             // Where a write has failed, the second disk may have had the only copy.
             !second.is_empty() && (!first.is_empty() || self.has_unmended_failure)
         } else {
-            !first.is_empty() && (first != &[Harm::FlippedBit] || self.harms > 1)
+            self.is_store_damaged()
         }
     }
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::Hearsay;
+use meetsync::meeting::{Hearsay, Past};
 use meetsync::meeting::wire::{GroupError, LastWords, Message, Omission, OrphanMessage, RevokedIn};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
@@ -73,6 +73,10 @@ impl Link {
     /// `message` is on its way to an end.
     pub(super) fn note_traffic(&mut self, nodes: &mut [Node], index: usize, message: &Message) {
         let is_from_liar = !self.is_truthful() && index != self.lying_end;
+        if matches!(message, Message::Hearsay(hearsay) if hearsay.past == Past::Revocations) {
+            let [own, peers] = [index, 1 - index].map(|end| nodes[self.ends[end].node].can_show_whole_copy());
+            self.contact(index).remembers.set(own && (peers || is_from_liar));
+        }
         let end = &mut self.ends[index];
         if let Message::LeftOut(Omission::Changed, subtrees) = message {
             let retracted = subtrees.0.iter().map(|subtree| (end.at_start.calls, subtree.to_vec()));

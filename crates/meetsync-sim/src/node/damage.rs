@@ -27,20 +27,22 @@ impl Node {
         if corruption.needs_stop() || self.rng.bool() {
             self.stop(DiskFault::PowerLoss);
         }
-        let before = self.disk.image();
+        let images = self.images();
+ let before = &images[0];
         let (backup, promised_then) = pick(&mut self.rng, &self.backups).clone();
         if let Some(place) = corruption.apply(target, &self.disk, &backup, &mut self.rng) {
             self.event("corruption", &format!("{corruption:?}, {place}"));
-            self.note_corruption(corruption, self.env.registry.destroyed(&before, &self.disk.image()));
+            self.note_corruption(corruption, self.env.registry.destroyed(before, &self.disk.image()));
             self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
-            self.harmed_homes[0] |= is_home(&place);
+            self.harmed_homes[0] |= is_home(&place) || corruption == Corruption::OldDisk;
+ self.note_losses_at_home(&images, corruption);
             let since = &self.observer.promised() - &promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
                 Corruption::OldFile if place.starts_with("head") => {
                     self.observer
                         .exposed
-                        .extend(since.into_iter().chain(self.env.registry.destroyed(&before, &backup).facts));
+                        .extend(since.into_iter().chain(self.env.registry.destroyed(before, &backup).facts));
                 }
                 _ => {}
             }
@@ -88,7 +90,7 @@ impl Node {
         if corruption.needs_stop() {
             self.stop(DiskFault::PowerLoss);
         }
-        let Some(disk) = &self.second_disk else { return };
+        let (Some(disk), images) = (&self.second_disk, self.images()) else { return };
         if let Some(place) = corruption.apply(target, disk, &self.second_backup, &mut self.rng) {
             self.event("corruption to the second copy", &format!("{corruption:?}, {place}"));
             (self.has_damaged_copy, self.copy_is_due) =
@@ -96,6 +98,7 @@ impl Node {
             self.was_copy_ever_damaged = true;
             self.record.second_disk_harmed(corruption.into());
             self.harmed_homes[1] |= is_home(&place);
+ self.note_losses_at_home(&images, corruption);
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
             self.observer.may_be_lost.extend(self.outside_store.drain(..));

@@ -6,16 +6,23 @@
 use std::collections::BTreeSet;
 
 use meetsync::Device;
-use meetsync::fact::Key;
+use meetsync::fact::{FactId, Key};
 use meetsync::platform::Disk;
 use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::disk::Image;
 
 use super::Node;
+use crate::machine::Corruption;
+use crate::machine::log::Log;
 use crate::checks::{Checked, ensure};
 
 pub fn is_home(file: &str) -> bool {
     file.contains("home") && !file.contains("made") && !file.contains("tmp")
 }
+
+fn without_zeros(bytes: &[u8]) -> &[u8] {
+ let end = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 8);
+ &bytes[..end.min(bytes.len())] }
 
 fn has_home(disk: &FaultyDisk) -> bool {
     disk.list().is_ok_and(|names| names.iter().any(|name| is_home(name)))
@@ -74,6 +81,32 @@ impl Node {
         };
     }
 
+    /// Its disks were as `before`, and one has just been harmed. What is now in no home and not in the log may be lost
+    /// (limit C), unless one flipped bit is all that it has ever suffered.
+    pub(super) fn note_losses_at_home(&mut self, before: &[Image], corruption: Corruption) {
+        self.harms += 1;
+        let registry = &self.env.registry;
+        let at_home = |images: &[Image]| -> BTreeSet<FactId> {
+            let files = images.iter().flatten().filter(|(name, _)| is_home(name));
+            files.flat_map(|(_, bytes)| registry.spot(without_zeros(bytes))).map(|fact| fact.id()).collect()
+        };
+        let now = self.images();
+        // A record is lost with any of its bytes, so only a file that was never harmed is sure to stand in.
+        let sound = Vec::from_iter(now.iter().zip(self.harmed_homes).filter(|(_, is_harmed)| !is_harmed).map(|(image, _)| image.clone()));
+        let mut lost = &at_home(before) - &at_home(&sound);
+        if !lost.is_empty() && (self.harms, corruption) != (1, Corruption::FlippedBit) {
+            for record in Log::of(&now[0], Some(registry)).records() {
+                lost.remove(&record.fact.id());
+            }
+            self.observer.lost_at_home.extend(lost);
+            self.observer.was_home_put_back |= matches!(corruption, Corruption::OldFile | Corruption::OldDisk);
+        }
+    }
+
+    pub(super) fn images(&self) -> Vec<Image> {
+        self.disks().map(FaultyDisk::image).collect()
+    }
+
     /// A restart forgets no doubt that a sound second disk has had the chance to note.
     pub(super) fn carry_over_doubts(&mut self) {
         let is_kept = self.second_disk.is_some() && !self.was_copy_ever_damaged;
@@ -101,12 +134,13 @@ impl Node {
     }
 
     /// What only an operator can do: hand in again the revocations that found no room and that no member holds
-    /// (limit A), and end an alarm (limit C).
-    pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked {
+    /// (limit A), and end an alarm (limit C). Says whether either may have been needed.
+    pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked<bool> {
         let mut keys = &self.observer.maybe_doubted - &self.observer.model.revoked;
         if !self.observer.may_have_alarm {
             keys.retain(|key| self.has_small_home() && !held_by_members.contains(key));
         }
+        let is_needed = !keys.is_empty() || self.observer.may_have_alarm;
         if !keys.is_empty() {
             self.event("revocations handed in again", "");
             self.add(&self.env.registry.revocations_of(&keys))?;
@@ -117,6 +151,6 @@ impl Node {
                 (self.observer.may_have_alarm, self.harmed_homes) = Default::default();
             }
         }
-        Ok(())
-    }
+        Ok(is_needed)
+}
 }
