@@ -79,7 +79,8 @@ impl Record {
         // An old file and other harm can add up to a store as it once was.
         let is_put_back = harm.contains(&Harm::OldDisk) || (harm.contains(&Harm::OldFile) && self.harms > 1);
         // So does an old copy of the only file that had a fact.
-        let is_put_back = is_put_back || (self.unmended.iter().flatten().contains(&Harm::OldFile) && self.has_had_disk_trouble);
+        let is_put_back = is_put_back
+            || (self.unmended.iter().flatten().contains(&Harm::OldFile) && self.has_had_disk_trouble);
         if self.is_behind && self.excuse(Limit::C, is_put_back, &harm) {
             self.is_behind = false;
         }

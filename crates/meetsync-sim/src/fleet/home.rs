@@ -28,7 +28,7 @@ pub const TROUBLES: &[Event] = &[
 /// Only a disk that tells when a file was made has its seals renewed. The others are like Android's.
 pub fn equip(node: &mut Node, rng: &mut Rng) {
     if !one_in(rng, 3) {
-node.has_birthmarks = true;
+        node.has_birthmarks = true;
         node.disk = node.disk.clone().with_birthmarks();
         node.second_disk = node.second_disk.take().map(FaultyDisk::with_birthmarks);
     }

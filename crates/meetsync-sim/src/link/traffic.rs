@@ -5,8 +5,8 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::meeting::{Hearsay, Past};
 use meetsync::meeting::wire::{GroupError, LastWords, Message, Omission, OrphanMessage, RevokedIn};
+use meetsync::meeting::{Hearsay, Past};
 use meetsync::store::Subtree;
 use meetsync_testkit::Model;
 

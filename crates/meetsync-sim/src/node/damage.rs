@@ -28,14 +28,14 @@ impl Node {
             self.stop(DiskFault::PowerLoss);
         }
         let images = self.images();
- let before = &images[0];
+        let before = &images[0];
         let (backup, promised_then) = pick(&mut self.rng, &self.backups).clone();
         if let Some(place) = corruption.apply(target, &self.disk, &backup, &mut self.rng) {
             self.event("corruption", &format!("{corruption:?}, {place}"));
             self.note_corruption(corruption, self.env.registry.destroyed(before, &self.disk.image()));
             self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
             self.harmed_homes[0] |= is_home(&place) || corruption == Corruption::OldDisk;
- self.note_losses_at_home(&images, corruption);
+            self.note_losses_at_home(&images, corruption);
             let since = &self.observer.promised() - &promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
@@ -98,7 +98,7 @@ impl Node {
             self.was_copy_ever_damaged = true;
             self.record.second_disk_harmed(corruption.into());
             self.harmed_homes[1] |= is_home(&place);
- self.note_losses_at_home(&images, corruption);
+            self.note_losses_at_home(&images, corruption);
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
             self.observer.may_be_lost.extend(self.outside_store.drain(..));

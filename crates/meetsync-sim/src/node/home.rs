@@ -12,17 +12,18 @@ use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::Image;
 
 use super::Node;
+use crate::checks::{Checked, ensure};
 use crate::machine::Corruption;
 use crate::machine::log::Log;
-use crate::checks::{Checked, ensure};
 
 pub fn is_home(file: &str) -> bool {
     file.contains("home") && !file.contains("made") && !file.contains("tmp")
 }
 
 fn without_zeros(bytes: &[u8]) -> &[u8] {
- let end = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 8);
- &bytes[..end.min(bytes.len())] }
+    let end = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 8);
+    &bytes[..end.min(bytes.len())]
+}
 
 fn has_home(disk: &FaultyDisk) -> bool {
     disk.list().is_ok_and(|names| names.iter().any(|name| is_home(name)))
@@ -92,14 +93,20 @@ impl Node {
         };
         let now = self.images();
         // A record is lost with any of its bytes, so only a file that was never harmed is sure to stand in.
-        let sound = Vec::from_iter(now.iter().zip(self.harmed_homes).filter(|(_, is_harmed)| !is_harmed).map(|(image, _)| image.clone()));
+        let sound = Vec::from_iter(
+            now.iter()
+                .zip(self.harmed_homes)
+                .filter(|(_, is_harmed)| !is_harmed)
+                .map(|(image, _)| image.clone()),
+        );
         let mut lost = &at_home(before) - &at_home(&sound);
         if !lost.is_empty() && (self.harms, corruption) != (1, Corruption::FlippedBit) {
             for record in Log::of(&now[0], Some(registry)).records() {
                 lost.remove(&record.fact.id());
             }
             self.observer.lost_at_home.extend(lost);
-            self.observer.was_home_put_back |= matches!(corruption, Corruption::OldFile | Corruption::OldDisk);
+            self.observer.was_home_put_back |=
+                matches!(corruption, Corruption::OldFile | Corruption::OldDisk);
         }
     }
 
@@ -152,5 +159,5 @@ impl Node {
             }
         }
         Ok(is_needed)
-}
+    }
 }
