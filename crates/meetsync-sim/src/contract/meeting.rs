@@ -114,7 +114,8 @@ impl Encounter {
                 && let Some(key) = met.peer_held.revoked.difference(&record.held.revoked).next()
             {
                 let is_excused =
-                    record.excuse(Limit::D, records.iter().any(|it| it.holds_flood_of_orphans()), key);
+                    record.excuse(Limit::D, records.iter().any(|it| it.holds_flood_of_orphans()), key)
+                        || record.excuse(Limit::E, records[1 - taker].has_been_cramped, key);
                 promise!(
                     record,
                     NoDifferenceLeft,

@@ -10,7 +10,7 @@ use meetsync_testkit::disk::DiskFault;
 use super::Fleet;
 use super::events::Event;
 use crate::checks::Checked;
-use crate::machine::{Corruption, Target, one_in, pick};
+use crate::machine::{Corruption, Target, one_in, pick, up_to_bits};
 use crate::node::Node;
 use crate::node::home::is_home;
 
@@ -25,8 +25,14 @@ pub const TROUBLES: &[Event] = &[
     Fleet::restart,
 ];
 
-/// Only a disk that tells when a file was made has its seals renewed. The others are like Android's.
+/// Half the homes are small. Only a disk that tells when a file was made has its seals renewed. The others are like Android's.
 pub fn equip(node: &mut Node, rng: &mut Rng) {
+    if rng.bool() {
+        let caps = &mut node.settings.caps;
+        // From no revocation to some thirty, and from no name to more than a seed has.
+        (caps.home_bytes, caps.name_bytes) = (up_to_bits(rng, 13), up_to_bits(rng, 16));
+        node.observer.caps = *caps;
+    }
     if !one_in(rng, 3) {
         node.has_birthmarks = true;
         node.disk = node.disk.clone().with_birthmarks();

@@ -101,7 +101,7 @@ impl Link {
         }
         self.ends[index].traffic.offered.retain(|fact| !node.observer.model.holds(fact));
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
-        if !node.arrived.is_empty() {
+        if !node.arrived.is_empty() || !node.observer.newly_quiet.is_empty() {
             let named = &self.ends[index].traffic.orphans_named;
             // A page that was heard in an earlier meeting is named only by its tag.
             let asked = &self.ends[1 - index].traffic.orphans_wanted;
@@ -117,6 +117,7 @@ impl Link {
                 ((is_among(key, named) || is_among(key, &paged)) && is_among(key, asked))
                     || is_handed_over(key)
             };
+            node.blame(node.observer.check_quiet(is_handed_over))?;
             let is_remnant = |fact: &Fact| node.has_taken_back(fact);
             node.blame(node.observer.check_taken(&node.arrived, peer_held, is_offered, is_remnant))?;
         }
@@ -299,9 +300,13 @@ impl Link {
         (0..2).filter(|_| !self.has_lost_facts(nodes)).find_map(|giver| {
             let (givers, taker) =
                 (&nodes[self.ends[giver].node].observer.model, &nodes[self.ends[1 - giver].node]);
-            let mut unheard =
-                self.ends[giver].at_start.model.revoked.difference(&taker.observer.model.revoked);
+            let unheard = self.ends[giver].at_start.model.revoked.difference(&taker.observer.model.revoked);
+            let is_offered = |key: &&Key| {
+                !nodes[self.ends[giver].node].observer.quiet.contains(key)
+                    || givers.live_grants(**key).next().is_some()
+            };
             let key = unheard
+                .filter(is_offered)
                 .find(|key| is_due(giver, **key) && !is_past_a_bound(givers, &taker.observer.model, **key))?;
             Some(format!("{} lacks the revocation of {key:?}", taker.name()))
         })

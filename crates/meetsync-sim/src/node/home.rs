@@ -16,8 +16,13 @@ use crate::checks::{Checked, ensure};
 use crate::machine::Corruption;
 use crate::machine::log::Log;
 
+/// No seed has enough revocations to fill a home of the usual size.
+const SMALL_HOME_BYTES: usize = 64 << 10;
+/// In a record of its own.
+const NAME_BYTES_AT_MOST: usize = 18;
+
 pub fn is_home(file: &str) -> bool {
-    file.contains("home") && !file.contains("made") && !file.contains("tmp")
+    file.starts_with("home-") && !file.starts_with("home-made") && !file.contains(".new")
 }
 
 fn without_zeros(bytes: &[u8]) -> &[u8] {
@@ -44,11 +49,12 @@ impl Node {
     pub(super) fn may_doubt(&mut self, keys: &[Key]) {
         self.observer.maybe_doubted.extend(keys);
         // Even their names may have had no room.
-        self.observer.may_have_alarm |= self.has_small_home() && self.observer.maybe_doubted.len() > 16;
+        let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
+        self.observer.may_have_alarm |= names * NAME_BYTES_AT_MOST > room;
     }
 
     fn has_small_home(&self) -> bool {
-        self.settings.caps.home_bytes < 128 << 10
+        self.settings.caps.home_bytes < SMALL_HOME_BYTES
     }
 
     /// A disk that is merely full keeps no revocation of a trusted key out of force.

@@ -24,13 +24,14 @@ impl From<Corruption> for Harm {
 
 impl Node {
     pub(super) fn tell_of_start(&mut self) {
+        let Caps { home_bytes, name_bytes, .. } = self.settings.caps;
         self.record.started(Terms {
             name: self.member.name.clone(),
             chain: self.member.subtree(),
             period: self.settings.stale_after,
             allowances: self.settings.allowances,
             has_second_disk: self.second_disk.is_some(),
-            is_strained: self.settings.caps != Caps::default(),
+            is_strained: self.settings.caps != Caps { home_bytes, name_bytes, ..Caps::default() },
         });
     }
 

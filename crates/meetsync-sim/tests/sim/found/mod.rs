@@ -104,7 +104,7 @@ impl Script {
     /// A session reads as it opens only if the last has failed to. So the second node's next one waits for `delay`.
     fn stall_next_opening(&mut self, nodes: &mut [Node], delay: Duration) -> Checked {
         let clock = self.env.time.clone();
-        nodes[1].add(&self.revocation("root-0", GENESIS.member("phone-b1")))?;
+        nodes[1].add(&self.news_from_all_but(&nodes[0].member.clone(), "news"))?;
         nodes[1].stop(DiskFault::Kill);
         nodes[1].start(Device::open)?;
         nodes[1].disk.time_out(0, 1000);

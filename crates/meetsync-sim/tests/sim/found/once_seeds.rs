@@ -83,11 +83,20 @@ fn a_witness_with_a_second_sponsor_clears_the_first_while_a_skipped_subtree_stay
     Ok(())
 }
 
-/// The mark may stand for the device's own revocation, and a device that is shut out answers nothing.
+/// The alarm may stand for the device's own revocation, and a device that is shut out answers nothing.
 #[test]
-fn a_mark_on_its_own_chain_ends_even_the_no_for_a_revoked_key() -> Checked {
+fn an_alarm_ends_even_the_no_for_a_revoked_key() -> Checked {
+    overflow_the_home(0, false)
+}
+
+#[test]
+fn control_names_in_its_place_end_no_answer() -> Checked {
+    overflow_the_home(Caps::default().name_bytes, true)
+}
+
+fn overflow_the_home(name_bytes: usize, answers: bool) -> Checked {
     let mut script = Script::new(0);
-    script.caps.home_bytes = 600;
+    (script.caps.home_bytes, script.caps.name_bytes) = (300, name_bytes);
     let (stolen, mut nodes) =
         (GENESIS.member("phone-a2"), [script.node("standby-a")?, script.node("north")?]);
     nodes[0].add(&script.revocation("north", stolen))?;
@@ -98,7 +107,7 @@ fn a_mark_on_its_own_chain_ends_even_the_no_for_a_revoked_key() -> Checked {
     let revocations: Vec<Fact> = unknown.map(|key| key.revoke_on(0, &key, &[])).collect();
     script.env.registry.register(&revocations);
     nodes[0].add(&revocations)?;
-    assert!(!nodes[0].ask(&Question::Trusted(stolen.key()))?);
+    assert_eq!(nodes[0].ask(&Question::Trusted(stolen.key()))?, answers);
     Ok(())
 }
 
