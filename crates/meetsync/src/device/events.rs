@@ -157,6 +157,9 @@ impl Device {
 impl Watcher {
     /// Where to go on from, once the events so far have been dealt with.
     pub fn cursor(&self) -> u64 {
+        if self.device.check_process().is_ok() {
+            self.device.0.ledger.settle_cursors();
+        }
         self.cursor
     }
 

@@ -67,6 +67,7 @@ impl Device {
         };
         let answers_own_team =
             freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);
+        self.0.ledger.settle_cursors();
         Ok(Status {
             network: self.network(),
             key: self.key(),

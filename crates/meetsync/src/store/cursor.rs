@@ -11,6 +11,11 @@ use super::view::View;
 const CHECK_BITS: u32 = 24;
 
 impl View {
+    /// Where the log's tail begins, which is only in memory so far.
+    pub fn durable_end(&self) -> Position {
+        self.log.tail_start().map_or(self.end, |start| start.min(self.end))
+    }
+
     /// The cursor for a position at which a record ends. Zero is the start of every log.
     pub fn cursor_at(&self, at: Position) -> Result<u64> {
         if at == 0 {

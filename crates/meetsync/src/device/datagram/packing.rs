@@ -63,7 +63,11 @@ pub fn pack(view: &View, fact: &Fact) -> Result<PackedRevocation> {
             return Ok(packed);
         }
     }
-    Ok(PackedRevocation { bytes: [&[WHOLE], fact.bytes()].concat(), names: NAMES_NONE })
+    Ok(whole(fact))
+}
+
+pub fn whole(fact: &Fact) -> PackedRevocation {
+    PackedRevocation { bytes: [&[WHOLE], fact.bytes()].concat(), names: NAMES_NONE }
 }
 
 /// The forms that `fact` may have, the best first.

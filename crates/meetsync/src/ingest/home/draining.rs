@@ -85,6 +85,16 @@ impl Ledger {
         write().unwrap_or(false)
     }
 
+    /// For a caller that is about to be given a cursor: one into the log's tail does not outlast a restart. On a disk with
+    /// no room that stays so.
+    pub fn settle_cursors(&self) {
+        let settle = || -> Result<()> {
+            let (store, view) = (self.store(), self.store().view()?);
+            if store.is_low_on_space() && has_only_orphans(&view)? { Ok(()) } else { store.write_tail() }
+        };
+        _ = settle();
+    }
+
     /// Returns whether nothing is left to do.
     fn drain_home(&self) -> Result<bool> {
         let (store, home) = (self.store(), &self.home);
@@ -98,11 +108,9 @@ impl Ledger {
         let least = contents.room(REVOCATIONS) / EMPTIED_AT / 2;
         drop(state);
         // It waits for a commit that has brought some home, and has yet to put them in force.
-        let transaction = store.begin_write()?;
-        let (view, durable_end) = (View::clone(&transaction), transaction.durable_end());
-        drop(transaction);
+        let view = View::clone(&*store.begin_write()?);
         let may_wait = !is_due && home.is_whole.load(Ordering::Acquire) && is_low;
-        if may_wait && has_only_orphans(&view, durable_end)? {
+        if may_wait && has_only_orphans(&view)? {
             return Ok(false);
         }
         store.write_tail()?;
@@ -188,7 +196,8 @@ pub(super) fn is_worth_emptying(contents: &Contents) -> bool {
 
 /// Whether the log's tail has only revocations of keys with no live enrollment. Those may be a revoked thief's, and are no
 /// reason to use the disk's reserve.
-fn has_only_orphans(view: &View, durable_end: u64) -> Result<bool> {
+fn has_only_orphans(view: &View) -> Result<bool> {
+    let durable_end = view.durable_end();
     for record in view.records_from(durable_end) {
         let Some(key) = record?.fact.revoked_key() else { return Ok(false) };
         if view.roots().contains(&key) || view.is_enrolled(&key)? {

@@ -131,6 +131,12 @@ impl Ledger {
         self.home.is_alarm.load(Ordering::Acquire).then(|| self.charter.author())
     }
 
+    pub(crate) fn check_alarm(&self) -> Result<()> {
+        let why =
+            "it has lost revocations, and only swaps those until they are declared to be handed in again";
+        self.alarm().map_or(Ok(()), |_| Err(std::io::Error::other(why).into()))
+    }
+
     /// The revocation of `key`, if the home has it and the store could not take it.
     pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
         self.doubts().first_on(&[*key])?;
