@@ -240,15 +240,34 @@ fn a_thiefs_revocation_goes_before_those_of_the_keys_below_it() {
 }
 
 #[test]
-fn a_revocation_that_the_disk_cannot_hold_is_not_acknowledged_and_ends_the_yes() {
-    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
-    let (thief, victim) = (&net.teams[0][4], net.device_on(disk.clone(), &net.teams[20][4], &[]));
-    dock(&victim, &net.device(&net.teams[21][4], &[]));
-    assert!(says_yes(&victim, thief));
-    disk.fill_up();
-    let heard = victim.hear_datagram(&whole(&net.revoke(&net.teams[0][0], thief)));
-    assert!(matches!(heard, Err(Error::Disk(DiskError::Full))), "{heard:?}");
-    assert!(!says_yes(&victim, thief));
+fn a_full_disk_ends_the_yes_and_acknowledges_a_revocation_only_if_its_home_has_room() {
+    for has_room in [true, false] {
+        let (net, disk, mut settings) =
+            (Network::new(), Arc::<FaultyDisk>::default(), meetsync_testkit::network::settings());
+        if !has_room {
+            settings.caps.home_bytes = 0;
+        }
+        let (thief, platform) =
+            (&net.teams[0][4], meetsync::Platform { disk: disk.clone(), ..net.platform() });
+        let victim = meetsync_testkit::network::open_caught_up(
+            platform,
+            &net.root,
+            net.teams[20][4].identity(),
+            settings,
+        );
+        give(&victim, &net.enrollments());
+        dock(&victim, &net.device(&net.teams[21][4], &[]));
+        assert!(says_yes(&victim, thief));
+        disk.fill_up();
+        match victim.hear_datagram(&whole(&net.revoke(&net.teams[0][0], thief))) {
+            Ok(Heard::Revoked { key }) if has_room => {
+                assert!(key == thief.key() && is_revoked(&victim, thief))
+            }
+            Err(Error::Disk(DiskError::Full)) if !has_room => {}
+            heard => panic!("{heard:?}"),
+        }
+        assert!(!says_yes(&victim, thief));
+    }
 }
 
 /// A valid datagram is packed again each time, to see whether it travels better.

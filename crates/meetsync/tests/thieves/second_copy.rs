@@ -1,34 +1,33 @@
-//! A thief fills the second copy of the revocations with those of its own puppets.
+//! A thief grows the second copy of the revocations with those of its own puppets.
 
 use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
-use meetsync::{Device, Platform, Settings};
+use meetsync::{Device, Platform};
 use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
-use crate::bulk::work_of;
-use crate::bulk::{device, dock};
+use crate::bulk::{device, dock, work_of};
+use crate::tablet::is_home;
 
-/// Room for several of the batches in which maintenance fills the copy.
+/// Several of the batches in which maintenance fills the copy.
 const COPY_BYTES: u64 = 512 << 10;
 
 /// A device with an empty store, beside `copy`.
 fn wiped(net: &Network, copy: &Arc<FaultyDisk>) -> Device {
     let platform = Platform { second_disk: Some(copy.clone()), ..net.platform() };
-    let settings = Settings { max_second_copy_bytes: COPY_BYTES, ..settings() };
-    let device = Device::open(platform, net.teams[21][4].identity(), settings).unwrap();
+    let device = Device::open(platform, net.teams[21][4].identity(), settings()).unwrap();
     while device.maintain().unwrap() {}
     device
 }
 
-/// Without the spare, which never changes its size.
+/// Without the home, which never changes its size.
 fn size(copy: &FaultyDisk) -> u64 {
     copy.list()
         .unwrap()
         .iter()
-        .filter(|name| !name.starts_with("spare-"))
+        .filter(|name| !is_home(name))
         .map(|name| copy.open(name).unwrap().size().unwrap())
         .sum()
 }
@@ -38,8 +37,8 @@ fn revoked_puppet(net: &Network, thief: &Member) -> [Fact; 2] {
     [puppet.enrollment(), net.revoke(thief, &puppet)]
 }
 
-/// The admin of team 0 has filled seven eighths of the copy. Then it and two keys of team 1 were revoked.
-fn nearly_full(net: &Network) -> (Device, Arc<FaultyDisk>, [&Member; 3]) {
+/// The admin of team 0 has grown the copy to seven eighths of that. Then it and two keys of team 1 were revoked.
+fn large_copy(net: &Network) -> (Device, Arc<FaultyDisk>, [&Member; 3]) {
     let (thief, admin, tablet) = (&net.teams[0][0], &net.teams[1][0], &net.teams[1][4]);
     let copy = Arc::default();
     let victim = wiped(net, &copy);
@@ -57,20 +56,19 @@ fn assert_survive_a_wipe(net: &Network, copy: &Arc<FaultyDisk>, revoked: [&Membe
     assert_eq!(revoked.map(|key| is_revoked(&device, key)), [true; 3]);
 }
 
-/// A wiped store has no enrollments by which to share out the room.
 #[test]
-fn a_copy_that_is_within_its_size_loses_nothing_in_any_number_of_wipes() {
+fn a_large_copy_loses_nothing_in_any_number_of_wipes() {
     let net = Network::new();
-    let (_, copy, revoked) = nearly_full(&net);
+    let (_, copy, revoked) = large_copy(&net);
     (0..3).for_each(|_| assert_survive_a_wipe(&net, &copy, revoked));
 }
 
 #[test]
-fn a_revocation_keeps_its_share_of_the_copy_after_a_compaction_has_dropped_the_enrollment() {
+fn a_revocation_stays_in_the_copy_after_a_compaction_has_dropped_the_enrollment() {
     let net = Network::new();
-    let (victim, copy, revoked) = nearly_full(&net);
+    let (victim, copy, revoked) = large_copy(&net);
     victim.compact(&mut |_, _| {}).unwrap();
-    // Another thief makes the copy outgrow its size.
+    // Another thief grows it further.
     (0..600).for_each(|_| give(&victim, &revoked_puppet(&net, &net.teams[2][0])));
     assert_survive_a_wipe(&net, &copy, revoked);
 }
@@ -78,7 +76,7 @@ fn a_revocation_keeps_its_share_of_the_copy_after_a_compaction_has_dropped_the_e
 #[test]
 fn a_full_second_disk_does_not_make_each_revocation_go_through_the_whole_copy() {
     let net = Network::new();
-    let (victim, copy, _) = nearly_full(&net);
+    let (victim, copy, _) = large_copy(&net);
     let add_one = || work_of(|| drop(victim.add_facts(&revoked_puppet(&net, &net.teams[2][0])).unwrap()));
     let usual = add_one();
     copy.leave_free(0);
@@ -88,7 +86,7 @@ fn a_full_second_disk_does_not_make_each_revocation_go_through_the_whole_copy() 
 
 /// Each further enrollment of a revoked key has its revocation appended again.
 #[test]
-fn repeats_do_not_have_a_nearly_full_copy_rewritten_again_and_again() {
+fn repeats_do_not_have_a_large_copy_rewritten() {
     let (net, copy) = (Network::new(), Arc::<FaultyDisk>::default());
     let (victim, thief) = (wiped(&net, &copy), &net.teams[0][0]);
     dock(&victim, &device(&net, &net.teams[20][0], &[]));
@@ -103,5 +101,5 @@ fn repeats_do_not_have_a_nearly_full_copy_rewritten_again_and_again() {
         give(&victim, &[net.enroll_again(thief, &puppet, Role::Device).enrollment()]);
         size(&copy) < before
     };
-    assert_eq!((0..200).filter(has_shrunk).count(), 1);
+    assert_eq!((0..200).filter(has_shrunk).count(), 0);
 }

@@ -9,7 +9,7 @@ use meetsync_testkit::network::{count_held, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::support::{Disks, device, dock};
-use crate::spare::Tablet;
+use crate::tablet::Tablet;
 
 /// A carrier that holds `history`, and whose full disk has then declined `revocations`.
 fn full_carrier(net: &Network, history: &[Fact], revocations: &[Fact]) -> Device {

@@ -1,4 +1,4 @@
-//! Crashes alone, however many, lose nothing that the spare has kept, and leave no mark (bug 302).
+//! Crashes alone, however many, lose nothing that the home has kept, and raise no alarm (bug 302).
 
 use fastrand::Rng;
 use itertools::Itertools;
@@ -9,13 +9,13 @@ use meetsync_testkit::network::{give, maintain};
 use meetsync_testkit::{FaultyDisk, Member};
 
 use crate::bulk::says_yes;
-use crate::spare::Tablet;
-use crate::spare_overflow::{meet_witnesses, start_small};
+use crate::tablet::{Room, Tablet};
 
+/// The second disk halts within so many writes of a start, or of a commit.
 /// Returns whether the device answers about another team afterwards.
-fn answers_after_six_crashes(seed: u64) -> bool {
+fn answers_after_six_crashes(seed: u64, [early, late]: [usize; 2]) -> bool {
     let mut rng = Rng::with_seed(seed);
-    let scene = Tablet { copy: FaultyDisk::new(rng.fork()), ..Tablet::new() };
+    let scene = Tablet { copy: FaultyDisk::new(rng.fork()), ..Tablet::with(Room::Small) };
     let (net, admin) = (&scene.net, &scene.net.teams[1][0]);
     let stolen = (0..20).map(|_| net.enroll(admin, Role::Device)).collect_vec();
     let history = stolen.iter().map(Member::enrollment).collect_vec();
@@ -30,12 +30,12 @@ fn answers_after_six_crashes(seed: u64) -> bool {
             scene.store.leave_free(0);
         }
         if is_early {
-            scene.copy.fail_after(rng.usize(..90), fault);
+            scene.copy.fail_after(rng.usize(..early), fault);
         }
-        let tablet = start_small(&scene);
+        let tablet = scene.start();
         if !is_early {
             tablet.maintain().ok();
-            scene.copy.fail_after(rng.usize(..70), fault);
+            scene.copy.fail_after(rng.usize(..late), fault);
         }
         let count = rng.usize(1..10);
         let some = rng.choose_multiple(0..stolen.len(), count);
@@ -44,20 +44,22 @@ fn answers_after_six_crashes(seed: u64) -> bool {
         (0..3).for_each(|_| drop(tablet.maintain()));
         drop(tablet);
         scene.copy.stop_failing();
-        scene.copy.recover_from(fault);
+        scene.disks().into_iter().for_each(|disk| disk.recover_from(fault));
         scene.store.make_room();
     }
-    let tablet = start_small(&scene);
+    let tablet = scene.start();
     maintain(&tablet);
-    (0..2).for_each(|_| meet_witnesses(&scene, &tablet, &history));
+    (0..2).for_each(|_| scene.meet_witnesses(&tablet, &history));
     assert!(kept.iter().all(|index| !says_yes(&tablet, &stolen[*index])), "a wrong yes in seed {seed}");
     give(&tablet, &revocations);
     says_yes(&tablet, &net.teams[5][3])
 }
 
-/// Before the fix, those from 228 on left small slots without their head, and the others tore a slot at a start.
+/// The home takes few writes, which the second limits aim at.
 #[test]
-fn crashes_in_a_row_leave_no_mark() {
-    let seeds = (0..30).chain([779, 794, 817, 850, 228, 323, 347, 749, 945]);
-    assert_eq!(seeds.filter(|seed| !answers_after_six_crashes(*seed)).collect_vec(), [0u64; 0]);
+fn crashes_in_a_row_raise_no_alarm() {
+    for writes in [[90, 70], [12, 8]] {
+        let seeds = (0..30).chain([779, 794, 817, 850, 228, 323, 347, 749, 945]);
+        assert_eq!(seeds.filter(|seed| !answers_after_six_crashes(*seed, writes)).collect_vec(), [0u64; 0]);
+    }
 }
