@@ -26,7 +26,24 @@ If both disks lose every write, nothing is acknowledged, and a restart forgets (
 
 ## What they found in the first version of the home
 
-@FOUND@
+All of these passed with the spare, and none was found by the home's own tests.
+
+| fault | test | cause |
+| --- | --- | --- |
+| wrong yes | `a_crowd_outlasts_a_wipe_while_the_second_disk_is_full` | What the log took and the home had no room for was acknowledged with nothing in the second folder |
+| wrong yes | `and_one_beside_a_file_that_still_holds_earlier_revocations` | The label counted records, and those of a file from before an emptying made up the number |
+| wrong yes | `removed_files_are_made_again_for_names_alone` | Nothing looked at the files while only names were in them |
+| lost | `nor_does_one_failed_write_beside_a_file_that_is_behind` | A full disk acknowledged with one copy |
+| wrong yes | `junk_in_repair.rs`, four tests in the tiny room | A thief's junk during a repair crowds out a carrier's revocation. The spare charged each caller |
+| wrong yes | `test_and_one_that_no_write_took` | A revocation that was only in memory went behind 224 old ones |
+| a thief's meeting | `a_key_in_a_crowd_gets_no_meeting`, in the tiny room | Under the alarm, a key without a name was admitted |
+| flood | `the_keys_below_a_teams_admin_get_a_quarter_of_the_room` | Each emptying forgot the charges, so one admin took 99% of the reserve |
+| flood | `a_thief_cannot_fill_the_reserve_with_its_own_revocation` | Repeats went to the log with no share: 75,600 bytes, where 26,400 are allowed |
+| refusal | `nor_does_one_that_holds_nothing_beside_a_file_that_is_behind` | A bad unused sector hid the records in the same 16 KiB |
+| refusal | `no_yes_rests_on_a_key_whose_revocation_did_not_fit` | A doubted key was awaited too, for a period after its revocation had come |
+| status | `a_bad_sector_in_either_file_costs_nothing_that_waits_there` | A device with an unreadable file said for good that it waited for the disk |
+
+A wrong guess: one cap for both kinds of record would do. The names then overflow at 250 or 500, so the stories of 100 and 300 keys test something else than they did.
 
 ## The tests in `thieves/`
 
@@ -67,7 +84,7 @@ The scene that they share is `tablet.rs`. A test whose room is not named runs in
 | `the_room_grows_with_the_enrollments_and_outlasts_a_compaction` | `doubted::admission::only_the_honest_one_of_1500_meets_also_after_a_compaction` | usual and small room |
 | `either_file_is_mended_from_the_other` | `doubted::admission` | usual and small room; the files of the home |
 | `a_compaction_gives_back_the_room_that_a_thiefs_enrollments_took` | `doubted::admission::a_thiefs_enrollments_do_not_grow_the_home` | the home does not grow at all |
-| `a_key_under_the_mark_whose_enrollment_was_never_held_gets_no_meeting` | `doubted::admission::a_key_in_a_crowd_whose_enrollment_was_never_held_gets_no_meeting` | all three rooms; the mark of bug 2 is off |
+| `a_key_under_the_mark_whose_enrollment_was_never_held_gets_no_meeting` | `doubted::admission::a_key_in_a_crowd_whose_enrollment_was_never_held_gets_no_meeting` | usual and small room; both pass; the tiny room keeps the mark of bug 2, as `nor_does_one_beyond_the_room_for_names` |
 
 ### `spare_crashes.rs`
 
@@ -129,7 +146,7 @@ The scene that they share is `tablet.rs`. A test whose room is not named runs in
 | `a_key_under_the_mark_is_no_witness` | `doubted::answers::a_key_in_a_crowd_is_no_witness` | all three rooms |
 | `a_key_under_the_mark_gets_no_meeting` | `doubted::answers::a_key_in_a_crowd_gets_no_meeting` | all three rooms |
 | `control_a_bare_key_that_was_passed_over_gets_no_yes_under_another_sponsor` | `doubted::answers::control_a_key_that_was_passed_over_gets_no_yes_under_another_sponsor` | in all three rooms |
-| `nor_does_one_that_was_passed_over_under_the_mark` | `doubted::answers::nor_does_one_of_a_hundred` | the mark of bug 3 is off; in all three rooms, and the tiny one answers nothing |
+| `nor_does_one_that_was_passed_over_under_the_mark` | `doubted::answers::nor_does_one_of_a_hundred` | passes in the usual and the small room; the tiny one keeps the mark of bug 3, as `nor_does_one_that_was_passed_over_beyond_the_room_for_names` |
 | `control_bare_keys_outlast_a_quiet_minute_and_a_restart` | `doubted::answers::control_names_outlast_a_quiet_minute_and_a_restart` | the small room |
 | `removed_files_are_made_again_for_bare_keys_alone` | `doubted::answers::removed_files_are_made_again_for_names_alone` | the small room; both files of the home are removed |
 | `bare_keys_alone_wake_an_app_but_do_not_wait_for_the_disk` | `doubted::answers::names_alone_wake_an_app_but_do_not_wait_for_the_disk` | the small room |
