@@ -32,12 +32,6 @@ pub struct SummariesRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeySummaries {
     pub keys: Vec<KeySummary>,
-    /// Those of them of which a compaction has dropped an enrollment. They are not new, though they may be unknown.
-    #[serde(default)]
-    pub dropped: Vec<Key>,
-    /// Why `dropped` could not be read. It is then empty, and no key may be taken for new.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub dropped_error: Option<String>,
     /// Those that a live roster of `team` lists, or any by this device, and the one in force does not.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped_from_team: Vec<Key>,

@@ -26,7 +26,7 @@ pub use access::{AccessQuery, Decision, Hex, NewChallenge, SignedRequest, ToSign
 pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
 pub use bundles::{BundleEnd, CaughtUp, CheckpointQuery, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};
-pub use earlier_keys::{EarlierKeys, EndEarlierKeys};
+pub use earlier_keys::{EndEarlierKeys, ReviewRequest, Reviews};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use fleet::{BatchEnrolled, BatchRequest, SuccessorConsentRequest, TakeoverRequest};
@@ -34,6 +34,7 @@ pub use listing::{
     DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList,
     SummariesRequest, TeamList,
 };
+pub use meetsync::EarlierKeys;
 pub use outlook::{Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,

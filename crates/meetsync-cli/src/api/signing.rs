@@ -27,6 +27,9 @@ pub struct ConsentRequest {
 #[serde(deny_unknown_fields)]
 pub struct EnrollRequest {
     pub consent: Consent,
+    /// The ticket that the consent came in. Without it, nobody is told of the device's earlier keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request: Option<String>,
     pub role: Role,
     /// By default, this device's own.
     pub scope: Option<Scope>,

@@ -38,6 +38,24 @@ impl Client {
         self.get("/v1/earlier-keys", api::KeyQuery { key })
     }
 
+    pub fn replaced_keys(&mut self) -> Result<meetsync::ReplacedKeys> {
+        self.get("/v1/replaced-keys", ())
+    }
+
+    pub fn plan_move(&mut self, sponsor: Key) -> Result<meetsync::MovePlan> {
+        self.get("/v1/move-plan", api::KeyQuery { key: sponsor })
+    }
+
+    pub fn review_requests(&mut self, tickets: &[String]) -> Result<Vec<meetsync::RequestReview>> {
+        let mut reviews = Vec::new();
+        for requests in tickets.chunks(api::MAX_FACTS).map(<[_]>::to_vec) {
+            reviews.extend(
+                self.post::<api::Reviews>("/v1/request-reviews", api::ReviewRequest { requests })?.reviews,
+            );
+        }
+        Ok(reviews)
+    }
+
     pub fn later_keys(&mut self, key: Key) -> Result<meetsync::LaterKeys> {
         self.get("/v1/later-keys", api::KeyQuery { key })
     }

@@ -16,20 +16,6 @@ impl Client {
         Ok(summaries)
     }
 
-    /// Those of `keys` of which a compaction has dropped an enrollment.
-    pub fn dropped_by_compaction(&mut self, keys: &[Key]) -> Result<Vec<Key>> {
-        let mut dropped = Vec::new();
-        for keys in keys.chunks(api::MAX_FACTS) {
-            let keys = api::SummariesRequest { keys: keys.to_vec(), team: None };
-            let answer: api::KeySummaries = self.post("/v1/summaries", keys)?;
-            if let Some(error) = answer.dropped_error {
-                return Err(api::ErrorCode::Failed.because(error).into());
-            }
-            dropped.extend(answer.dropped);
-        }
-        Ok(dropped)
-    }
-
     /// Those of `keys` that a roster of `team` has listed, and the one in force does not.
     pub fn dropped_from(&mut self, team: &Scope, keys: &[Key]) -> Result<Vec<Key>> {
         let mut dropped = Vec::new();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use meetsync::RequestReview;
 use meetsync::fact::Key;
 use meetsync::ticket::Nickname;
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,17 @@ pub struct Names(pub BTreeMap<Nickname, Key>);
 impl Names {
     pub fn of(&self, key: &Key) -> Option<&Nickname> {
         self.0.iter().find(|(_, named)| *named == key).map(|(name, _)| name)
+    }
+
+    /// The key by which the device of a request is known here: the latest that has a nickname, or else its old key.
+    pub fn holder(&self, review: &RequestReview) -> Option<Key> {
+        review
+            .earlier
+            .iter()
+            .copied()
+            .find(|key| self.of(key).is_some())
+            .filter(|_| review.inherits)
+            .or(review.old)
     }
 
     /// Gives `key` this nickname. The key loses any other name, and the name is taken from any other key.

@@ -1,30 +1,29 @@
-//! The folder's key files: its own, and those that it has retired. [`crate::keys`] has their formats.
+//! The folder's one secret, in `secret.key`. [`crate::keys`] has its formats. The request that the key has made follows
+//! it in that file, so one rename replaces both, and a backup has the two that belong together.
 
-use std::collections::HashMap;
-use std::os::unix::fs::PermissionsExt;
+use std::fmt;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fmt, fs};
 
 use meetsync::fact::{Key, SecretKey, Signer};
+use meetsync::ticket::{Ticket, WholeRequest};
 use parking_lot::Mutex;
 use zeroize::Zeroizing;
 
-use super::key_order::Note;
 use super::{AtPath, DeviceFolder, FolderError, Result, SECRET_KEY};
-use crate::keys::{AgentKey, KeyFile, passphrase};
+use crate::keys::{KeyFile, passphrase};
 
-const RETIRED: &str = "retired-";
+/// OpenSSH does not read that far.
+const COMMENT: &str = "\n# ";
+/// Always the same name, so that no copy of a secret outlasts the next change.
+const STAGED_SECRET: &str = ".tmp-secret";
 
-/// The keys that are ready to sign, so that a command asks for each passphrase once.
+/// The key once it is ready to sign, so that a command asks for its passphrase once.
 #[derive(Clone, Default)]
-pub(super) struct Unlocked(Arc<Mutex<HashMap<Key, Arc<dyn Signer>>>>);
-
-impl Unlocked {
-    pub fn forget(&self, key: &Key) {
-        self.0.lock().remove(key);
-    }
-}
+pub(super) struct Unlocked(Arc<Mutex<Option<Arc<dyn Signer>>>>);
 
 impl fmt::Debug for Unlocked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -35,116 +34,91 @@ impl fmt::Debug for Unlocked {
 impl DeviceFolder {
     /// The device's public key. It needs no passphrase and no agent.
     pub fn key(&self) -> Result<Key> {
-        Ok(self.own_key_file()?.key())
+        Ok(self.own_key_file()?.0.key())
     }
 
     /// What signs for the device. It may ask for a passphrase.
     pub fn signer(&self) -> Result<Arc<dyn Signer>> {
-        self.unlock(SECRET_KEY, &self.own_key_file()?)
+        let (file, mut unlocked) = (self.own_key_file()?.0, self.unlocked.0.lock());
+        match unlocked.as_ref().filter(|signer| signer.key() == file.key()) {
+            Some(signer) => Ok(signer.clone()),
+            None => Ok(unlocked.insert(file.signer(&self.path.join(SECRET_KEY))?).clone()),
+        }
     }
 
     /// The secret key itself, for copying a device. Commands use [`signer`](Self::signer), which works with ssh-agent too.
     pub fn secret(&self) -> Result<SecretKey> {
-        Ok(self.own_key_file()?.open(&self.path.join(SECRET_KEY))?.0)
-    }
-
-    pub fn retired_signer(&self, key: &Key) -> Result<Option<Arc<dyn Signer>>> {
-        let name = retired_name(key);
-        self.key_file(&name)?.map(|file| self.unlock(&name, &file)).transpose()
-    }
-
-    /// A daemon has nobody to ask for a passphrase.
-    pub fn retired_signer_without_asking(&self, key: &Key) -> Option<Arc<dyn Signer>> {
-        let file = self.key_file(&retired_name(key)).ok()??;
-        if let Some(signer) = self.unlocked.0.lock().get(&file.key()) {
-            return Some(signer.clone());
-        }
-        match file.open_with(passphrase::from_file().and_then(|given| given.ok()).as_ref()) {
-            Some(secret) => Some(Arc::new(secret)),
-            None => Some(Arc::new(AgentKey::find(file.key()).ok()?)),
-        }
+        Ok(self.own_key_file()?.0.open(&self.path.join(SECRET_KEY))?.0)
     }
 
     /// Whether the key is kept only in ssh-agent, so that none can replace it.
     pub fn is_key_in_agent(&self) -> Result<bool> {
-        Ok(matches!(self.own_key_file()?, KeyFile::Public(_)))
+        Ok(matches!(self.own_key_file()?.0, KeyFile::Public(_)))
     }
 
-    /// Asks for a new passphrase, and encrypts the key with it. Retired keys that had the same passphrase, or
-    /// none, get it too.
+    /// The request that the present key has made, if there is one that can be understood.
+    pub fn last_request(&self) -> Result<Option<WholeRequest>> {
+        let (file, comment) = self.own_key_file()?;
+        let read = |text: &str| {
+            WholeRequest::read(text).ok().filter(|whole| whole.request.consent.key == file.key())
+        };
+        match read(&comment) {
+            Some(whole) => Ok(Some(whole)),
+            None => Ok(read(&self.leftover_request()?)),
+        }
+    }
+
+    /// Notes a request of the present key. The caller holds a lock, on [the keys](Self::lock_keys) or on a new folder.
+    pub fn write_request(&self, request: &WholeRequest) -> Result<()> {
+        self.write_secret(&self.own_key_file()?.0, Some(request))
+    }
+
+    /// The file for a `new` key, under the present one's passphrase if that has one.
+    pub fn next_key_file(&self, new: &SecretKey) -> Result<KeyFile> {
+        Ok(match self.own_key_file()?.0.open(&self.path.join(SECRET_KEY))? {
+            (_, Some(passphrase)) => KeyFile::encrypt(new, &passphrase)?,
+            (_, None) => KeyFile::Plain(new.clone()),
+        })
+    }
+
+    /// Asks for a new passphrase, and encrypts the key with it.
     pub fn change_passphrase(&self) -> Result<()> {
         // A rescue in the meantime would lose its new key.
         let _lock = self.lock_keys(Duration::ZERO)?;
-        let (path, own) = (self.path.join(SECRET_KEY), self.own_key_file()?);
-        let (secret, old) = own.open(&path)?;
+        let path = self.path.join(SECRET_KEY);
+        let (secret, old) = self.own_key_file()?.0.open(&path)?;
         let new = passphrase::new_for(&path, old.is_some())?;
-        let write = |name: &str, secret: &SecretKey| {
-            self.write_noted(
-                name,
-                KeyFile::encrypt(secret, &new)?.to_text().as_bytes(),
-                self.note(name)?.as_ref(),
-            )
-        };
-        for entry in fs::read_dir(&self.path).at(&self.path)? {
-            let name = entry.at(&self.path)?.file_name();
-            if let Some(name) = name.to_str().filter(|name| name.starts_with(RETIRED))
-                && let Some(retired) = self.key_file(name)?.and_then(|file| file.open_with(old.as_ref()))
-            {
-                write(name, &retired)?;
-            }
-        }
-        write(SECRET_KEY, &secret)
+        self.write_secret(&KeyFile::encrypt(&secret, &new)?, self.last_request()?.as_ref())
     }
 
-    pub(super) fn note(&self, name: &str) -> Result<Option<Note>> {
-        Ok(self.read(name)?.map(Zeroizing::new).and_then(|text| Note::split(&text).1))
+    /// Erases the present secret, for good. The caller holds a lock, on [the keys](Self::lock_keys) or on a new folder.
+    pub fn write_secret(&self, key: &KeyFile, request: Option<&WholeRequest>) -> Result<()> {
+        let comment = request.map(|request| format!("{COMMENT}{}", request.to_text())).unwrap_or_default();
+        let text = Zeroizing::new([key.to_text().trim_end(), &comment, "\n"].concat());
+        let (staged, path) = (self.path.join(STAGED_SECRET), self.path.join(SECRET_KEY));
+        self.remove(STAGED_SECRET)?;
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&staged).at(&staged)?;
+        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&staged)?;
+        fs::rename(&staged, &path).at(&path)?;
+        self.sync_names()
     }
 
-    pub(super) fn write_noted(&self, name: &str, key: &[u8], note: Option<&Note>) -> Result<()> {
-        let line = note.map_or("\n".into(), Note::to_line);
-        self.replace(name, &Zeroizing::new([key.trim_ascii_end(), line.as_bytes()].concat()))
-    }
-
-    fn unlock(&self, name: &str, file: &KeyFile) -> Result<Arc<dyn Signer>> {
-        let mut unlocked = self.unlocked.0.lock();
-        if let Some(signer) = unlocked.get(&file.key()) {
-            return Ok(signer.clone());
-        }
-        let (signer, passphrase) = file.signer_and_passphrase(&self.path.join(name))?;
-        // They are to revoke themselves later, when there may be nobody to ask.
-        if passphrase.is_some() {
-            for name in self.file_names()?.iter().filter(|name| name.starts_with(RETIRED)) {
-                if let Ok(Some(retired)) = self.key_file(name)
-                    && let Some(secret) = retired.open_with(passphrase.as_ref())
-                {
-                    unlocked.insert(secret.key(), Arc::new(secret));
-                }
-            }
-        }
-        unlocked.insert(file.key(), signer.clone());
-        Ok(signer)
-    }
-
-    pub(super) fn own_key_file(&self) -> Result<KeyFile> {
+    fn own_key_file(&self) -> Result<(KeyFile, String)> {
         self.key_file(SECRET_KEY)?.ok_or_else(|| FolderError::NoKey(self.path.clone()))
     }
 
-    pub(super) fn key_file(&self, name: &str) -> Result<Option<KeyFile>> {
+    /// The key, and the comment after it.
+    pub(super) fn key_file(&self, name: &str) -> Result<Option<(KeyFile, String)>> {
         let path = self.path.join(name);
-        let Some(text) = self.read(name)?.map(Zeroizing::new) else { return Ok(None) };
-        let file = KeyFile::parse(Note::split(&text).0);
+        let Some(bytes) = self.read(name)?.map(Zeroizing::new) else { return Ok(None) };
+        let at = bytes.windows(COMMENT.len()).position(|start| start == COMMENT.as_bytes());
+        let (key, comment) =
+            at.map_or((&bytes[..], &[][..]), |at| (&bytes[..at], &bytes[at + COMMENT.len()..]));
+        let file = KeyFile::parse(key);
         let is_exposed = fs::metadata(&path).at(&path)?.permissions().mode() & 0o077 != 0;
         if is_exposed && !matches!(file, Some(KeyFile::Public(_))) {
             return Err(FolderError::ExposedKey(path));
         }
-        file.map(Some).ok_or(FolderError::BadKey(path))
+        Ok(Some((file.ok_or(FolderError::BadKey(path))?, String::from_utf8_lossy(comment).into())))
     }
-}
-
-pub(super) fn retired_name(key: &Key) -> String {
-    format!("{RETIRED}{key}.key")
-}
-
-pub(super) fn key_in(name: &str) -> Option<Key> {
-    name.strip_prefix(RETIRED)?.strip_suffix(".key")?.parse().ok()
 }

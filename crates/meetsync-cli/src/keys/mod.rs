@@ -103,21 +103,15 @@ impl KeyFile {
         }
     }
 
-    /// It may ask for the passphrase of the file at `path`, and then gives that too.
-    pub fn signer_and_passphrase(
-        &self,
-        path: &Path,
-    ) -> Result<(Arc<dyn Signer>, Option<passphrase::Passphrase>), KeyError> {
+    /// It may ask for the passphrase of the file at `path`.
+    pub fn signer(&self, path: &Path) -> Result<Arc<dyn Signer>, KeyError> {
         Ok(match self {
-            Self::Public(key) => (Arc::new(AgentKey::find(*key)?), None),
+            Self::Public(key) => Arc::new(AgentKey::find(*key)?),
             Self::Encrypted(key, _) if let Ok(in_agent) = AgentKey::find(*key) => {
                 let given = passphrase::from_file().and_then(Result::ok);
-                (Arc::new(in_agent.opening_with(self.open_with(given.as_ref()))), None)
+                Arc::new(in_agent.opening_with(self.open_with(given.as_ref())))
             }
-            _ => {
-                let (secret, passphrase) = self.open(path)?;
-                (Arc::new(secret), passphrase)
-            }
+            _ => Arc::new(self.open(path)?.0),
         })
     }
 

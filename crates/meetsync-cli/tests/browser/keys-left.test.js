@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { launch, sees, tap, visit } from "./browser.js";
+import { launch, section, sees, tap, visit, waitsForTick } from "./browser.js";
 import { Device, tearDown } from "./network.js";
 
 const TEAM = "north/water";
@@ -44,13 +44,13 @@ async function inTouch(root, ...devices) {
   for (const device of [...devices, ...devices]) device.run("meet", root.address);
 }
 
-// A paper is printed for a tablet, which then moves to Sol, and is stolen before its old key has revoked itself.
+// A paper is printed for a tablet, which then moves to Sol, and is stolen before anyone has revoked its old key.
 async function moved() {
   const root = founder();
   const [sol, tablet] = [root.sponsor("admin", "south"), root.sponsor("device", TEAM)];
   await inTouch(root, sol);
   const { paper } = root.run("revoke", tablet.key, "--for-later", "--yes");
-  const { key, request } = tablet.run("join", invitationOf(sol), "--yes");
+  const { key, request } = tablet.run("join", invitationOf(sol), "--yes", "--give-up-key");
   sol.run("enroll", request, "--yes");
   sol.run("meet", root.address);
   return { root, sol, tablet, paper, key };
@@ -129,3 +129,77 @@ async function revokeMovedTablet(isLost) {
 test("if one request is lost, the earlier key is still ended or warned of", () => revokeMovedTablet(true));
 
 test("control: with no request lost", () => revokeMovedTablet(false));
+
+// A tablet on the team's roster has asked the root for a new key, and the root has scanned that.
+async function rescuing() {
+  const root = founder();
+  const [sol, tablet] = [root.sponsor("admin", "south"), root.sponsor("device", TEAM)];
+  root.signRoster(TEAM, 1, [sol, tablet]);
+  await inTouch(root, sol);
+  const { key, request } = tablet.run("rescue", invitationOf(root), "--yes");
+  return { root, sol, tablet, key, request };
+}
+
+async function rescue(root, request, roster) {
+  const page = await consoleOf(root);
+  await paste(page, request);
+  if (roster) await page.getByLabel("Roster").selectOption({ label: roster });
+  await tickAll(page);
+  await tap(page, "Rescue it");
+  await sees(page, "It is rescued");
+  return page;
+}
+
+const members = (root) => root.run("roster", "show", TEAM).roster.members;
+
+test("a rescued device that was taken off the roster stays off", async () => {
+  const { root, sol, tablet, key, request } = await rescuing();
+  root.run("roster", "remove", TEAM, tablet.key, "--yes");
+  await sees(await rescue(root, request), "on no roster");
+  assert.deepEqual([standing(root, { key }), members(root)], ["trusted", [sol.key]]);
+});
+
+test("it goes back only if the admin chooses that", async () => {
+  const { root, tablet, key, request } = await rescuing();
+  root.run("roster", "remove", TEAM, tablet.key, "--yes");
+  await rescue(root, request, "Put it on this team's roster");
+  assert.ok(members(root).includes(key));
+});
+
+test("one that is still listed can be left off too", async () => {
+  const { root, key, request } = await rescuing();
+  await rescue(root, request, "Do not put it on the roster");
+  assert.ok(!members(root).includes(key));
+});
+
+test("a rescue offers to revoke the old key, and the first page does until that is done", async () => {
+  for (const isAtOnce of [true, false]) {
+    const { root, tablet, key, request } = await rescuing();
+    const page = await rescue(root, request);
+    assert.equal(standing(root, tablet), "trusted");
+    if (isAtOnce) await tap(page, "Revoke them…");
+    else {
+      await tap(page, "Done");
+      await tap(section(page, "Earlier keys that are still trusted"), "Revoke…");
+    }
+    await sees(page, "for good?");
+    await tickAll(page);
+    await tap(page, "Revoke for good");
+    await sees(page, isAtOnce ? "Its earlier keys are revoked" : "This device no longer trusts it");
+    assert.deepEqual([standing(root, tablet), standing(root, { key })], ["revoked", "trusted"]);
+    await page.finish();
+  }
+});
+
+test("an admin gives up her key only after she has ticked that", async () => {
+  const { root, sol } = await rescuing();
+  const page = await consoleOf(sol);
+  await paste(page, invitationOf(root));
+  await page.getByText("I know this admin").click();
+  await sees(page, "gives up an admin's key");
+  assert.ok(await waitsForTick(page, "Take a new key"));
+  await tickAll(page);
+  await tap(page, "Take a new key");
+  await sees(page, "This device's new key");
+  assert.notEqual(sol.run("key").key, sol.key);
+});

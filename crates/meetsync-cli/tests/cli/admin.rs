@@ -147,7 +147,7 @@ fn a_rescue_keeps_the_store_and_grants_no_more_than_the_admin_agrees_to() {
     root.ok(&["revoke", &stolen.key(), "--yes"]);
     let invitation = text(&root.ok(&["invite"])["invitation"]);
 
-    let lost = deputy.ok(&["rescue", &invitation, "--yes"]);
+    let lost = deputy.ok(&["rescue", &invitation, "--yes", "--give-up-key"]);
     assert_eq!(deputy.ok(&["rescue", &invitation, "--yes"]), lost);
     assert_ne!(deputy.key(), old);
     assert_eq!(deputy.ok(&["status"])["facts"], held);
@@ -161,7 +161,7 @@ fn a_rescue_keeps_the_store_and_grants_no_more_than_the_admin_agrees_to() {
     deputy.meet(&hub);
     assert_eq!(deputy.folder().credentials().unwrap().unwrap().chain.len(), 1);
 
-    let thiefs = text(&stolen.ok(&["rescue", &invitation, "--yes"])["request"]);
+    let thiefs = text(&stolen.ok(&["rescue", &invitation, "--yes", "--give-up-key"])["request"]);
     assert_eq!(root.error(&["enroll", &thiefs, "--even-if-stale", "--yes"]), "usage");
     root.ok(&["enroll", &thiefs, "--even-if-stale", "--even-if-revoked", "--yes"]);
 }

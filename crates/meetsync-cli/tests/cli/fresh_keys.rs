@@ -1,7 +1,6 @@
 //! Whoever gets a key's consent can revoke it, so no invitation gets one from an old key unasked.
 
-use meetsync::fact::{Guardians, Key, RescueProof, SecretKey, Signer};
-use meetsync::platform::{Clock, SystemClock};
+use meetsync::fact::{Consent, Guardians, Key, KeyUse, RescueProof, SecretKey, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
 
 use crate::harness::*;
@@ -79,9 +78,11 @@ fn a_forged_or_untrusted_invitation_gets_nothing_from_an_old_key() {
     assert_eq!(phone.key(), old);
 }
 
-fn retired_keys(device: &Device) -> usize {
-    let names = std::fs::read_dir(&device.dir).unwrap().map(|entry| entry.unwrap().file_name());
-    names.filter(|name| name.to_string_lossy().starts_with("retired-")).count()
+fn secrets(device: &Device) -> usize {
+    let files = std::fs::read_dir(&device.dir)
+        .unwrap()
+        .flat_map(|entry| std::fs::read_to_string(entry.unwrap().path()));
+    files.filter(|text| text.contains("PRIVATE KEY")).count()
 }
 
 #[test]
@@ -91,13 +92,15 @@ fn an_admin_who_moves_keeps_her_team_and_can_hand_it_over_to_her_new_key() {
     let ben = alma.sponsor(&[], &["--team", "team", "--new-team"]);
     let (old, hub) = (alma.key(), root.serve());
     alma.meet(&hub);
-    let request = text(&alma.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
-    assert_eq!(retired_keys(&alma), 1);
+    assert_eq!(alma.error(&["join", &invitation_of(&root), "--yes"]), "usage");
+    assert_eq!(alma.key(), old);
+    let request = text(&alma.ok(&["join", &invitation_of(&root), "--yes", "--give-up-key"])["request"]);
+    assert_eq!(secrets(&alma), 1);
     root.ok(&["enroll", &request, "--role", "admin", "--even-if-stale", "--yes"]);
     let _running = [&alma, &ben].map(Device::serve);
     let all_meet = || [&alma, &ben, &alma].map(|device| device.meet(&hub));
     all_meet();
-    assert_eq!(retired_keys(&alma), 0);
+    assert_eq!(secrets(&alma), 1);
     assert!(root.plain(&["revoke", &old, "--preview"]).stdout.contains("NEW KEY"));
     root.ok(&["check", &ben.key(), "--team", "team"]);
 
@@ -132,7 +135,7 @@ fn a_rescued_admin_does_not_get_a_scope_that_a_thief_gave_her() {
     }
     stolen.meet(&root.serve());
     root.ok(&["revoke", &stolen.key(), "--yes"]);
-    let request = text(&alma.ok(&["rescue", &invitation_of(&root), "--yes"])["request"]);
+    let request = text(&alma.ok(&["rescue", &invitation_of(&root), "--yes", "--give-up-key"])["request"]);
     let enroll = ["enroll", &request, "--role", "admin", "--even-if-stale", "--yes"];
     assert_eq!(root.error(&enroll), "usage");
     root.ok(&[&enroll[..], &["--scope", "north/team-1"]].concat());
@@ -201,7 +204,7 @@ fn moved_unawares(role: &str) -> (Device, String, Device, Device) {
     let (tablet, sol) = (root.sponsor(&[], &["--role", role]), root.sponsor(&[], &["--role", "admin"]));
     let (old, hub) = (tablet.key(), root.serve());
     [&tablet, &sol].iter().for_each(|device| device.meet(&hub));
-    let join = ["join", &invitation_of(&sol), "--yes"];
+    let join = ["join", &invitation_of(&sol), "--yes", "--give-up-key"];
     let request = text(&tablet.ok(&join)["request"]);
     assert_eq!(tablet.ok(&join)["request"], request);
     sol.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
@@ -210,12 +213,35 @@ fn moved_unawares(role: &str) -> (Device, String, Device, Device) {
 }
 
 #[test]
-fn a_sponsor_who_is_not_above_the_old_key_ends_it_too_and_says_so_first() {
+fn a_sponsor_who_is_not_above_the_old_key_names_it_and_one_who_is_ends_it_and_says_so_first() {
     let (root, old, tablet, sol) = moved_unawares("device");
-    let (exit, asked) = answering(&sol, &["revoke", &tablet.key()], "y\n");
-    assert!(exit == YES && asked.contains(&format!("and its earlier key {old:.8}")), "{asked}");
+    let (exit, said) = answering(&sol, &["revoke", &tablet.key()], "y\n");
+    assert!(exit == YES && !said.contains("and its earlier key"), "{said}");
+    assert_eq!(sol.ok(&["revoke", &tablet.key(), "--yes"])["not_revoked"][0], old);
     sol.meet(&root.serve());
+    let (exit, asked) = answering(&root, &["revoke", &tablet.key()], "y\n");
+    assert!(exit == YES && asked.contains(&format!("and its earlier key {old:.8}")), "{asked}");
     assert_eq!(standing(&root, &old), "revoked");
+}
+
+#[test]
+fn enroll_revokes_the_old_key_only_if_it_is_asked_to() {
+    let root = Device::founder();
+    for (options, typed, after) in [
+        (&["--yes"][..], "", "trusted"),
+        (&["--yes", "--revoke-earlier"], "", "revoked"),
+        (&[], "y\nn\n", "trusted"),
+        (&[], "y\ny\n", "revoked"),
+    ] {
+        let tablet = root.member();
+        let old = tablet.key();
+        let request = text(&tablet.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
+        let (exit, said) =
+            answering(&root, &[&["enroll", &request, "--even-if-stale"], options].concat(), typed);
+        assert_eq!((exit, &*standing(&root, &old)), (YES, after), "{said}");
+        assert_eq!(said.contains("EARLIER KEY"), after == "trusted", "{said}");
+        assert_eq!(root.plain(&["status"]).stdout.contains(&format!("revoke {old:.16}")), after == "trusted");
+    }
 }
 
 #[test]
@@ -225,33 +251,34 @@ fn an_admins_earlier_key_is_only_named() {
 
     let alma = root.sponsor(&[], &["--role", "admin"]);
     let old = alma.key();
-    let request = text(&alma.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
-    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    let request = text(&alma.ok(&["join", &invitation_of(&root), "--yes", "--give-up-key"])["request"]);
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes", "--revoke-earlier"]);
     assert_eq!(root.ok(&["revoke", &alma.key(), "--yes"])["not_revoked"][0], old);
     assert_eq!(standing(&root, &old), "trusted");
 }
 
 #[test]
-fn only_a_trusted_admin_is_entrusted_with_the_old_keys_revocation() {
+fn yes_gives_up_a_trusted_key_only_for_a_trusted_admin() {
     let root = Device::founder();
     let [phone, tablet] = [(); 2].map(|()| root.member());
-    let is_entrusted = |sponsor| {
-        let request = text(&phone.ok(&["join", &invitation_of(sponsor), "--yes"])["request"]);
-        WholeRequest::read(&request).unwrap().succession().unwrap().sealed_revocation.is_some()
-    };
-    assert_eq!([&tablet, &root].map(is_entrusted), [false, true]);
+    let old = phone.key();
+    assert_eq!(phone.error(&["join", &invitation_of(&tablet), "--yes"]), "usage");
+    assert_eq!(phone.key(), old);
+    assert_ne!(phone.ok(&["join", &invitation_of(&root), "--yes"])["key"], old);
 }
 
 #[test]
-fn revoking_it_elsewhere_than_at_its_sponsor_ends_the_old_key_too() {
+fn revoking_it_through_the_api_leaves_the_old_key_in_the_status_of_those_above() {
     let (root, old, tablet, sol) = moved_unawares("device");
     let hub = root.serve();
     sol.meet(&hub);
-    // Not by `revoke`, which would end the old key too, and leave the sponsor nothing to do.
     let request = serde_json::from_value(serde_json::json!({ "key": tablet.key() })).unwrap();
     root.client().revoke(&request).unwrap();
     (0..2).for_each(|_| sol.meet(&hub));
-    assert!(standing(&root, &old) != "trusted", "the old key is still trusted");
+    assert_eq!(root.ok(&["status"])["replaced_keys"]["keys"][0]["key"], old);
+    assert_eq!(sol.ok(&["status"])["replaced_keys"]["keys"], serde_json::json!([]));
+    root.ok(&["revoke", &old, "--yes"]);
+    assert_eq!(root.ok(&["status"])["replaced_keys"]["keys"], serde_json::json!([]));
 }
 
 #[test]
@@ -282,53 +309,80 @@ fn a_rescue_by_an_earlier_release_inherits_what_the_admin_names_and_no_more() {
     }
 }
 
-/// A request is no secret. If this worked, the thief's own revocation would end the keys in it.
+/// A request is no secret. It proves nothing for another, and holds no revocation of the keys that it names.
 #[test]
-fn what_one_request_entrusts_is_of_no_use_in_another() {
+fn what_one_request_says_is_of_no_use_in_another() {
     let root = Device::founder();
     let (phone, thief, other) = (root.member(), root.member(), root.sponsor(&[], &["--role", "admin"]));
+    let old = phone.key();
     let ask = |device: &Device, sponsor| {
-        WholeRequest::read(&text(&device.ok(&["join", &invitation_of(sponsor), "--yes"])["request"])).unwrap()
+        let join = ["join", &invitation_of(sponsor), "--yes", "--give-up-key"];
+        WholeRequest::read(&text(&device.ok(&join)["request"])).unwrap()
     };
     ask(&phone, &other);
-    let (honest, mut forged, sponsor) =
-        (ask(&phone, &root), ask(&thief, &root), root.folder().secret().unwrap());
-    forged.sealed_others = honest.sealed_others.clone();
-    assert_eq!([honest, forged].map(|request| request.entrusted(&sponsor).len()), [2, 1]);
+    let mut forged = ask(&phone, &root);
+    forged.request = ask(&thief, &root).request;
+    root.ok(&["enroll", &forged.to_text(), "--even-if-stale", "--yes", "--revoke-earlier"]);
+    assert_eq!(root.ok(&["revoke", &thief.key(), "--yes"])["earlier_keys"], serde_json::json!([]));
+    assert_eq!(standing(&root, &old), "trusted");
 }
 
-/// The sponsor enrolls a request that its maker has changed, and then revokes that key. Gives how many facts that adds.
-fn facts_after_revoking(change: impl FnOnce(&mut WholeRequest)) -> u64 {
+#[test]
+fn a_move_revokes_the_old_keys_subkeys_and_its_request_tells_the_sponsor() {
     let root = Device::founder();
-    let thief = root.member();
-    let old = thief.key();
-    let request = text(&thief.ok(&["join", &invitation_of(&root), "--yes"])["request"]);
-    let mut request = WholeRequest::read(&request).unwrap();
-    change(&mut request);
-    std::fs::write(root.path("request"), request.to_text()).unwrap();
-    root.ok(&["enroll", &root.path("request"), "--even-if-stale", "--yes"]);
-    let facts = || root.ok(&["status"])["facts"].as_u64().unwrap();
-    let before = facts();
-    root.ok(&["revoke", &thief.key(), "--yes"]);
-    assert_eq!(standing(&root, &old), "revoked");
-    facts() - before
+    let tablet = root.member();
+    let subkeys = [(); 6].map(|()| tablet.sponsor(&[], &["--role", "subkey"]).key());
+    tablet.meet(&root.serve());
+    let join = ["join", &invitation_of(&root)];
+    let (exit, asked) = answering(&tablet, &join, "n\n");
+    assert!(exit == ERROR && asked.contains("ERASED") && asked.contains(&subkeys[5][..8]), "{asked}");
+    assert_eq!(standing(&tablet, &subkeys[5]), "trusted");
+    let request = text(&tablet.ok(&[&join[..], &["--yes"]].concat())["request"]);
+    root.ok(&["enroll", &request, "--even-if-stale", "--yes"]);
+    let revoked = || subkeys.iter().filter(|key| standing(&root, key) == "revoked").count();
+    assert_eq!((revoked(), &*standing(&root, &subkeys[5])), (4, "revoked"));
+    tablet.meet(&root.serve());
+    assert_eq!(revoked(), 6);
 }
 
 #[test]
 fn a_request_cannot_have_its_sponsor_sign_for_hundreds_of_made_up_keys() {
     for count in [10, 300] {
-        let keys: Vec<_> = (0..count)
-            .map(|n: u32| SecretKey::from_seed(std::array::from_fn(|at| n.to_le_bytes()[at % 4])))
-            .collect();
-        let signers: Vec<_> = keys.iter().map(|key| key as &dyn Signer).collect();
-        let added =
-            facts_after_revoking(|request| request.entrust_others(&signers, SystemClock.date()).unwrap());
-        // A revocation and a notice for each of its own two keys, and of four others.
-        assert!(added <= 2 * (2 + 4), "{added} facts for {count} keys");
+        let root = Device::founder();
+        let (thief, network, sponsor) =
+            (root.member(), root.folder().network().unwrap(), root.key().parse().unwrap());
+        let (mut old, mut last) = (thief.folder().secret().unwrap(), None);
+        for n in 0..count as u32 {
+            let new = SecretKey::from_seed(std::array::from_fn(|at| n.to_le_bytes()[at % 4]));
+            let consent = Consent::sign(&new, network, sponsor, Guardians::default()).unwrap();
+            let mut whole =
+                WholeRequest::from(Request { network, sponsor, consent, name: None, rescue: None });
+            whole.follow(&old, KeyUse::Unused, last.as_ref(), &new).unwrap();
+            (old, last) = (new, Some(whole));
+        }
+        let facts = || root.ok(&["status"])["facts"].as_u64().unwrap();
+        let before = facts();
+        root.ok(&["enroll", &last.unwrap().to_text(), "--even-if-stale", "--yes"]);
+        root.ok(&["revoke", &old.key().to_string(), "--yes"]);
+        // The trail, the enrollment, the revocation and its notice.
+        assert_eq!(facts() - before, 4, "{count} keys");
     }
 }
 
 #[test]
 fn nor_be_too_long_to_read_again() {
-    facts_after_revoking(|request| request.sealed_others = Some(vec![0; 1 << 20]));
+    let root = Device::founder();
+    let thief = root.member();
+    let old = thief.key();
+    let request =
+        WholeRequest::read(&text(&thief.ok(&["join", &invitation_of(&root), "--yes"])["request"])).unwrap();
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Padded(WholeRequest, Vec<u8>);
+    impl Ticket for Padded {
+        const KIND: &'static str = Request::KIND;
+    }
+    std::fs::write(root.path("request"), Padded(request, vec![0; 1 << 20]).to_text()).unwrap();
+    root.ok(&["enroll", &root.path("request"), "--even-if-stale", "--yes"]);
+    root.ok(&["revoke", &thief.key(), "--yes"]);
+    assert_eq!(standing(&root, &old), "revoked");
 }

@@ -98,9 +98,9 @@ fn an_old_hex_key_is_read_and_no_key_is_left_in_the_clear_once_there_is_a_passph
     let again: Vec<_> = again.split(' ').collect();
     let request = with(&phone, (PASSPHRASE_FILE, &phone.file("two", "two")), YES, &again);
     assert!(![&first, &second].contains(&&phone.key()));
-    for name in ["secret.key".into(), format!("retired-{first}.key"), format!("retired-{second}.key")] {
-        assert!(opened(&phone, &name, "").is_none() && opened(&phone, &name, "two").is_some(), "{name}");
-    }
+    assert!(opened(&phone, "secret.key", "").is_none() && opened(&phone, "secret.key", "two").is_some());
+    let files = fs::read_dir(&phone.dir).unwrap().flat_map(|file| fs::read_to_string(file.unwrap().path()));
+    assert_eq!(files.filter(|text| text.contains("PRIVATE KEY")).count(), 1);
     root.ok(&["enroll", &text(&request["request"]), "--even-if-stale", "--yes"]);
 }
 

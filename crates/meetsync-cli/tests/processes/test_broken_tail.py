@@ -4,7 +4,6 @@ import resource
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, ProcessTest
 
 JUNK = b"\x1a" * 9
@@ -74,7 +73,6 @@ class NoRoomForTheCode(ProcessTest):
         )
         self.assertEqual(root.standing(tablet.key), "unknown" if done.returncode == ERROR else "trusted", "it has signed")
 
-    @known_issue(757, "it has signed")
     def test_a_disk_that_takes_only_an_empty_file(self):
         self.assert_the_exit_is_true(400)
 

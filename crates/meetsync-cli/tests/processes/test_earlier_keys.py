@@ -1,14 +1,10 @@
-"""A tablet asks for a new key, and is stolen before it hears of it. It still holds every key that it has had."""
+"""A tablet asks for a new key, and is stolen before it hears of it. A backup may hold every key that it has had."""
 
 import shutil
 import unittest
 
-from known_issues import known_issue
-from support import ProcessTest
-
-
-def ask(device, sponsor):
-    return device.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+from one_secret import ask, replaced
+from support import ERROR, ProcessTest
 
 
 def enroll(sponsor, request, *options):
@@ -33,17 +29,28 @@ class EarlierKeys(ProcessTest):
         return self.tablet.key
 
     def revoke_only(self, key):
-        """At the root, whose `revoke` would end the earlier key too, and leave the sponsor nothing to do."""
+        """At the root, whose `revoke` would end the earlier key too."""
         self.assertEqual(self.root.api("POST", "/v1/revocations", {"key": key})[0], 200)
 
     def assert_revoked(self, *keys):
         self.gather()
         self.assertEqual([self.root.standing(key) for key in keys], ["revoked"] * len(keys))
 
+    def assert_the_root_ends(self, *keys):
+        """Nobody does so unasked. Its `status` shows them, and one command for each ends them."""
+        self.gather()
+        self.assertLessEqual(set(keys), replaced(self.root))
+        for key in keys:
+            self.root.ok("revoke", key, "--yes")
+        self.assert_revoked(*keys)
+
+    def revoke_at_sol(self, key, *named):
+        self.assertEqual(set(self.sol.ok("revoke", key, "--yes")["not_revoked"]), set(named))
+
     def test_one_that_its_sponsor_has_not_heard_of(self):
         self.tablet.meet(self.alma.serve())
-        self.sol.ok("revoke", self.move_to(self.sol), "--yes")
-        self.assert_revoked(self.old)
+        self.revoke_at_sol(self.move_to(self.sol), self.old)
+        self.assert_the_root_ends(self.old)
 
     def test_revoking_the_old_key_names_the_new_one_and_leaves_it_to_a_person(self):
         new = self.move_to(self.sol)
@@ -81,7 +88,9 @@ class EarlierKeys(ProcessTest):
         self.gather(self.tablet)
         self.root.ok("revoke", "alma", "--yes")
         self.gather(self.tablet)
-        self.sol.ok("revoke", self.move_to(self.sol), "--yes")
+        self.revoke_at_sol(new := self.move_to(self.sol), self.old)
+        self.gather()
+        self.root.ok("revoke", new, "--yes")
         self.assert_revoked(self.old)
 
     def test_one_that_only_its_device_knows_as_an_admins_is_only_named(self):
@@ -99,8 +108,9 @@ class EarlierKeys(ProcessTest):
     def test_that_of_an_earlier_request_to_another_sponsor(self):
         self.gather(self.tablet)
         keys = [self.move_to(self.alma), self.move_to(self.sol)]
-        self.sol.ok("revoke", keys[-1], "--yes")
-        self.assert_revoked(self.old, *keys)
+        self.revoke_at_sol(keys[1], keys[0], self.old)
+        self.assert_the_root_ends(keys[0], self.old)
+        self.assert_revoked(*keys)
 
     def test_the_nickname_follows_a_second_request_to_one_sponsor(self):
         self.gather(self.tablet)
@@ -113,7 +123,8 @@ class EarlierKeys(ProcessTest):
     def test_a_newcomer_that_answered_two_invitations(self):
         self.tablet = self.device("newcomer")
         keys = [self.move_to(self.alma), self.move_to(self.sol)]
-        self.sol.ok("revoke", keys[-1], "--yes")
+        self.revoke_at_sol(keys[1], keys[0])
+        self.assert_the_root_ends(keys[0])
         self.assert_revoked(*keys)
 
     def test_a_newcomer_whose_second_request_was_in_a_batch(self):
@@ -123,21 +134,23 @@ class EarlierKeys(ProcessTest):
         (requests / "newcomer").write_text(ask(self.tablet, self.sol))
         (sheet := self.home / "sheet.csv").write_text("request\nnewcomer\n")
         self.sol.ok("enroll-all", requests, sheet, "--even-if-stale", "--yes")
-        self.sol.ok("revoke", self.tablet.key, "--yes")
-        self.assert_revoked(first)
+        self.revoke_at_sol(self.tablet.key, first)
+        self.assert_the_root_ends(first)
 
     def test_one_whose_new_key_an_app_revokes_through_the_sponsors_api(self):
         self.gather(self.tablet)
         new = self.move_to(self.sol.serve())
         self.gather()
         self.assertEqual(self.sol.api("POST", "/v1/revocations", {"key": new})[0], 200)
-        self.assert_revoked(self.old)
+        self.assert_the_root_ends(self.old)
 
     def assert_a_bundle_ends_it(self, is_named):
         self.tablet.meet(self.alma.serve())
-        self.sol.ok("revoke", new := self.move_to(self.sol), "--yes")
+        new = self.move_to(self.sol)
+        self.gather()
+        self.root.ok("revoke", new, "--yes")
         options = ["--key", new] if is_named else []
-        self.alma.ok("import", self.sol.ok("export", "--urgent", *options)["bundle"])
+        self.alma.ok("import", self.root.ok("export", "--urgent", *options)["bundle"])
         self.assertEqual(self.alma.standing(self.old), "revoked")
 
     def test_a_bundle_for_the_new_key_ends_it(self):
@@ -148,7 +161,8 @@ class EarlierKeys(ProcessTest):
 
     def test_a_bundle_with_no_room_for_it_says_so_and_is_made_all_the_same(self):
         self.gather(self.tablet)
-        self.sol.ok("revoke", new := self.move_to(self.sol), "--yes")
+        self.revoke_at_sol(new := self.move_to(self.sol), self.old)
+        self.assert_the_root_ends(self.old)
         export = ("export", "--urgent", "--key", new)
         small = self.sol.ok(*export, "--max-bytes", self.sol.ok(*export)["bytes"] - 1)
         self.assertEqual((small["revoked"], small["left_out"]), ([new], 1))
@@ -166,14 +180,15 @@ class EarlierKeys(ProcessTest):
         self.gather()
         self.assertEqual([self.root.standing(key) for key in keys], ["trusted"] * 3)
 
-    def test_a_sponsor_who_hears_by_a_bundle_ends_it_only_after_a_meeting(self):
+    def test_a_sponsor_who_hears_by_a_bundle_is_told_of_it_and_ends_nothing(self):
         self.gather(self.tablet)
         new = self.move_to(self.sol)
         self.gather()
         self.revoke_only(new)
-        self.sol.serve().ok("import", self.root.ok("export", "--urgent", "--key", new)["bundle"])
+        said = self.sol.serve().run("import", self.root.ok("export", "--urgent", "--key", new)["bundle"]).stderr
+        self.assertIn(self.old, said)
         self.assertEqual(self.sol.standing(self.old), "trusted")
-        self.assert_revoked(self.old)
+        self.assert_the_root_ends(self.old)
 
     def two_moved_tablets(self):
         """The old key of each, by its new one."""
@@ -185,39 +200,38 @@ class EarlierKeys(ProcessTest):
         self.gather()
         return dict(zip([tablet.key for tablet in tablets], old_keys))
 
-    def make_a_request_unreadable(self):
-        """The first that the daemon comes to, at least where a file keeps its place in the folder's list."""
-        kept = next(self.sol.dir.glob("before-*"))
-        kept.write_bytes(bytes(1 << 20))
-        return kept.name.removeprefix("before-")
+    def make_a_request_unreadable(self, keys):
+        """One that an earlier release has kept."""
+        (self.sol.dir / f"before-{min(keys)}").write_bytes(bytes(1 << 20))
+        return min(keys)
 
     def test_an_unreadable_request_holds_up_no_other_device(self):
         old_keys = self.two_moved_tablets()
         for new in old_keys:
             self.revoke_only(new)
-        del old_keys[self.make_a_request_unreadable()]
+        self.make_a_request_unreadable(old_keys)
         self.sol.serve()
-        self.assert_revoked(*old_keys.values())
+        self.assert_the_root_ends(*old_keys.values())
+        self.assertEqual(list(self.sol.dir.glob("before-*")), [])
 
     def test_an_unreadable_request_does_not_hide_the_earlier_key_from_revoke(self):
         old_keys = self.two_moved_tablets()
-        new = self.make_a_request_unreadable()
+        new = self.make_a_request_unreadable(old_keys)
         self.assertEqual(self.sol.ok("revoke", new, "--yes")["earlier_keys"], [old_keys[new]])
 
-    @known_issue(727, "the old key is still trusted")
-    def test_a_sponsor_who_cannot_read_the_request_ends_the_earlier_key(self):
+    def test_a_sponsor_who_cannot_read_the_request_has_passed_the_earlier_key_on(self):
         old_keys = self.two_moved_tablets()
-        new = self.make_a_request_unreadable()
+        new = self.make_a_request_unreadable(old_keys)
         self.assertEqual(self.sol.ok("revoke", new, "--yes")["not_revoked"], [old_keys[new]])
-        self.gather()
-        self.assertNotEqual(self.root.standing(old_keys[new]), "trusted", "the old key is still trusted")
+        self.assert_the_root_ends(old_keys[new])
 
     def test_nor_keeps_anothers_earlier_key_out_of_a_bundle(self):
         old_keys = self.two_moved_tablets()
         for new in old_keys:
             self.sol.ok("revoke", new, "--yes")
+        self.assert_the_root_ends(*old_keys.values())
         options = [word for new in old_keys for word in ("--key", new)]
-        del old_keys[self.make_a_request_unreadable()]
+        del old_keys[self.make_a_request_unreadable(old_keys)]
         self.assertIn(*old_keys.values(), self.sol.ok("export", "--urgent", *options)["revoked"])
 
     def test_one_whose_sponsor_never_hears_of_the_theft(self):
@@ -266,7 +280,7 @@ class EarlierKeys(ProcessTest):
 
     def test_as_many_void_requests_as_count_and_a_request_that_still_fits_a_qr_code(self):
         self.gather(self.tablet)
-        void = [self.move_to(sponsor) for sponsor in (self.alma, self.root) * 2]
+        void = [self.move_to(sponsor) for sponsor in [*(self.alma, self.root) * 3, self.alma]]
         invitation = self.sol.ok("invite")["invitation"]
         enroll(self.sol, self.tablet.ok("join", invitation, "--yes", "--qr-file", self.home / "code.png")["request"])
         self.revoke_after_its_sponsor(self.tablet.key)
@@ -303,11 +317,21 @@ class EarlierKeys(ProcessTest):
     def test_a_newcomer_whose_second_request_of_three_was_not_granted(self):
         self.assert_a_newcomers_first_key_is_ended_or_named(lambda: ask(self.tablet, self.root))
 
-    @known_issue(556, "it is trusted and was not named")
     def test_a_granted_request_before_more_void_ones_than_count(self):
         self.assert_a_newcomers_first_key_is_ended_or_named(
             lambda: [ask(self.tablet, sponsor) for sponsor in (self.root, self.alma) * 2]
         )
+
+    def test_yes_is_not_enough_for_a_request_that_cannot_name_the_granted_key(self):
+        self.tablet = self.device("newcomer")
+        self.move_to(self.alma)
+        for sponsor in (self.root, self.alma) * 4:
+            self.tablet.ok("join", sponsor.ok("invite")["invitation"], "--yes")
+        for has_store in False, True:
+            if has_store:
+                self.tablet.ok("status")
+            refused = self.tablet.run("join", self.sol.ok("invite")["invitation"], "--yes")
+            self.assertEqual((refused.returncode, "oldest key" in refused.stderr), (ERROR, True))
 
     def test_a_newcomer_with_a_store_whose_request_is_shown_again(self):
         self.tablet = self.device("newcomer")
@@ -346,7 +370,7 @@ class EarlierKeys(ProcessTest):
 
 
 class ProvisionedWhileMoving(ProcessTest):
-    def test_the_old_keys_revocation_outlasts_a_provision(self):
+    def test_the_old_key_is_still_shown_after_a_provision(self):
         root = self.founder().serve()
         tablet = root.sponsor("tablet")
         tablet.meet(root)
@@ -356,6 +380,8 @@ class ProvisionedWhileMoving(ProcessTest):
         tablet.ok("provision", self.home / "stick")
         for _ in range(2):
             tablet.meet(root)
+        self.assertEqual((tablet.ok("status")["earlier_keys"], replaced(root)), ([old], {old}))
+        root.ok("revoke", tablet.key, "--yes")
         self.assertEqual(root.standing(old), "revoked")
 
     def assert_it_outlasts(self, *steps):
@@ -373,6 +399,8 @@ class ProvisionedWhileMoving(ProcessTest):
                 tablet.ok("status")
         for _ in range(3):
             tablet.meet(root)
+        self.assertEqual((tablet.ok("status")["earlier_keys"], replaced(root)), ([old], {old}))
+        root.ok("revoke", tablet.key, "--yes")
         self.assertEqual(root.standing(old), "revoked")
 
     def test_and_the_loss_of_the_second_copy_before_that(self):

@@ -5,8 +5,9 @@ import unittest
 import test_restored_keys
 from cryptography.hazmat.primitives.serialization import load_ssh_private_key
 from known_issues import known_issue
+from one_secret import ask, assert_it_can_go_on
 from support import YES, ProcessTest, comes_to_hold
-from test_earlier_keys import ask, enroll
+from test_earlier_keys import enroll
 from test_handover_limits import TEAM, Region, meet_all, running
 from test_restoring import BACK_UP, RESTORE
 
@@ -15,7 +16,6 @@ class Keys(ProcessTest):
     shell = test_restored_keys.RestoredKeys.shell
     admin = test_restored_keys.RestoredKeys.admin
     lose = test_restored_keys.RestoredKeys.lose
-    holds = test_restored_keys.RestoredKeys.holds
 
     def setUp(self):
         super().setUp()
@@ -42,7 +42,8 @@ class Keys(ProcessTest):
             self.depot.run("meet", self.root.address)
         self.root.ok("export", self.home / "stick")
         self.depot.ok("import", self.home / "stick")
-        self.assertTrue(self.holds(in_use), "the key in use is erased")
+        self.assertEqual(self.root.standing(in_use), "trusted", "the key in use has ended")
+        assert_it_can_go_on(self.depot, self.root, in_use)
 
     def test_an_erased_key_that_comes_back_from_a_backup(self):
         self.assert_the_key_in_use_is_kept(later_requests=5)

@@ -1,10 +1,10 @@
-"""Restores after which a device's files do not show, or are not taken to show, which of its keys is the later one."""
+"""Restores after which a device's files do not show which of its keys is the later one."""
 
 import shutil
 import subprocess
 import unittest
 
-from known_issues import known_issue
+from one_secret import assert_it_can_go_on, put_aside, replaced, secrets
 from support import ProcessTest
 from test_restoring import BACK_UP, RESTORE
 
@@ -20,7 +20,7 @@ class KeyOrderLimits(ProcessTest):
         subprocess.run(["bash", "-ec", "start() { :; }; stop() { :; }\n" + commands], cwd=self.home, check=True)
 
     def ask(self, sponsor):
-        return self.depot.ok("join", sponsor.ok("invite")["invitation"], "--yes")
+        return self.depot.ok("join", sponsor.ok("invite")["invitation"], "--yes", "--give-up-key")
 
     def grant(self, asked):
         self.root.ok("enroll", asked["request"], "--role", self.role, "--even-if-stale", "--yes")
@@ -39,19 +39,16 @@ class KeyOrderLimits(ProcessTest):
         self.depot.ok("import", self.home / "stick")
 
     def kept(self):
-        return {file.stem.removeprefix("retired-") for file in self.depot.dir.glob("retired-*")}
+        return {old["key"] for old in self.depot.ok("status")["leftover_secrets"]}
 
     def assert_an_earlier_releases_key_is_kept(self, has_started):
         self.prepare("device")
         self.shell(BACK_UP)
         self.grant(self.ask(self.root))
         self.meet_the_root()
-        in_use = self.depot.key
+        in_use, secret = self.depot.key, (self.depot.dir / "secret.key").read_bytes()
         self.ask(self.root)
-        # An earlier release wrote neither the last line nor `ended-KEY`.
-        file = self.depot.dir / f"retired-{in_use}.key"
-        file.write_text(file.read_text().split("# ")[0])
-        (self.depot.dir / f"ended-{self.first}").unlink()
+        put_aside(self.depot, in_use, secret)
         if has_started:
             self.depot.ok("status")
         self.restore_without("secret.key", "request")
@@ -64,7 +61,7 @@ class KeyOrderLimits(ProcessTest):
     def test_control_after_that_start(self):
         self.assert_an_earlier_releases_key_is_kept(has_started=True)
 
-    def assert_a_forgotten_key_is_kept(self, *lost, is_request_in_backup=False):
+    def assert_a_forgotten_key_is_named(self, *lost, is_request_in_backup=False):
         self.prepare("device")
         other = self.root.sponsor("other", "--role", "admin")
         other.meet(self.root)
@@ -80,25 +77,26 @@ class KeyOrderLimits(ProcessTest):
         self.assertTrue(self.depot.ok("status")["caught_up"])
         self.ask(other)
         self.hear()
-        self.assertIn(in_use, self.kept(), "the key in use is erased")
+        self.assertEqual(self.root.standing(in_use), "trusted", "the key in use has ended")
+        assert_it_can_go_on(self.depot, self.root, in_use, self.first)
 
     def test_a_request_after_catching_up_from_one_who_has_not_heard_of_the_key(self):
-        self.assert_a_forgotten_key_is_kept("ended-*")
+        self.assert_a_forgotten_key_is_named("ended-*")
 
     def test_the_same_if_the_backup_was_made_before_that_key_was_granted(self):
-        self.assert_a_forgotten_key_is_kept("ended-*", is_request_in_backup=True)
+        self.assert_a_forgotten_key_is_named("ended-*", is_request_in_backup=True)
 
     def test_control_with_the_file_of_the_ended_key(self):
-        self.assert_a_forgotten_key_is_kept()
+        self.assert_a_forgotten_key_is_named()
 
-    def test_a_granted_key_that_the_open_request_has_no_room_to_name_is_erased(self):
+    def test_a_granted_key_before_five_void_requests_is_erased_and_named(self):
         self.prepare("device")
         other = self.root.sponsor("other", "--role", "admin")
         self.grant(void := self.ask(self.root))
         for sponsor in [other, self.root] * 2 + [other]:
             self.ask(sponsor)
         self.hear()
-        self.assertEqual((void["key"] in self.kept(), self.first in self.kept()), (False, True))
+        assert_it_can_go_on(self.depot, self.root, void["key"], self.first)
 
     def assert_an_old_secret_is_erased_again(self, *lost):
         self.prepare("admin")
@@ -109,16 +107,15 @@ class KeyOrderLimits(ProcessTest):
         status, answer = self.root.api("POST", "/v1/enrollments", enrollment)
         self.assertEqual(status, 200, answer)
         self.meet_the_root()
-        self.assertEqual(self.kept(), set())
+        self.assertEqual(secrets(self.depot), ["secret.key"])
         self.restore_without(*lost)
         self.meet_the_root()
         self.assertEqual(self.depot.standing(self.depot.key), "trusted")
-        self.assertEqual(self.kept(), set(), "an old secret is kept")
+        self.assertEqual(secrets(self.depot), ["secret.key"], "an old secret is kept")
 
     def test_an_old_secret_of_which_the_sponsor_has_said_nothing(self):
         self.assert_an_old_secret_is_erased_again("ended-*")
 
-    @known_issue(554, "an old secret is kept")
     def test_an_old_secret_of_which_no_request_tells_either(self):
         self.assert_an_old_secret_is_erased_again("ended-*", "request")
 
@@ -135,10 +132,10 @@ class KeyOrderLimits(ProcessTest):
         self.restore_without("secret.key", "request")
         self.meet_the_root()
         self.assertEqual((self.depot.key, self.depot.standing(asked["key"])), (asked["key"], "trusted"))
-        self.assertNotIn(self.first, self.kept(), "the old key lives on")
+        self.assertEqual((secrets(self.depot), replaced(self.root)), (["secret.key"], {self.first}), "the old key lives on")
+        self.root.ok("revoke", asked["key"], "--yes")
         self.assertEqual(self.root.standing(self.first), "revoked")
 
-    @known_issue(555, "the old key lives on")
     def test_a_granted_request_that_comes_back_after_a_later_one(self):
         self.assert_a_restored_requests_key_ends_the_old_one(asks_again=True)
 
@@ -151,7 +148,8 @@ class KeyOrderLimits(ProcessTest):
         self.restore_without("secret.key", "request")
         self.assertEqual(self.root.api("POST", "/v1/revocations", {"key": asked["key"]})[0], 200)
         self.hear()
-        self.assertIn(self.first, self.kept())
+        self.assertEqual(self.root.standing(self.first), "trusted")
+        assert_it_can_go_on(self.depot, self.root, self.first)
 
     def test_control_with_no_later_request(self):
         self.assert_a_restored_requests_key_ends_the_old_one(asks_again=False)

@@ -45,7 +45,8 @@ class JoinWithoutCredentials(ProcessTest):
         tablet = self.root.sponsor("tablet")
         old = tablet.key
         self.lose_all_but_the_key(tablet)
-        tablet.ok("join", self.invitation, "--yes")
+        self.assertEqual((tablet.run("join", self.invitation, "--yes").returncode, tablet.key), (ERROR, old))
+        tablet.ok("join", self.invitation, "--yes", "--give-up-key")
         request = tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")["request"]
         self.root.ok("enroll", request, "--yes", "--even-if-stale")
         self.assertIn(old, self.root.ok("revoke", tablet.key, "--yes")["not_revoked"])

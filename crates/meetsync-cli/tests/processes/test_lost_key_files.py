@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import unittest
 
+from one_secret import ask, assert_it_can_go_on, put_aside, secrets
 from support import ProcessTest
 from test_restoring import BACK_UP, RESTORE
 
@@ -28,19 +29,19 @@ class LostKeyFiles(ProcessTest):
         subprocess.run(["bash", "-ec", "start() { :; }; stop() { :; }\n" + commands], cwd=self.home, check=True)
 
     def ask(self, sponsor):
-        return self.depot.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+        return ask(self.depot, sponsor)
 
     def another_admin(self):
         return self.root.sponsor(f"admin-{len(list(self.home.iterdir()))}", "--role", "admin")
 
     def kept(self):
-        return {file.stem.removeprefix("retired-") for file in self.depot.dir.glob("retired-*")}
+        return {old["key"] for old in self.depot.ok("status")["leftover_secrets"]}
 
     def restores(self, spared):
         """Yields after each restore. The file `spared` is the only copy of the key in use."""
         shutil.copytree(self.depot.dir, self.home / "before")
         self.root.ok("export", self.home / "stick")
-        names = {"secret.key", "request", "credentials", "ended-*", "admin-*"} - {spared}
+        names = {"secret.key", "credentials"} - {spared}
         for lost in itertools.chain(*(itertools.combinations(sorted(names), n) for n in range(len(names) + 1))):
             shutil.rmtree(self.depot.dir)
             shutil.copytree(self.home / "before", self.depot.dir)
@@ -52,60 +53,60 @@ class LostKeyFiles(ProcessTest):
     def hear(self):
         self.depot.ok("import", self.home / "stick")
 
-    def assert_the_key_in_use_is_kept(self, role, is_request_in_backup):
+    def assert_the_key_in_use_is_named(self, role, is_request_in_backup):
         self.prepare(role, is_request_in_backup)
         self.ask(self.root)
-        for lost in self.restores(spared=f"retired-{self.in_use}.key"):
+        for lost in self.restores(spared=None):
             self.hear()
-            self.assertIn(self.in_use, self.kept(), lost)
-            # Nor does a request with whatever key has come back end it, until that is granted.
+            self.assertEqual(secrets(self.depot), ["secret.key"], lost)
             self.ask(self.another_admin())
             self.hear()
-            self.assertIn(self.in_use, self.kept(), lost)
-        self.root.ok("enroll", self.ask(self.root), "--even-if-stale", "--even-if-revoked", "--yes")
-        self.depot.meet(self.root)
-        self.assertEqual(self.kept(), set())
+            self.assertEqual(self.depot.standing(self.in_use), "trusted", lost)
+            assert_it_can_go_on(self.depot, self.root, self.in_use, self.first)
 
-    def test_a_devices_key_in_use_is_kept(self):
-        self.assert_the_key_in_use_is_kept("device", is_request_in_backup=False)
+    def test_a_devices_key_in_use_is_named(self):
+        self.assert_the_key_in_use_is_named("device", is_request_in_backup=False)
 
     def test_an_admins(self):
-        self.assert_the_key_in_use_is_kept("admin", is_request_in_backup=False)
+        self.assert_the_key_in_use_is_named("admin", is_request_in_backup=False)
 
     def test_a_devices_if_the_backup_has_an_open_request(self):
-        self.assert_the_key_in_use_is_kept("device", is_request_in_backup=True)
+        self.assert_the_key_in_use_is_named("device", is_request_in_backup=True)
 
     def test_an_admins_if_the_backup_has_an_open_request(self):
-        self.assert_the_key_in_use_is_kept("admin", is_request_in_backup=True)
+        self.assert_the_key_in_use_is_named("admin", is_request_in_backup=True)
 
-    def test_an_admins_old_secret_that_has_come_back_is_erased(self):
+    def test_an_admins_old_secret_does_not_come_back(self):
         self.prepare("admin", is_request_in_backup=True)
         for lost in self.restores(spared="secret.key"):
-            self.assertEqual(self.kept(), {self.first})
             self.hear()
-            self.assertEqual((self.depot.key, self.kept()), (self.in_use, set()), lost)
+            self.assertEqual((self.depot.key, secrets(self.depot)), (self.in_use, ["secret.key"]), lost)
 
     def test_a_request_before_any_meeting_does_not_make_the_key_in_use_a_void_one(self):
         self.prepare("device", is_request_in_backup=True)
         for lost in self.restores(spared="secret.key"):
-            self.ask(self.another_admin())
+            invitation = self.another_admin().ok("invite")["invitation"]
+            self.depot.run("join", invitation, "--yes")
             self.hear()
-            self.assertIn(self.in_use, self.kept(), lost)
+            self.assertEqual(self.depot.key, self.in_use, lost)
+
+    def ask_as_an_earlier_release(self):
+        secret = (self.depot.dir / "secret.key").read_bytes()
+        self.ask(self.root)
+        put_aside(self.depot, self.in_use, secret)
 
     def test_the_kept_key_works_again_under_its_old_name(self):
         self.prepare("device", is_request_in_backup=False)
-        self.ask(self.root)
+        self.ask_as_an_earlier_release()
         (self.depot.dir / f"retired-{self.in_use}.key").rename(self.depot.dir / "secret.key")
         self.depot.meet(self.root)
         self.assertEqual((self.depot.key, self.depot.standing(self.in_use)), (self.in_use, "trusted"))
 
     def test_one_that_an_earlier_release_put_aside_is_kept_too(self):
         self.prepare("device", is_request_in_backup=False)
-        self.ask(self.root)
-        file = self.depot.dir / f"retired-{self.in_use}.key"
-        file.write_text(file.read_text().split("# ")[0])
+        self.ask_as_an_earlier_release()
         self.depot.ok("status")
-        for lost in self.restores(spared=file.name):
+        for lost in self.restores(spared=None):
             self.hear()
             self.assertIn(self.in_use, self.kept(), lost)
 

@@ -6,8 +6,8 @@ import shutil
 import subprocess
 import unittest
 
-from known_issues import known_issue
-from support import YES, ProcessTest
+from one_secret import ask, put_aside, replaced, secrets
+from support import ERROR, YES, ProcessTest
 
 
 def is_killed(point, command):
@@ -32,22 +32,21 @@ class KilledWhileMoving(ProcessTest):
             request = run("join", invitation, "--yes")["request"]
             run("accept", root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
             run("meet", root.address)
-            secrets = [file.name for file in tablet.dir.iterdir() if file.is_file() and b"PRIVATE" in file.read_bytes()]
-            self.assertEqual(secrets, ["secret.key"], point)
-            # The old key revokes itself as the first meeting ends, and the second passes that on.
-            self.assertEqual(tablet.standing(old), "revoked", point)
+            self.assertEqual((secrets(tablet), tablet.standing(tablet.key)), (["secret.key"], "trusted"), point)
+            self.assertEqual(replaced(root), {old}, point)
+            root.ok("revoke", old, "--yes")
             tablet.meet(root)
-            self.assertEqual([root.standing(key) for key in (old, tablet.key)], ["revoked", "trusted"], point)
+            self.assertEqual([tablet.standing(key) for key in (old, tablet.key)], ["revoked", "trusted"], point)
             if not was_killed:
                 return self.assertGreater(point, 2)
 
     def test_while_it_takes_its_new_key(self):
         self.move_with_kills_in("join")
 
-    def test_while_it_ends_its_old_key(self):
+    def test_while_it_takes_its_welcome(self):
         self.move_with_kills_in("accept")
 
-    def test_while_its_old_keys_revocation_takes_effect(self):
+    def test_while_it_first_meets(self):
         self.move_with_kills_in("meet")
 
 
@@ -63,9 +62,6 @@ class MovedUnderAnEarlierRelease(ProcessTest):
         self.admin.meet(self.root)
         self.tablet.meet(self.root)
         self.move_to(self.admin)
-        self.second = self.tablet.key
-        (self.tablet.dir / "store/retiring").unlink()
-        (self.tablet.dir / "store.revocations/retiring").unlink()
 
     def ask(self, sponsor):
         return self.tablet.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
@@ -74,25 +70,31 @@ class MovedUnderAnEarlierRelease(ProcessTest):
         enrolled = sponsor.ok("enroll", self.ask(sponsor), "--role", "device", "--even-if-stale", "--even-if-revoked", "--yes")
         self.tablet.ok("accept", enrolled["welcome"])
 
-    def keys_kept_after_the_upgrade(self):
-        file = self.tablet.dir / f"retired-{self.first}.key"
-        file.touch(0o600)
-        file.write_bytes(self.secret)
-        self.assertEqual(self.tablet.standing(self.first), "trusted")
-        return [file.stem.removeprefix("retired-") for file in self.tablet.dir.glob("retired-*")]
+    def assert_it_is_listed_and_erased_only_when_asked(self):
+        put_aside(self.tablet, self.first, self.secret)
+        for name in "admin", "before", "doubted", "ended":
+            (self.tablet.dir / f"{name}-{self.first}").touch()
+        self.tablet.run("meet", self.root.address)
+        self.assertEqual(self.tablet.ok("status")["leftover_secrets"], [{"key": self.first, "standing": "trusted"}])
+        self.assertIn(f"key --erase {self.first[:16]}", self.tablet.run("status").stdout)
+        for refused in [self.first[:16]], [self.tablet.key, "--yes"], ["", "--yes"]:
+            self.assertEqual(self.tablet.run("key", "--erase", *refused).returncode, ERROR)
+        self.assertEqual(len(secrets(self.tablet)), 2)
+        self.tablet.ok("key", "--erase", self.first[:16], "--yes")
+        self.assertEqual((secrets(self.tablet), list(self.tablet.dir.glob(f"*{self.first}*"))), (["secret.key"], []))
 
     def test_and_was_cut_off(self):
         self.root.ok("revoke", self.admin.key, "--yes")
         self.tablet.ok("import", self.root.ok("export", "--urgent")["bundle"])
-        self.assertEqual(self.keys_kept_after_the_upgrade(), [])
+        self.assert_it_is_listed_and_erased_only_when_asked()
         self.move_to(self.root)
         for _ in range(2):
             self.tablet.meet(self.root)
-        self.assertEqual([self.root.standing(key) for key in (self.first, self.tablet.key)], ["revoked", "trusted"])
+        self.assertEqual((replaced(self.root), self.root.standing(self.tablet.key)), ({self.first}, "trusted"))
 
     def test_and_has_asked_to_move_again(self):
         self.ask(self.root)
-        self.assertEqual(self.keys_kept_after_the_upgrade(), [self.second])
+        self.assert_it_is_listed_and_erased_only_when_asked()
 
 
 class FallenNewKey(ProcessTest):
@@ -109,11 +111,7 @@ class FallenNewKey(ProcessTest):
         self.welcome = self.thief.ok("enroll", asked["request"], "--role", "device", "--even-if-stale", "--yes")["welcome"]
 
     def ask(self, command, sponsor):
-        return self.tablet.ok(command, sponsor.ok("invite")["invitation"], "--yes")
-
-    def kept(self):
-        self.tablet.ok("status")
-        return {file.stem.removeprefix("retired-") for file in self.tablet.dir.glob("retired-*")}
+        return self.tablet.ok(command, sponsor.ok("invite")["invitation"], "--yes", "--give-up-key")
 
     def test_one_that_was_never_trusted_vouches_until_the_rescue_is_granted(self):
         other = self.root.sponsor("other", "--role", "admin")
@@ -121,22 +119,26 @@ class FallenNewKey(ProcessTest):
         self.tablet.ok("import", self.root.ok("export", "--urgent")["bundle"])
         self.tablet.run("accept", self.welcome)
         self.assertEqual(self.ask("rescue", other), self.ask("rescue", other))
-        self.assertEqual(self.kept(), {self.second})
+        self.assertEqual(secrets(self.tablet), ["secret.key"])
 
         asked = self.ask("rescue", self.root)
-        self.assertIn(self.second[:8], self.root.run("enroll", asked["request"], "--role", "device", "--even-if-stale", "--yes").stderr)
+        options = "--role", "device", "--even-if-stale", "--yes", "--revoke-earlier"
+        self.assertIn(self.second, self.root.ok("enroll", asked["request"], *options)["earlier_keys"]["left"])
         for _ in range(2):
             self.tablet.meet(self.root)
-        self.assertEqual(self.kept(), set())
+        self.assertEqual(secrets(self.tablet), ["secret.key"])
         self.assertEqual([self.root.standing(key) for key in (self.first, asked["key"])], ["revoked", "trusted"])
 
     def test_one_that_is_revoked_and_not_known_to_be_enrolled_ends_nothing(self):
         self.thief.ok("revoke", self.second, "--yes")
         self.tablet.ok("import", self.thief.ok("export", "--urgent", "--key", self.second)["bundle"])
         self.assertEqual(self.tablet.standing(self.second), "revoked")
-        self.assertEqual(self.kept(), {self.first})
-        self.ask("join", self.root)
-        self.assertIn(self.first, self.kept())
+        request = self.ask("join", self.root)["request"]
+        self.assertEqual(self.tablet.standing(self.first), "trusted")
+        self.root.ok("import", self.thief.ok("export", "--urgent", "--key", self.second)["bundle"])
+        self.assertIn("--even-if-revoked", self.root.run("enroll", request, "--even-if-stale", "--yes").stderr)
+        self.root.ok("enroll", request, "--even-if-stale", "--even-if-revoked", "--yes")
+        self.assertEqual(replaced(self.root), {self.first})
 
 
 class RestoredAdmin(ProcessTest):
@@ -159,9 +161,9 @@ class RestoredAdmin(ProcessTest):
     def move_to(self, sponsor, lost, others=()):
         shutil.rmtree(lost)
         shutil.copytree(self.home / "backup", self.alma.dir, dirs_exist_ok=True)
-        request = self.alma.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+        request = ask(self.alma, sponsor)
         self.alma.ok("accept", sponsor.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
-        self.assertEqual(list(self.alma.dir.glob("retired-*")), [])
+        self.assertEqual(secrets(self.alma), ["secret.key"])
         for peer in (sponsor, *others, self.root, self.root):
             self.alma.meet(peer)
         self.assertEqual(self.root.standing(self.ben.key), "trusted", "her team is cut off")
@@ -186,7 +188,6 @@ class RestoredAdminWithNoSeals(RestoredAdmin):
         # Otherwise the restored file would be born after its last write.
         os.utime(self.home / "backup/store/manifest", (2**32, 2**32))
 
-    @known_issue(28, "her team is cut off")
     def test_nor_does_her_second_peer(self):
         dan = self.cora.serve().sponsor("dan").serve()
         dan.meet(self.cora)
@@ -199,12 +200,12 @@ class AnotherTeam(ProcessTest):
         tablet = root.sponsor("tablet", "--scope", "one", "--team", "one", "--new-team")
         sol = root.sponsor("sol", "--role", "admin", "--scope", "two")
         sol.meet(root)
-        request = tablet.ok("join", sol.ok("invite")["invitation"], "--yes")["request"]
+        request = ask(tablet, sol)
         self.assertIsNone(sol.ok("enroll", request, "--even-if-stale", "--yes")["successor"])
 
 
 class TypedPassphrase(ProcessTest):
-    def test_the_old_key_is_revoked_as_the_question_said(self):
+    def test_the_old_key_is_erased_as_the_question_said(self):
         root = self.founder().serve()
         tablet = root.sponsor("tablet")
         old = tablet.key
@@ -226,7 +227,7 @@ class TypedPassphrase(ProcessTest):
         root.ok("enroll", typing([], "join", root.ok("invite")["invitation"], "--yes"), "--even-if-stale", "--yes")
         for _ in range(2):
             typing([], "meet", root.address)
-        self.assertEqual((root.standing(old), list(tablet.dir.glob("retired-*"))), ("revoked", []))
+        self.assertEqual((replaced(root), secrets(tablet)), ({old}, ["secret.key"]))
 
 
 if __name__ == "__main__":

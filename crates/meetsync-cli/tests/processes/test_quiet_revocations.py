@@ -30,7 +30,7 @@ class Rescue(Quiet):
         tablet = self.device("tablet")
         self.hand_over(lambda: [self.admin.sponsor("tablet").key], has_thief)
         self.depot.meet(self.root)
-        request = tablet.ok("rescue", self.depot.ok("invite")["invitation"], "--yes")["request"]
+        request = tablet.ok("rescue", self.depot.ok("invite")["invitation"], "--yes", "--give-up-key")["request"]
         said = self.depot.run("enroll", request, "--yes").stderr
         self.depot.meet(self.root)
         verdicts = [self.depot.run("check", key).returncode for key in re.findall(r"Signed: (\w{64})", said)]

@@ -73,7 +73,7 @@ class KeysLeft(ProcessTest):
         tablet = root.sponsor("tablet")
         sol.meet(root)
         paper = root.ok("revoke", tablet.key, "--for-later", "--yes")["paper"]
-        moved = tablet.ok("join", sol.ok("invite")["invitation"], "--yes")
+        moved = tablet.ok("join", sol.ok("invite")["invitation"], "--yes", "--give-up-key")
         sol.ok("enroll", moved["request"], "--yes", "--even-if-stale")
         sol.meet(root)
         self.assertIn(moved["key"], root.run("--json", "import", paper, "--yes").stderr)

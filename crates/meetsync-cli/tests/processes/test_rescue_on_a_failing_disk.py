@@ -18,7 +18,7 @@ class RevocationOnAFailingDisk(ProcessTest):
         # These make the log longer than the limit on files.
         enroll(root, 3200)
         admin.meet(root)
-        request = tablet.ok("rescue", admin.ok("invite")["invitation"], "--yes")["request"]
+        request = tablet.ok("rescue", admin.ok("invite")["invitation"], "--yes", "--give-up-key")["request"]
         limit_files(admin, limit)
         root.ok("revoke", stolen, "--yes")
         root.run("meet", admin.address)

@@ -3,7 +3,7 @@
 import itertools
 import unittest
 
-from known_issues import known_issue
+from one_secret import assert_it_can_go_on
 from support import NO, YES, ProcessTest
 
 TEAM = "north/t"
@@ -53,17 +53,17 @@ class RescuedTwice(ProcessTest):
 
 
 class RescuedInVain(ProcessTest):
-    @known_issue(756, "it is not told")
     def test_a_device_whose_new_chain_fell_before_it_heard(self):
         root = self.founder().serve()
         sam, ben = running(root, "sam", "admin"), running(root, "ben", "device")
-        asked = ben.ok("rescue", sam.ok("invite")["invitation"], "--yes")
+        old, asked = ben.key, ben.ok("rescue", sam.ok("invite")["invitation"], "--yes")
         sam.ok("enroll", asked["request"], "--role", "device", "--yes", "--even-if-stale")
         sam.meet(root)
         root.ok("revoke", sam.key, "--yes")
         self.assertEqual(root.standing(asked["key"]), "cut_off")
         ben.run("meet", root.address)
-        self.assertEqual(ben.standing(asked["key"]), "cut_off", "it is not told")
+        self.assertIn("`meetsync rescue`", ben.run("status").stdout, "it is not told")
+        assert_it_can_go_on(ben, root, old)
 
 
 class RescuedAndRevoked(ProcessTest):
@@ -76,7 +76,7 @@ class RescuedAndRevoked(ProcessTest):
         root.ok("revoke", alma.key, "--yes")
         meet_all(root, sam)
         terms = "--yes", "--role", role, "--scope", TEAM
-        first = ben.ok("rescue", sam.ok("invite")["invitation"], "--yes")
+        first = ben.ok("rescue", sam.ok("invite")["invitation"], "--yes", "--give-up-key")
         sam.ok("enroll", first["request"], *terms)
         sam.meet(root)
         sam.ok("roster", "remove", TEAM, first["key"])

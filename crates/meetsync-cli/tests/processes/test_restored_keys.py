@@ -4,8 +4,9 @@ import shutil
 import subprocess
 import unittest
 
+from one_secret import ask, assert_it_can_go_on, put_aside
 from support import YES, ProcessTest
-from test_earlier_keys import ask, enroll
+from test_earlier_keys import enroll
 from test_restoring import BACK_UP, RESTORE
 
 
@@ -48,7 +49,8 @@ class RestoredKeys(ProcessTest):
             self.depot.ok("import", self.home / "stick")
         for admin in (alma.serve(), sol.serve()) * 2:
             self.depot.run("meet", admin.address)
-        self.assertTrue(self.holds(in_use), "the key in use is erased")
+        self.assertEqual(self.root.standing(in_use), "trusted", "the key in use has ended")
+        assert_it_can_go_on(self.depot, self.root, in_use)
 
     def test_a_superfluous_key_comes_back_and_its_first_peer_has_not_heard_of_its_revocation(self):
         self.assert_a_superfluous_key_does_not_end_the_one_in_use(hears_the_revocation_first=False)
@@ -58,21 +60,19 @@ class RestoredKeys(ProcessTest):
 
     def assert_an_earlier_releases_key_is_kept(self, restore):
         self.root.sponsor("depot").meet(self.root)
-        first = self.depot.key
         self.shell(BACK_UP)
         enroll(self.root, ask(self.depot, self.root), "--role", "device")
         for _ in range(2):
             self.depot.meet(self.root)
-        in_use = self.depot.key
+        in_use, secret = self.depot.key, (self.depot.dir / "secret.key").read_bytes()
         ask(self.depot, self.root)
-        # An earlier release wrote neither the last line nor `ended-KEY`.
-        file = self.depot.dir / f"retired-{in_use}.key"
-        file.write_text(file.read_text().split("# ")[0])
-        self.lose(f"ended-{first}", "secret.key", "request")
+        put_aside(self.depot, in_use, secret)
+        self.lose("secret.key", "request")
         restore()
         self.root.ok("export", self.home / "stick")
         self.depot.ok("import", self.home / "stick")
         self.assertTrue(self.holds(in_use), "the key in use is erased")
+        self.assertEqual(self.depot.ok("status")["leftover_secrets"], [{"key": in_use, "standing": "trusted"}])
 
     def test_an_earlier_releases_folder_that_is_restored_and_provisioned(self):
         def restore():
@@ -168,7 +168,7 @@ class RestoredKeys(ProcessTest):
     def assert_another_networks_root_keeps_its_secret(self, *lost):
         key = self.founder("depot").key
         self.lose(*lost)
-        if self.depot.run("join", self.root.ok("invite")["invitation"]).returncode == YES:
+        if self.depot.run("join", self.root.ok("invite")["invitation"], "--yes").returncode == YES:
             enroll(self.root, ask(self.depot, self.root))
             for _ in range(2):
                 self.depot.meet(self.root)

@@ -79,72 +79,52 @@ class KnownKey(ProcessTest):
         root.ok("provision", self.home / "stick")
         self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
 
-    def test_nor_does_one_that_cannot_read_the_note(self):
+    def assert_a_harmed_note_changes_nothing(self, harm):
+        """An earlier release kept the dropped keys in that file."""
         root, request = self.request_of_a_cut_off_key(True)
         root.ok("snapshot", self.home / "stick")
-        root.stop()
-        [note] = root.dir.glob("*/dropped-keys")
-        aside = note.rename(self.home / "note")
-        note.symlink_to(note.name)  # a loop, which not even the superuser can open
-        provisioned = root.run("provision", self.home / "stick")
-        self.assertEqual(provisioned.returncode, ERROR, "the note is lost")
-        self.assertIn("dropped-keys", provisioned.stderr)
-        aside.replace(note)
-        root.ok("provision", self.home / "stick")
+        harm(root.dir / "store/dropped-keys")
         self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
-
-    def assert_a_harmed_note_is_not_an_empty_one(self, harm, is_readable=False):
-        root, request = self.request_of_a_cut_off_key(True)
-        root.ok("snapshot", self.home / "stick")
-        [note] = root.dir.glob("*/dropped-keys")
-        harm(note)
-        enrolled = root.run("enroll", request, "--yes", "--even-if-stale")
-        self.assertEqual(enrolled.returncode, ERROR, "it is enrolled")
-        self.assertIn("dropped-keys", enrolled.stderr)
         self.assertEqual(root.api("POST", "/v1/summaries", {"keys": [root.key]})[0], 200)
         root.stop()
-        if is_readable:
-            root.ok("provision", self.home / "stick")
-            self.assertIn("dropped-keys", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
-            [note] = root.dir.glob("store/dropped-keys")
-        else:
-            self.assertIn("dropped-keys", root.run("provision", self.home / "stick").stderr)
-        note.unlink()
+        root.ok("provision", self.home / "stick")
+        self.assertIn("cut off", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
         root.sponsor("new")
 
-    def test_nor_does_enroll_go_without_an_unreadable_note(self):
-        self.assert_a_harmed_note_is_not_an_empty_one(lambda note: (note.unlink(), note.symlink_to(note.name)))
+    def test_nor_does_an_unreadable_note(self):
+        # A loop, which not even the superuser can open.
+        self.assert_a_harmed_note_changes_nothing(lambda note: note.symlink_to(note.name))
 
-    def test_nor_without_a_damaged_note(self):
-        self.assert_a_harmed_note_is_not_an_empty_one(lambda note: note.write_bytes(note.read_bytes()[1:]), True)
+    def test_nor_a_damaged_note(self):
+        self.assert_a_harmed_note_changes_nothing(lambda note: note.write_bytes(b"damaged"))
 
-    def test_a_damaged_note_stops_no_compaction(self):
-        root, request = self.request_of_a_cut_off_key(True)
-        other = root.sponsor("other", "--role", "admin")
-        [note] = root.dir.glob("*/dropped-keys")
-        note.write_bytes(note.read_bytes()[1:])
-        other.meet(root)
-        other.sponsor("others")
-        other.meet(root)
-        root.ok("revoke", other.key, "--yes")
-        self.assertGreater(root.ok("compact", "--yes")["dropped_facts"], 0)
-        self.assertIn("dropped-keys", root.run("enroll", request, "--yes", "--even-if-stale").stderr)
-
-    @known_issue(726, "it is enrolled")
     def test_a_key_dropped_while_the_note_was_damaged(self):
-        root, _ = self.request_of_a_cut_off_key(True)
+        root, first = self.request_of_a_cut_off_key(True)
         other = root.sponsor("other", "--role", "admin")
         other.meet(root)
         stolen = other.sponsor("others")
         other.meet(root)
         root.ok("revoke", other.key, "--yes")
         request = stolen.ok("join", root.ok("invite")["invitation"], "--keep-key", "--even-if-stale", "--yes")["request"]
-        [note] = root.dir.glob("*/dropped-keys")
-        sound = note.read_bytes()
-        note.write_bytes(sound[1:])
-        root.run("compact", "--yes")
-        note.write_bytes(sound)
-        self.assertEqual(root.run("enroll", request, "--yes", "--even-if-stale").returncode, ERROR, "it is enrolled")
+        (note := root.dir / "store/dropped-keys").write_bytes(b"damaged")
+        self.assertGreater(root.ok("compact", "--yes")["dropped_facts"], 0)
+        note.unlink(missing_ok=True)
+        for one in first, request:
+            self.assertEqual(root.run("enroll", one, "--yes", "--even-if-stale").returncode, ERROR, "it is enrolled")
+
+    def test_a_thief_who_passes_a_listed_key_off_as_new_gets_no_place(self):
+        root = self.founder().serve()
+        admin = root.sponsor("admin", "--role", "admin")
+        stolen, posing = admin.sponsor("stolen"), self.device("posing")
+        admin.meet(root)
+        root.ok("roster", "sign", "north", stolen.key, "--even-if-stale")
+        root.ok("revoke", admin.key, "--yes")
+        root.ok("compact", "--yes")
+        posing.ok("key")
+        (posing.dir / "secret.key").write_text((stolen.dir / "secret.key").read_text().split("# ")[0])
+        asked = posing.ok("join", root.ok("invite")["invitation"])
+        self.assertEqual((asked["key"], root.standing(stolen.key)), (stolen.key, "unknown"))
+        self.assertIn("cut off", root.run("enroll", asked["request"], "--yes", "--even-if-stale").stderr)
 
     def test_nor_does_a_batch_take_it_after_a_second_compaction(self):
         root, request = self.request_of_a_cut_off_key(True)

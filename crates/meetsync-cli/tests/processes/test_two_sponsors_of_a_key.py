@@ -19,7 +19,7 @@ class EarlierKeyWithTwoSponsors(ProcessTest):
         meet_all(*everyone)
 
         move(ben, sol)
-        pia.ok("enroll", ben.ok("join", pia.ok("invite")["invitation"], "--keep-key", "--yes")["request"], "--yes")
+        pia.ok("enroll", ben.ok("join", pia.ok("invite")["invitation"], "--keep-key", "--yes")["request"], "--yes", "--even-if-known")
         root.meet(sol)
         sam.meet(pia if sam_hears_of_pia_first else sol)
         meet_all(*everyone)

@@ -57,7 +57,6 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
     def test_one_that_has_changed_its_key_since(self):
         self.assert_its_admin_needs_a_second_word("moved")
 
-    @known_issue(551, "a thief would be trusted")
     def test_one_whose_earlier_key_is_not_in_its_folder(self):
         # The test above is its control. An operator can delete that file, and this folder has no request.
         next(self.device("moved").dir.glob("retired-*")).unlink()
@@ -68,8 +67,8 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
         moved = self.device("moved").dir
         shutil.copytree(moved, self.home / "copy")
         next(moved.glob("retired-*")).rename(self.home / "copy/secret.key")
-        self.device("copy").ok("join", self.admin.ok("invite")["invitation"], "--yes")
-        shutil.copy(self.home / "copy/request", moved)
+        asked = self.device("copy").ok("join", self.admin.ok("invite")["invitation"], "--yes", "--give-up-key")
+        (moved / "request").write_text(asked["request"])
         self.assert_its_admin_needs_a_second_word("moved")
 
     def test_one_whose_earlier_key_turns_up_after_the_conversion(self):

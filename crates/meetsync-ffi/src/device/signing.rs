@@ -1,13 +1,11 @@
 //! Signing with the device's own key. Each fact is durable and in force before it is returned.
 
-use std::sync::Arc;
-
 use meetsync::fact::{Basis, Consent, Cosignature, Key, Label, Role, Scope};
 use meetsync::{RevocationPlan, RosterToEdit, Standing, Terms, WhenStale};
 
 use super::Device;
+use crate::Fact;
 use crate::error::Result;
-use crate::{Fact, Signer};
 
 #[uniffi::export]
 impl Device {
@@ -90,13 +88,6 @@ impl Device {
     #[uniffi::method(default(even_if = None))]
     pub fn cosign(&self, plan: RevocationPlan, even_if: Option<Standing>) -> Result<Cosignature> {
         Ok(self.inner()?.cosign_even_if(&plan, even_if.unwrap_or(Standing::Trusted))?)
-    }
-
-    /// Ends a key that this device had before, and says whether the app is now to erase its secret. Call it at each
-    /// start and after each meeting until it says so. The key revokes itself, with its subkeys, unless it was or may
-    /// have been an admin's. That takes effect once a meeting has run to its end.
-    pub fn retire(&self, old: Arc<Signer>) -> Result<bool> {
-        Ok(self.inner()?.retire(&old.key(), Some(&*old.0))?)
     }
 
     /// Revokes a key, for good, and returns the revocation. It works when stale. That of an admin or a device is

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, Label, Role, Scope};
+use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, KeyUse, Label, Role, Scope};
 use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
-use meetsync::{EarlierKey, Identity, LaterKeys, Terms};
+use meetsync::{
+    CallerError, EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview,
+    Terms,
+};
 
 use crate::device::signing::when_stale;
 use crate::error::{MeetsyncError, Result};
@@ -51,23 +54,38 @@ impl Invitation {
 }
 
 impl Device {
-    fn may_have_been_admin(&self, key: &Key) -> Result<bool> {
-        // A store that is damaged cannot tell, and that must not hold up its rescue.
-        Ok(self.inner()?.may_have_been_admin(key).unwrap_or(true))
-    }
-
-    /// Returns the old key, in a rescue.
-    fn check_request(&self, request: &ticket::Request, even_if_revoked: bool) -> Result<Option<Key>> {
-        let old_key = request.check(self.network(), self.key())?;
-        if let Some(old) = old_key.filter(|_| !even_if_revoked)
-            && self.explain(old, None)?.is_revoked()
-        {
+    fn review(&self, whole: &WholeRequest, even_if_revoked: bool) -> Result<RequestReview> {
+        whole.request.check(self.network(), self.key())?;
+        let review = self.inner()?.review_requests(std::slice::from_ref(whole))?.swap_remove(0);
+        if let Some(old) = review.revoked.filter(|_| !even_if_revoked) {
             return Err(MeetsyncError::invalid(format!(
                 "the request comes from whoever has the revoked key {old:.8}, and that may be its thief; go on \
                  only if the device is back in safe hands, and in front of you"
             )));
         }
-        Ok(old_key)
+        Ok(review)
+    }
+
+    /// Revokes the subkeys of the key that is given up, and says what to tell the sponsor of it.
+    fn give_up(
+        &self,
+        sponsor: Key,
+        last: Option<&WholeRequest>,
+        despite_risks: bool,
+    ) -> Result<(KeyUse, Vec<Fact>)> {
+        let device = self.inner()?;
+        let plan = match device.plan_move(&sponsor, last) {
+            // A store that is damaged cannot tell, and that must not hold up its rescue.
+            Err(Error::Disk(_)) if despite_risks => return Ok((KeyUse::Admin, Vec::new())),
+            plan => plan?,
+        };
+        if let Some(risk) = plan.risks.first().filter(|_| !despite_risks) {
+            return Err(MeetsyncError::invalid(format!(
+                "{risk}; if the user agrees all the same, say `give_up_key`"
+            )));
+        }
+        let revoke = |key| device.revoke(&device.plan_revocation(key)?, Vec::new());
+        Ok((plan.used_as, plan.subkeys.into_iter().map(revoke).collect::<std::result::Result<_, _>>()?))
     }
 }
 
@@ -86,9 +104,15 @@ impl Invitation {
 #[uniffi::export]
 impl Signer {
     /// Answers an invitation, agreeing for good to `guardians`. Like `consent`, it is only for a fresh key. For a
-    /// rescue, give the device's `old` one too, and the `device` itself, still open. Only that can tell that no team
-    /// hangs from the old key. Without it, whoever revokes the new key is shown the old one, but does not end it unasked.
-    #[uniffi::method(default(guardians = None, name = None, old = None, device = None))]
+    /// move or a rescue, show `Device.plan_move` first. Then give the `old` key, the `last_request` that this made, and
+    /// the `device` itself, still open, whose subkeys this revokes. Save the new key with its request, and erase the old.
+    /// Without the device, the old key counts as an admin's, and so needs a revocation of its own.
+    // `give_up_key`: off by default, since an erased secret is gone for good. It goes on despite the plan's risks (no
+    // gain to measure): use it once the user has seen them. See journal/one-secret.md.
+    #[uniffi::method(default(
+        guardians = None, name = None, old = None, device = None, last_request = None, give_up_key = false
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "apps give them by name")]
     pub fn request(
         &self,
         invitation: Arc<Invitation>,
@@ -96,16 +120,24 @@ impl Signer {
         name: Option<String>,
         old: Option<Arc<Signer>>,
         device: Option<Arc<Device>>,
+        last_request: Option<String>,
+        give_up_key: bool,
     ) -> Result<String> {
         let (network, sponsor) = (invitation.network(), invitation.sponsor());
         let name = name.map(TryInto::try_into).transpose().map_err(MeetsyncError::invalid)?;
         let consent = self.consent(network, sponsor, guardians)?;
         let mut whole = WholeRequest::from(ticket::Request { network, sponsor, consent, name, rescue: None });
         if let Some(old) = old {
-            whole.sign_rescue(&*old.0, &*self.0)?;
-            if device.map_or(Ok(true), |device| device.may_have_been_admin(&old.key()))? {
-                whole.mark_as_admins();
-            }
+            let last = last_request.as_deref().map(WholeRequest::read).transpose()?;
+            let (used_as, revocations) = match device {
+                Some(device) if device.key() != old.key() => {
+                    return Err(MeetsyncError::invalid("the device must be open with the old key"));
+                }
+                Some(device) => device.give_up(sponsor, last.as_ref(), give_up_key)?,
+                None => (KeyUse::Admin, Vec::new()),
+            };
+            whole.follow(&*old.0, used_as, last.as_ref(), &*self.0)?;
+            whole.carry(&revocations);
         }
         Ok(whole.to_text())
     }
@@ -135,13 +167,13 @@ impl Device {
     #[uniffi::method(default(even_if_revoked = false))]
     pub fn read_request(&self, text: String, even_if_revoked: bool) -> Result<Request> {
         let whole = WholeRequest::read(&text)?;
-        let (is_mutual, request) = (whole.succession().is_some(), whole.request);
-        let old_key = self.check_request(&request, even_if_revoked)?.filter(|_| is_mutual);
+        let (review, request) = (self.review(&whole, even_if_revoked)?, whole.request);
+        let old_key = review.old.filter(|_| review.inherits);
         Ok(Request { consent: request.consent, name: request.name.map(|name| name.to_string()), old_key })
     }
 
-    /// As `enroll`, for a request that `read_request` has accepted. If the device had another key, this says so, and
-    /// whoever revokes the new key can end that one too. Such a device becomes an admin only of a `scope` that
+    /// As `enroll`, for a request that `read_request` has accepted. If the device had another key, this says so: show
+    /// `unrevoked_earlier_keys` next. Such a device becomes an admin only of a `scope` that
     /// is given, and as a subkey it acts as this device, whichever it acted as before.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
@@ -163,19 +195,42 @@ impl Device {
         even_if_revoked: bool,
     ) -> Result<crate::Fact> {
         let (whole, terms) = (WholeRequest::read(&text)?, Terms { role, scope, label, allowance_mb: 0 });
-        if whole.request.rescue.is_some() && role == Role::Admin && terms.scope.is_none() {
+        // A revocation may have come while the admin compared the keys.
+        let review = self.review(&whole, even_if_revoked)?;
+        if review.old.is_some() && role == Role::Admin && terms.scope.is_none() {
             return Err(MeetsyncError::invalid(
                 "give the scope of a rescued admin: this device's own may be wider than her old key's",
             ));
         }
-        self.inner()?.check_is_new(&whole.request.consent.key, even_if_known)?;
-        // A revocation may have come while the admin compared the keys.
-        self.check_request(&whole.request, even_if_revoked)?;
+        if !(review.is_new(None) || (even_if_known && review.standing.may_be_enrolled(true))) {
+            return Err(Error::from(CallerError::KnownKey(review.standing)).into());
+        }
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 
-    /// The keys that the device with `key` had before. If that device is stolen, show them all and revoke them too,
-    /// but one that `was_admin` only on a person's word.
+    /// What would end if this device took a new key for that invitation. `last_request` is the one that its key has made.
+    #[uniffi::method(default(last_request = None))]
+    pub fn plan_move(&self, invitation: Arc<Invitation>, last_request: Option<String>) -> Result<MovePlan> {
+        let last = last_request.as_deref().map(WholeRequest::read).transpose()?;
+        Ok(self.inner()?.plan_move(&invitation.sponsor(), last.as_ref())?)
+    }
+
+    /// The earlier keys of the device with `key` that are not revoked. Show them after enrolling it, and before revoking it.
+    pub fn unrevoked_earlier_keys(&self, key: Key) -> Result<EarlierKeys> {
+        Ok(self.inner()?.unrevoked_earlier_keys(key)?)
+    }
+
+    /// Revokes those of their `to_end` that a person has been `shown`, and gives the ones that remain.
+    pub fn revoke_earlier_keys(&self, key: Key, shown: Vec<Key>) -> Result<EarlierKeys> {
+        Ok(self.inner()?.revoke_earlier_keys(key, &shown)?)
+    }
+
+    /// The keys below this device that are still trusted, although their devices have taken others.
+    pub fn replaced_keys(&self) -> Result<ReplacedKeys> {
+        Ok(self.inner()?.replaced_keys()?)
+    }
+
+    /// All the keys that the device with `key` had before, the latest first.
     pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>> {
         Ok(self.inner()?.earlier_keys(key)?)
     }

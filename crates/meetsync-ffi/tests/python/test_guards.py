@@ -19,9 +19,9 @@ class Guards(NetworkTest):
             if device is not self.root:
                 self.meet(device, self.root)
 
-    def move(self, sponsor, old, device):
+    def move(self, sponsor, old, device, **options):
         new = new_signer()
-        request = new.request(Invitation.read(sponsor.invite()), old=old, device=device)
+        request = new.request(Invitation.read(sponsor.invite()), old=old, device=device, give_up_key=True, **options)
         sponsor.enroll_request(request, Role.DEVICE, even_if_stale=True)
         return new
 
@@ -32,6 +32,22 @@ class OtherKeys(Guards):
             tablet, old = self.member(self.root, role)
             earlier = self.root.earlier_keys(self.move(self.root, old, tablet).key())
             self.assertEqual(earlier, [EarlierKey(key=old.key(), was_admin=role is Role.ADMIN)])
+
+    def test_an_admins_key_is_given_up_only_on_a_persons_word(self):
+        (alma, old), invitation = self.member(self.root, Role.ADMIN), Invitation.read(self.root.invite())
+        self.assertEqual(alma.plan_move(invitation).risks, [MoveRisk.ADMIN_KEY])
+        with self.assertRaisesRegex(MeetsyncError, "give_up_key"):
+            new_signer().request(invitation, old=old, device=alma)
+
+    def test_a_request_that_came_to_nothing_passes_the_trail_on_and_the_subkeys_have_ended(self):
+        (tablet, old), void, subkey = self.member(self.root), new_signer(), new_signer()
+        tablet.enroll(subkey.consent(tablet.network(), tablet.key()), Role.SUBKEY, even_if_stale=True)
+        last = void.request(Invitation.read(self.root.invite()), old=old, device=tablet)
+        self.assertEqual(tablet.explain(subkey.key()).standing, Standing.REVOKED)
+        new = self.move(self.root, void, None, last_request=last).key()
+        self.assertEqual(self.root.replaced_keys().keys, [ReplacedKey(key=old.key(), by=new, was_admin=False)])
+        self.assertEqual(self.root.unrevoked_earlier_keys(new), EarlierKeys(to_end=[old.key()], left=[void.key()]))
+        self.assertEqual(self.root.revoke_earlier_keys(new, [old.key()]), EarlierKeys(to_end=[], left=[void.key()]))
 
     def test_a_promotion_that_the_sponsor_has_not_heard_of_is_told_to_it(self):
         alma, _ = self.member(self.root, Role.ADMIN)
@@ -79,11 +95,12 @@ class KnownKeys(Guards):
         alma, _ = self.member(self.root, Role.ADMIN)
         _, stolen = self.member(alma)
         self.assert_refused(stolen, Standing.TRUSTED)
+        self.root.sign_roster(TEAM, [stolen.key()], even_if_stale=True)
         self.root.revoke(self.root.plan_revocation(alma.key()))
         self.assert_refused(stolen, Standing.CUT_OFF)
         self.root.compact()
         self.assertEqual(self.root.explain(stolen.key()).standing, Standing.UNKNOWN)
-        request = self.assert_refused(stolen, Standing.CUT_OFF)
+        request = self.assert_refused(stolen, Standing.UNKNOWN)
         self.root.enroll_request(request, Role.DEVICE, even_if_stale=True, even_if_known=True)
         self.assertEqual(self.root.explain(stolen.key()).standing, Standing.TRUSTED)
 

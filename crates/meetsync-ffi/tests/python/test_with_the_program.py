@@ -107,15 +107,14 @@ class FoundedByTheProgram(NetworkTest):
         with self.assertRaises(MeetsyncError.Denied):
             phone.check_access(self.hq.key(), "north")
 
-    def test_an_app_that_moves_ends_its_old_key(self):
+    def test_an_app_that_moves_has_its_old_key_ended(self):
         (phone, old, _), new, invitation = self.app("phone"), new_signer(), Invitation.read(self.invitation)
+        request = new.request(invitation, old=old, device=phone)
         phone.shut_down()
-        self.hq("enroll", new.request(invitation, old=old), "--even-if-stale", "--yes")
+        self.hq("enroll", request, "--even-if-stale", "--yes", "--revoke-earlier")
         phone = self.keep(Device.open_invited(self.folder("phone"), new, invitation))
-        self.assertFalse(phone.retire(old))
         self.hq.meet(phone)
-        self.assertTrue(phone.retire(old))
-        self.hq.meet(phone)
+        self.assertEqual(phone.explain(old.key()).standing, Standing.REVOKED)
         self.assertEqual(self.hq("explain", old.key(), status=1)["standing"], "revoked")
 
     def test_an_app_and_the_program_tell_each_other_of_earlier_keys(self):
@@ -123,7 +122,7 @@ class FoundedByTheProgram(NetworkTest):
         for is_by_app in False, True:
             (phone, old, _), new = self.app(f"phone-{is_by_app:d}"), new_signer()
             if is_by_app:
-                admin.enroll_request(new.request(Invitation.read(admin.invite()), old=old, device=phone), Role.DEVICE, even_if_stale=True)
+                admin.enroll_request(new.request(Invitation.read(admin.invite()), old=old, device=phone, give_up_key=True), Role.DEVICE, even_if_stale=True)
             else:
                 self.hq("enroll", new.request(Invitation.read(self.invitation), old=old, device=phone), "--even-if-stale", "--yes")
             self.hq.meet(admin)

@@ -1,73 +1,63 @@
-//! The fact by which a sponsor says which keys a device had before. A device that is stolen before it hears of its new
-//! key still holds those, and whoever revokes the new key may never meet the sponsor.
-//!
-//! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward it.
+//! Showing and revoking the keys that a device had before. It has erased their secrets, but a backup or a copy of its
+//! folder may hold them. Nothing revokes one until a person has seen it.
 
-use super::{Device, Error, Terms, WhenStale};
-use crate::fact::{Body, Consent, Fact, Key};
-use crate::ticket::WholeRequest;
+use serde::{Deserialize, Serialize};
+
+use super::{Device, Error, RevocationPlan};
+use crate::fact::{Body, Fact, Key};
 use crate::trust::Trust;
 pub use crate::trust::earlier_keys::EarlierKey;
-use crate::trust::earlier_keys::{DIRECT_KIND as KIND, MAX_DIRECT as MAX_NAMED, Word};
+use crate::trust::earlier_keys::Word;
+
+/// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
+/// bring back one that is cut off.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct EarlierKeys {
+    /// This device can revoke them alone, and no team is known to hang from them.
+    pub to_end: Vec<Key>,
+    /// They are an admin's, or this device is not above them. Each needs a revocation of its own.
+    pub left: Vec<Key>,
+}
 
 impl Device {
-    /// As [`Device::enroll_with`], for the key that `whole` asks for. If its device had another, the same commit says
-    /// so, for [`Device::earlier_keys`] on every device.
-    pub fn enroll_request(
-        &self,
-        whole: &WholeRequest,
-        terms: Terms,
-        when_stale: WhenStale,
-    ) -> Result<Fact, Error> {
-        let (enrollment, under) = self.sign_enrollment(whole.request.consent.clone(), terms, when_stale)?;
-        let mut facts = Vec::from_iter(self.word_on_earlier_keys(whole, &enrollment)?);
-        // Last, since a disk that fills up may take only the first.
-        facts.push(enrollment.clone());
-        self.keep_while_live(&facts, &[under]).map(|()| enrollment)
-    }
-
-    /// As [`Device::enroll_all`], and says the same as [`Device::enroll_request`] of the keys that have `requests`.
-    #[doc(hidden)]
-    pub fn enroll_all_with_requests(
-        &self,
-        keys: Vec<(Consent, Terms)>,
-        requests: &[WholeRequest],
-        when_stale: WhenStale,
-    ) -> Result<Vec<Fact>, Error> {
-        let (mut facts, mut under) = (Vec::new(), Vec::new());
-        for (consent, terms) in keys {
-            let whole = requests.iter().find(|whole| whole.request.consent == consent);
-            let (enrollment, grant) = self.sign_enrollment(consent, terms, when_stale)?;
-            facts.extend(
-                whole.map(|whole| self.word_on_earlier_keys(whole, &enrollment)).transpose()?.flatten(),
-            );
-            facts.push(enrollment);
-            under.push(grant);
-        }
-        self.keep_while_live(&facts, &under)?;
-        facts.retain(|fact| fact.as_enrollment().is_some());
-        Ok(facts)
-    }
-
-    fn word_on_earlier_keys(&self, whole: &WholeRequest, enrollment: &Fact) -> Result<Option<Fact>, Error> {
-        let (new, trust, mut said) = (whole.request.consent.key, self.trust()?, Vec::new());
-        let old =
-            whole.request.rescue.map(|proof| (proof, whole.succession().is_some_and(|said| said.was_admin)));
-        for (proof, was_admin) in old.iter().chain(&whole.others).take(MAX_NAMED) {
-            if proof.is_to(self.network(), new) && !trust.is_revoked(&proof.old)? {
-                // A device of an earlier release does not say, and a promotion that is cut off reaches no revoker.
-                let was_admin = *was_admin || trust.is_known_as_admin(&proof.old)?;
-                said.extend([&proof.old.0[..], &proof.signature.0, &[u8::from(was_admin)]].concat());
-            }
-        }
-        let body = Body::Unknown { kind: KIND, bytes: [&new.0[..], &said].concat() };
-        enrollment.via().filter(|_| !said.is_empty()).map(|via| self.sign(via, body)).transpose()
-    }
-
-    /// The keys that the device with `key` had before, the latest first, as far as their sponsors have said. If that
-    /// device is stolen, revoke those too.
+    /// The keys that the device with `key` had before, the latest first, as far as their sponsors have said.
     pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>, Error> {
         Ok(self.trust()?.earlier_keys(&key)?)
+    }
+
+    /// Those of them that are not revoked. Show them after enrolling `key`, and before revoking it.
+    pub fn unrevoked_earlier_keys(&self, key: Key) -> Result<EarlierKeys, Error> {
+        let mut keys = EarlierKeys::default();
+        for (old, plan) in self.plans_for_earlier_keys(key)? {
+            if plan.is_some() { keys.to_end.push(old) } else { keys.left.push(old) }
+        }
+        Ok(keys)
+    }
+
+    /// Revokes those of [`EarlierKeys::to_end`] that a person has been `shown`, and gives the ones that remain.
+    pub fn revoke_earlier_keys(&self, key: Key, shown: &[Key]) -> Result<EarlierKeys, Error> {
+        let plans = self.plans_for_earlier_keys(key)?.into_iter().filter(|(old, _)| shown.contains(old));
+        for plan in plans.filter_map(|(_, plan)| plan) {
+            self.revoke(&plan, Vec::new())?;
+        }
+        self.unrevoked_earlier_keys(key)
+    }
+
+    fn plans_for_earlier_keys(&self, key: Key) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
+        let (trust, mut found) = (self.trust()?, Vec::new());
+        for old in trust.earlier_keys(&key)? {
+            if !trust.is_revoked(&old.key)? {
+                found.push((old.key, self.plan_alone(old.key).filter(|_| !old.was_admin)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// How this device can revoke another's `key` without cosigners.
+    pub(super) fn plan_alone(&self, key: Key) -> Option<RevocationPlan> {
+        self.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0 && key != self.key())
     }
 }
 

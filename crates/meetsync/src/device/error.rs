@@ -98,6 +98,7 @@ pub enum CallerError {
         "{}",
         match .0 {
             Standing::Revoked => "the key is revoked, and no enrollment undoes that; have its device ask with a fresh key",
+            Standing::Unknown => "the key is not a new one, or a roster lists it already, so it may have been cut off and stolen since; have its device ask with a fresh key, or, if its owner is in front of you and wants to keep it, say `even_if_known`",
             _ => "the key has been enrolled before, and may have been stolen since; have its device ask with a fresh key, or, if its owner is in front of you and wants to keep it, say `even_if_known`",
         }
     )]

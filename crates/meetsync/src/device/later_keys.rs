@@ -10,9 +10,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
-use crate::fact::{Key, Role};
+use crate::fact::{Key, KeyUse, Role};
 use crate::store::address::{Tier, notices_and_unknown};
 use crate::store::{Position, Subtree, View};
+use crate::trust::Grant;
 use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
 
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
@@ -33,11 +34,38 @@ pub struct LaterKeys {
     pub is_complete: bool,
 }
 
+/// A key that is still trusted, although its device has taken another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct ReplacedKey {
+    /// The old key, which this device can revoke alone.
+    pub key: Key,
+    /// A key that its device has taken since.
+    pub by: Key,
+    /// It is or may be an admin's, so hand over those whom it enrolled first.
+    pub was_admin: bool,
+}
+
+/// The earlier keys that wait for a person to revoke them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct ReplacedKeys {
+    /// In the order of the old keys.
+    pub keys: Vec<ReplacedKey>,
+    /// False if there was too much to read. There may then be more.
+    pub is_complete: bool,
+}
+
 impl Device {
     /// The keys that the device with `key` has taken since, as far as sponsors have said. If that device is stolen, revoke
     /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
     pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
-        let (all, trust, mut keys) = (self.later_keys_ever(key)?, self.trust()?, Vec::new());
+        // A backup can bring an earlier key back, and the device has then gone on from that one.
+        let earlier = self.earlier_keys(key)?.into_iter().map(|old| old.key);
+        let all = self.keys_after([key].into_iter().chain(earlier).collect())?;
+        let (trust, mut keys) = (self.trust()?, Vec::new());
         for later in all.keys {
             keys.extend((!trust.is_revoked(&later)?).then_some(later));
         }
@@ -47,9 +75,45 @@ impl Device {
     /// The same, with those that are revoked.
     #[doc(hidden)]
     pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
+        self.keys_after(vec![key])
+    }
+
+    /// The keys below this device that are still trusted, although their devices have been enrolled under others. It does
+    /// not find a subkey's, unless this device has enrolled the new one.
+    pub fn replaced_keys(&self) -> Result<ReplacedKeys, Error> {
+        let (trust, mut keys, mut verified) = (self.trust()?, Vec::new(), 0);
+        let Some(own) = trust.member_grant(&self.key())? else {
+            return Ok(ReplacedKeys { keys, is_complete: true });
+        };
+        let Search { said, mut is_complete, .. } = Search::run(trust.view(), Reach::AdminsAnd(&own))?;
+        for (old, words) in said.into_iter().sorted_by_key(|(old, _)| *old) {
+            if !trust.looks_trusted(&old)? || self.plan_alone(old).is_none() {
+                continue;
+            }
+            for (signer, word) in words {
+                if !trust.grants(&word.new_key())?.iter().any(|new| new.chain.last() == Some(&signer)) {
+                    continue;
+                }
+                if verified == MAX_VERIFIED {
+                    is_complete = false;
+                    break;
+                }
+                verified += 1;
+                if let Some(step) = word.proved(self.network()).into_iter().find(|step| step.proof.old == old)
+                {
+                    let was_admin = step.used_as == KeyUse::Admin || trust.is_known_as_admin(&old)?;
+                    keys.push(ReplacedKey { key: old, by: word.new_key(), was_admin });
+                    break;
+                }
+            }
+        }
+        Ok(ReplacedKeys { keys, is_complete })
+    }
+
+    fn keys_after(&self, mut found: Vec<Key>) -> Result<LaterKeys, Error> {
         let trust = self.trust()?;
-        let Search { said, mut is_complete, .. } = Search::run(trust.view())?;
-        let (mut found, mut searched, mut verified) = (vec![key], 0, 0);
+        let Search { said, mut is_complete, .. } = Search::run(trust.view(), Reach::Everyone)?;
+        let (given, mut searched, mut verified) = (found.len(), 0, 0);
         let mut false_by = HashMap::<Key, usize>::new();
         while let Some(&old) = found.get(searched) {
             searched += 1;
@@ -65,7 +129,7 @@ impl Device {
                 }
             }
         }
-        Ok(LaterKeys { keys: found.split_off(1), is_complete })
+        Ok(LaterKeys { keys: found.split_off(given), is_complete })
     }
 }
 
@@ -80,7 +144,16 @@ enum Unread {
     InTurn(VecDeque<Unread>),
 }
 
+/// Whose words are read. Devices outnumber admins, and speak only of subkeys.
+#[derive(Clone, Copy)]
+enum Reach<'a> {
+    Everyone,
+    /// Only an admin has members below it, so a device reads just its own.
+    AdminsAnd(&'a Grant),
+}
+
 struct Search<'a> {
+    reach: Reach<'a>,
     view: &'a View,
     opened: HashSet<Subtree>,
     /// By the old key: who has said so, and what. They are not verified.
@@ -89,10 +162,14 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn run(view: &'a View) -> Result<Self, Error> {
-        let mut search = Self { view, opened: HashSet::new(), said: HashMap::new(), is_complete: true };
-        let roots = view.roots().iter().map(|root| search.open(Subtree::default().child(*root)));
-        let mut unread = Unread::InTurn(roots.try_collect()?);
+    fn run(view: &'a View, reach: Reach<'a>) -> Result<Self, Error> {
+        let mut search =
+            Self { reach, view, opened: HashSet::new(), said: HashMap::new(), is_complete: true };
+        let tops = match reach {
+            Reach::AdminsAnd(own) if own.role != Role::Admin => vec![own.subtree()],
+            _ => view.roots().iter().map(|root| Subtree::default().child(*root)).collect(),
+        };
+        let mut unread = Unread::InTurn(tops.into_iter().map(|top| search.open(top)).try_collect()?);
         for _ in 0..MAX_READ {
             if !search.read_one(&mut unread)? {
                 return Ok(search);
@@ -109,8 +186,12 @@ impl<'a> Search<'a> {
                 .map(|span| self.view.positions_ever_in(&span, MAX_READ_EACH));
             let (facts, admins) = (facts?, admins?);
             self.is_complete &= facts.len().max(admins.len()) < MAX_READ_EACH;
-            let devices =
-                self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Device), MAX_READ)?;
+            let devices = match self.reach {
+                Reach::Everyone => {
+                    self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Device), MAX_READ)?
+                }
+                Reach::AdminsAnd(_) => Vec::new(),
+            };
             self.is_complete &= devices.len() < MAX_READ;
             // The oldest is read first, which is from before any theft.
             parts.push_back(Unread::Facts(facts.into_iter().sorted().rev().dedup().collect()));

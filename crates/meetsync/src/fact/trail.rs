@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Key, NetworkId, Purpose, RescueProof, Signature};
+use super::{Key, NetworkId, Purpose, RescueProof, SignError, Signature, Signer};
 
 /// What a device knew of a key when it gave that up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +55,19 @@ impl Trail {
     pub const KIND: u8 = 11;
     /// A request must fit a QR code.
     pub const MAX_STEPS: usize = 8;
+
+    pub fn sign(new: &dyn Signer, network: NetworkId, steps: Vec<Step>) -> Result<Self, SignError> {
+        Ok(Self { new: new.key(), signature: new.sign(&message(network, &steps))?, steps })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.new
+            .0
+            .into_iter()
+            .chain(self.signature.0)
+            .chain(self.steps.iter().flat_map(Step::encode))
+            .collect()
+    }
 
     /// `None` unless it is well-formed. See also [`Self::holds`].
     pub fn decode(bytes: &[u8]) -> Option<Self> {

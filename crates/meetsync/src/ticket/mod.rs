@@ -26,7 +26,7 @@ use crate::fact::{
 };
 pub use finding::find;
 pub use nickname::Nickname;
-pub use succession::{Succession, WholeRequest};
+pub use succession::WholeRequest;
 
 const PREFIX: &str = "meetsync-";
 const VERSION: u8 = 3;
@@ -135,7 +135,7 @@ pub struct Request {
 
 impl Request {
     /// Checks that it is meant for this sponsor. If it asks for a rescue, this gives the key that claims the new one
-    /// as its successor. Anyone can claim that of another's request, so see [`WholeRequest::succession`].
+    /// as its successor. Anyone can claim that of another's request, so see [`Device::review_requests`](crate::Device::review_requests).
     pub fn check(&self, network: NetworkId, sponsor: Key) -> Result<Option<Key>, TicketError> {
         match self.rescue {
             _ if (self.network, self.sponsor) != (network, sponsor) => {

@@ -1,16 +1,14 @@
-//! What follows a [`Request`] in its ticket. An earlier release skips it, and makes none of it but the label.
+//! What follows a [`Request`] in its ticket. An earlier release skips what it does not know.
 
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Request, Ticket, TicketError};
-use crate::fact::seal::Recipient;
-use crate::fact::{
-    self, Author, Body, Date, Fact, Key, Label, Proof, Purpose, RescueProof, Revocation, SignError,
-    Signature, Signer,
-};
+use crate::fact::trail::{Step, Trail};
+use crate::fact::{Fact, Key, KeyUse, Label, Purpose, RescueProof, SignError, Signature, Signer};
+use crate::trust::earlier_keys::{MAX_DIRECT, Word};
 
-/// Far more than the revocations of [`WholeRequest::MAX_OTHERS`] keys need. The sponsor keeps the request.
-const MAX_SEALED_BYTES: usize = 4096;
+/// For the trail and the subkeys' revocations together, so that a phone's camera can still read the QR code.
+const ROOM_BYTES: usize = 1024;
 
 /// A request, with all that may follow it.
 #[derive(Serialize, Deserialize)]
@@ -20,148 +18,143 @@ pub struct WholeRequest {
     /// The label that the device asks for.
     pub label: Option<Label>,
     succession: Option<Succession>,
-    /// The revocations of [further keys](Self::entrust_others) of the device, sealed to the sponsor.
-    pub sealed_others: Option<Vec<u8>>,
-    /// What [further keys](Self::name_other) have signed for the new one, and whether each was an admin's.
-    #[serde(deserialize_with = "none_if_missing")]
-    pub others: Vec<(RescueProof, bool)>,
+    /// Release 0.1.0 sealed revocations here. They are not read.
+    _sealed: Option<Vec<u8>>,
+    /// What the further keys of a device of release 0.1.0 have signed for the new one, and whether each was an admin's.
+    #[serde(deserialize_with = "default_if_missing")]
+    others: Vec<(RescueProof, bool)>,
+    #[serde(deserialize_with = "default_if_missing")]
+    trail: Vec<u8>,
+    #[serde(deserialize_with = "default_if_missing")]
+    subkey_revocations: Vec<Vec<u8>>,
+    /// The key is not a new one: it asks for a second sponsor. Nothing signs this, so it only stops a slip.
+    #[serde(deserialize_with = "default_if_missing")]
+    pub keeps_key: bool,
 }
 
-/// The request of an earlier release ends before it.
-fn none_if_missing<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<(RescueProof, bool)>, D::Error> {
-    Ok(Vec::deserialize(from).unwrap_or_default())
+/// The request of an earlier release ends sooner.
+fn default_if_missing<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
-/// The new key's word that its device had the old one. Without it, a thief can call any request its own rescue.
+/// The new key's word for the one old key of [`Request::rescue`], which is all that release 0.1.0 reads.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Succession {
+struct Succession {
     signature: Signature,
-    /// The old key's revocation of itself, which only the sponsor can [open](WholeRequest::entrusted).
-    pub sealed_revocation: Option<Vec<u8>>,
-    /// The device knows the old key as an admin's, as its sponsor may not. It only keeps the sponsor from revoking that
-    /// key unasked, so nothing signs it.
-    pub was_admin: bool,
+    _sealed: Option<Vec<u8>>,
+    was_admin: bool,
 }
 
 impl From<Request> for WholeRequest {
     fn from(request: Request) -> Self {
-        Self { request, label: None, succession: None, sealed_others: None, others: Vec::new() }
+        let (label, succession, _sealed, others, trail, subkey_revocations, keeps_key) = Default::default();
+        Self { request, label, succession, _sealed, others, trail, subkey_revocations, keeps_key }
     }
 }
 
 impl WholeRequest {
-    /// The most keys of earlier requests that count. It must fit a QR code, and the sponsor signs a notice for each.
-    pub const MAX_OTHERS: usize = 4;
-
-    /// Makes it a rescue, in which each key signs for the other.
-    pub fn sign_rescue(&mut self, old: &dyn Signer, new: &dyn Signer) -> Result<(), SignError> {
+    /// Says that the device with the `new` key had the `old` one, and those that the old key's own request named. That
+    /// is `last`, and any other is ignored. Keep this request with the new secret, and erase the old one in the same step.
+    pub fn follow(
+        &mut self,
+        old: &dyn Signer,
+        used_as: KeyUse,
+        last: Option<&Self>,
+        new: &dyn Signer,
+    ) -> Result<(), SignError> {
         let network = self.request.network;
-        let signature = new.sign(&Purpose::Succession.message(network, &old.key().0))?;
-        self.request.rescue = Some(RescueProof::sign(old, network, new.key())?);
-        self.succession = Some(Succession { signature, sealed_revocation: None, was_admin: false });
-        Ok(())
-    }
-
-    /// Lets the sponsor of a rescue end the `old` key, in case the device is stolen before it has done that itself.
-    /// It cannot be taken back, so it is only for a trusted sponsor, and a key from which no team hangs.
-    pub fn entrust_revocation(&mut self, old: &dyn Signer, date: Date) -> Result<(), SignError> {
-        let sealed = self.seal(&[old], date)?;
-        if let Some(succession) = &mut self.succession {
-            succession.sealed_revocation = sealed;
+        let proof = RescueProof::sign(old, network, new.key())?;
+        let last =
+            last.filter(|last| (last.request.network, last.request.consent.key) == (network, old.key()));
+        let steps =
+            [Step { proof, used_as }].into_iter().chain(last.map(Self::chained_steps).unwrap_or_default());
+        let trail = Trail::sign(new, network, steps.take(Trail::MAX_STEPS).collect())?;
+        if trail.steps.iter().any(|step| step.used_as != KeyUse::Unused) {
+            let signature = new.sign(&Purpose::Succession.message(network, &old.key().0))?;
+            self.request.rescue = Some(proof);
+            self.succession =
+                Some(Succession { signature, _sealed: None, was_admin: used_as == KeyUse::Admin });
         }
+        self.trail = trail.encode();
         Ok(())
     }
 
-    /// The same for the keys of the device's earlier requests, which may have been enrolled without its hearing of it.
-    pub fn entrust_others(&mut self, others: &[&dyn Signer], date: Date) -> Result<(), SignError> {
-        self.sealed_others = if others.is_empty() { None } else { self.seal(others, date)? };
-        Ok(())
+    /// The earlier key that the next request will have no room for.
+    pub fn key_about_to_drop(&self) -> Option<Key> {
+        self.chained_steps().get(Trail::MAX_STEPS - 1).map(|step| step.proof.old)
     }
 
-    /// Has the key of an earlier request sign for the new one, so that whoever revokes that is told of it, even if the
-    /// sponsor is lost or revoked by then. It gives the sponsor no right over the key.
-    pub fn name_other(&mut self, other: &dyn Signer, was_admin: bool) -> Result<(), SignError> {
-        if self.others.len() < Self::MAX_OTHERS {
-            self.others
-                .push((RescueProof::sign(other, self.request.network, self.request.consent.key)?, was_admin));
-        }
-        Ok(())
+    /// Takes as many of the old key's revocations of its subkeys as fit, in case the device is stolen before it has met
+    /// anyone. Call it after [`Self::follow`].
+    pub fn carry(&mut self, revocations: &[Fact]) {
+        let fitting = fitting(self.trail.len(), revocations.iter().map(Fact::bytes));
+        self.subkey_revocations = fitting.map(<[u8]>::to_vec).collect();
     }
 
-    /// Whether it says anything of keys that the device had beside that of a rescue.
-    pub fn has_others(&self) -> bool {
-        self.sealed_others.is_some() || !self.others.is_empty()
-    }
-
-    /// Says that a team may hang from the old key of a rescue.
-    pub fn mark_as_admins(&mut self) {
-        if let Some(succession) = &mut self.succession {
-            succession.was_admin = true;
-        }
-    }
-
-    /// The revocations that the device has entrusted to the `sponsor`, each signed by the key that it ends.
-    pub fn entrusted(&self, sponsor: &dyn Signer) -> Vec<Fact> {
-        let of_old = self.succession().and_then(|succession| succession.sealed_revocation.as_ref());
-        let open = |sealed: Option<&Vec<u8>>, most: usize| {
-            let (new, facts): (Key, Vec<Vec<u8>>) = postcard::from_bytes(&sponsor.unseal(sealed?)?).ok()?;
-            (new == self.request.consent.key).then(|| facts.into_iter().take(most))
+    /// What it [carries](Self::carry). They are not verified.
+    pub(crate) fn subkey_revocations(&self) -> Vec<Fact> {
+        let earlier = self.proved_steps();
+        let is_of_subkey = |fact: &Fact| {
+            fact.as_revocation().is_some_and(|revocation| revocation.key != fact.author())
+                && earlier.iter().any(|step| step.proof.old == fact.author())
         };
-        // The store may refuse any other proof, and would do so at every try.
-        let is_good = |fact: &Fact| {
-            fact.as_revocation() == Some(&Revocation { key: fact.author(), proof: Proof::Itself })
-                && fact::verify(self.request.network, std::slice::from_ref(fact)).iter().all(Result::is_ok)
-        };
-        let all = open(of_old, 1).into_iter().chain(open(self.sealed_others.as_ref(), Self::MAX_OTHERS));
-        all.flatten().filter_map(|bytes| Fact::decode(&bytes).ok()).filter(is_good).collect()
+        let carried = fitting(0, self.subkey_revocations.iter().map(Vec::as_slice));
+        carried.flat_map(Fact::decode).filter(is_of_subkey).collect()
     }
 
-    /// The new key is sealed with them, or a thief could move them into a request of its own, and revoke that key.
-    fn seal(&self, keys: &[&dyn Signer], date: Date) -> Result<Option<Vec<u8>>, SignError> {
-        let (Request { network, .. }, mut facts) = (&self.request, Vec::new());
-        for signer in keys.iter().copied() {
-            let body = Body::Revocation(Revocation { key: signer.key(), proof: Proof::Itself });
-            facts
-                .push(Author { signer, network: *network, via: *network }.sign(date, body)?.bytes().to_vec());
+    /// What the sponsor is to pass on, if any earlier keys are proved.
+    pub(crate) fn word(&self) -> Option<Word> {
+        if let Some(trail) = self.trail() {
+            return Some(Word::Trail(trail, 0));
         }
-        Ok(self.seal_facts(facts))
+        let (new, others) = (self.request.consent.key, self.others.iter().take(MAX_DIRECT - 1));
+        let others =
+            others.filter(|(proof, _)| proof.is_to(self.request.network, new)).map(|(proof, was_admin)| {
+                Step { proof: *proof, used_as: if *was_admin { KeyUse::Admin } else { KeyUse::Unused } }
+            });
+        let steps: Vec<_> = self.rescue_step().into_iter().chain(others).collect();
+        (!steps.is_empty()).then_some(Word::Direct(new, steps))
     }
 
-    fn seal_facts(&self, facts: Vec<Vec<u8>>) -> Option<Vec<u8>> {
-        let sponsor = &self.request.sponsor;
-        postcard::to_stdvec(&(self.request.consent.key, facts)).ok().and_then(|plain| {
-            // Only those who have the revocations can work this out.
-            let seed =
-                blake3::derive_key("meetsync 3 entrusted revocation", &[&sponsor.0, &plain[..]].concat());
-            Recipient::of_signing_key(sponsor)?.seal(&plain, seed)
-        })
+    /// All the earlier keys that [`Self::word`] would pass on, the latest first.
+    pub(crate) fn proved_steps(&self) -> Vec<Step> {
+        self.word().map_or_else(Vec::new, |word| word.steps().to_vec())
     }
 
-    /// `None` unless the new key has signed for the old one that [`Request::check`] gives. The new key then inherits
-    /// nothing unasked: the request is from an earlier release, or another's that the old key has wrapped.
-    pub fn succession(&self) -> Option<&Succession> {
+    /// The earlier keys that the new one has signed for. Any thief can sign that another's key followed its own.
+    pub(crate) fn chained_steps(&self) -> Vec<Step> {
+        self.trail().map_or_else(|| Vec::from_iter(self.rescue_step()), |trail| trail.steps)
+    }
+
+    fn trail(&self) -> Option<Trail> {
+        let Request { network, consent, .. } = &self.request;
+        Trail::decode(&self.trail).filter(|trail| trail.new == consent.key && trail.holds(*network))
+    }
+
+    fn rescue_step(&self) -> Option<Step> {
         let Request { network, consent, rescue, .. } = &self.request;
-        let message = Purpose::Succession.message(*network, &rescue.as_ref()?.old.0);
-        self.succession.as_ref().filter(|succession| consent.key.has_signed(&message, &succession.signature))
+        let (proof, Succession { signature, was_admin, .. }) = rescue.zip(self.succession.as_ref())?;
+        let is_mutual = proof.is_to(*network, consent.key)
+            && consent.key.has_signed(&Purpose::Succession.message(*network, &proof.old.0), signature);
+        is_mutual.then_some(Step { proof, used_as: if *was_admin { KeyUse::Admin } else { KeyUse::Member } })
     }
 
     /// Reads a request of any release.
     pub fn read(text: &str) -> Result<Self, TicketError> {
         let labelled = |Labelled(request, label)| Self { label, ..request.into() };
         Self::parse(text)
-            .map(Self::without_oversized)
             .or_else(|_| Labelled::parse(text).map(labelled))
             .or_else(|_| Request::parse(text).map(Self::from))
     }
+}
 
-    fn without_oversized(mut self) -> Self {
-        let of_old = self.succession.as_mut().map(|succession| &mut succession.sealed_revocation);
-        for sealed in of_old.into_iter().chain([&mut self.sealed_others]) {
-            sealed.take_if(|bytes| bytes.len() > MAX_SEALED_BYTES);
-        }
-        self.others.truncate(Self::MAX_OTHERS);
-        self
-    }
+fn fitting<'a>(mut used: usize, facts: impl Iterator<Item = &'a [u8]>) -> impl Iterator<Item = &'a [u8]> {
+    facts.take_while(move |fact| {
+        used += fact.len();
+        used <= ROOM_BYTES
+    })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -180,6 +173,18 @@ mod tests {
     use super::*;
     use crate::fact::{Consent, FactId, Guardians, SecretKey};
 
+    const NETWORK: FactId = FactId([4; 32]);
+
+    fn request_of(new: &SecretKey) -> WholeRequest {
+        let sponsor = SecretKey::from_seed([9; 32]).key();
+        let consent = Consent::sign(new, NETWORK, sponsor, Guardians::default()).unwrap();
+        Request { network: NETWORK, sponsor, consent, name: None, rescue: None }.into()
+    }
+
+    fn earlier(whole: &WholeRequest) -> Vec<Key> {
+        whole.proved_steps().iter().map(|step| step.proof.old).collect()
+    }
+
     #[test]
     fn a_request_that_ends_before_the_other_keys_keeps_its_succession() {
         #[derive(Serialize, Deserialize)]
@@ -187,33 +192,23 @@ mod tests {
         impl Ticket for Earlier {
             const KIND: &'static str = Request::KIND;
         }
-        let [sponsor, new, old] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
-        let (network, sponsor) = (FactId([4; 32]), sponsor.key());
-        let consent = Consent::sign(&new, network, sponsor, Guardians::default()).unwrap();
-        let mut whole = WholeRequest::from(Request { network, sponsor, consent, name: None, rescue: None });
-        whole.sign_rescue(&old, &new).unwrap();
-        whole.name_other(&old, false).unwrap();
+        let [new, old] = [2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let mut whole = request_of(&new);
+        whole.follow(&old, KeyUse::Member, None, &new).unwrap();
         let read = WholeRequest::read(&Earlier::parse(&whole.to_text()).unwrap().to_text()).unwrap();
-        assert!(read.succession().is_some() && read.others.is_empty());
+        assert!(earlier(&read) == [old.key()] && read.trail.is_empty());
     }
 
     #[test]
-    fn only_a_revocation_that_no_store_refuses_counts_as_entrusted() {
-        let [sponsor, new, other] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
-        let network = FactId([4; 32]);
-        let consent = Consent::sign(&new, network, sponsor.key(), Guardians::default()).unwrap();
-        let mut whole = WholeRequest::from(Request {
-            network,
-            sponsor: sponsor.key(),
-            consent,
-            name: None,
-            rescue: None,
-        });
-        for (proof, count) in [(Proof::Itself, 1), (Proof::Roots { cosignatures: Vec::new() }, 0)] {
-            let body = Body::Revocation(Revocation { key: other.key(), proof });
-            let fact = Author { signer: &other, network, via: network }.sign(Date::default(), body).unwrap();
-            whole.sealed_others = whole.seal_facts(vec![fact.bytes().to_vec()]);
-            assert_eq!(whole.entrusted(&sponsor).len(), count);
-        }
+    fn a_bystander_cannot_add_a_key_to_a_trail_or_move_the_trail_to_another_request() {
+        let [new, old, thief] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let mut honest = request_of(&new);
+        honest.follow(&old, KeyUse::Unused, None, &new).unwrap();
+        assert_eq!(earlier(&honest), [old.key()]);
+
+        let moved = WholeRequest { trail: honest.trail.clone(), ..request_of(&thief) };
+        let proof = RescueProof::sign(&thief, NETWORK, old.key()).unwrap();
+        honest.trail.extend(Step { proof, used_as: KeyUse::Member }.encode());
+        assert_eq!([&moved, &honest].map(earlier), [[], []]);
     }
 }

@@ -10,7 +10,7 @@ use crate::store::address::notices_and_unknown;
 use crate::store::{Result, Subtree, in_fair_order};
 
 /// The kind for a device of release 0.1.0. That kept its old secrets, so each signed for the new key itself.
-pub(crate) const DIRECT_KIND: u8 = 8;
+const DIRECT_KIND: u8 = 8;
 pub(crate) const MAX_DIRECT: usize = 5;
 /// Of one sponsor's facts, of one key's sponsors, and of the enrolled keys whose sponsors are asked. A thief can make
 /// any number of each, and `revoke` must not wait.
@@ -30,14 +30,18 @@ pub struct EarlierKey {
 
 /// What a sponsor has said of the keys before one that it enrolled. It is not verified.
 pub(crate) enum Word {
-    Trail(Trail),
+    /// With a bit for each step whose key the sponsor knows as an admin's. A promotion that is cut off reaches no revoker.
+    Trail(Trail, u8),
     Direct(Key, Vec<Step>),
 }
 
 impl Word {
     pub fn read(body: &Body) -> Option<Self> {
         match body {
-            Body::Unknown { kind: Trail::KIND, bytes } => Trail::decode(bytes).map(Self::Trail),
+            Body::Unknown { kind: Trail::KIND, bytes } => {
+                let (admins, trail) = bytes.split_last()?;
+                Some(Self::Trail(Trail::decode(trail)?, *admins))
+            }
             Body::Unknown { kind: DIRECT_KIND, bytes } => {
                 let (new, steps) = bytes.split_first_chunk()?;
                 let (steps, []) = steps.as_chunks() else { return None };
@@ -50,23 +54,50 @@ impl Word {
         }
     }
 
+    /// As the sponsor signs it, with what she knows of admins.
+    pub fn into_body(self, trust: &Trust) -> Result<Body> {
+        let is_admin = |step: &Step| trust.is_known_as_admin(&step.proof.old);
+        let known: Vec<bool> = self.steps().iter().map(is_admin).try_collect()?;
+        Ok(match self {
+            Self::Trail(trail, _) => {
+                let admins = known.iter().rev().fold(0, |bits, is_admin| bits << 1 | u8::from(*is_admin));
+                Body::Unknown { kind: Trail::KIND, bytes: [trail.encode(), vec![admins]].concat() }
+            }
+            Self::Direct(new, steps) => {
+                // That release reads any other byte than zero as an admin's.
+                let encode = |(step, is_admin): (&Step, bool)| {
+                    let is_admin = is_admin || step.used_as == KeyUse::Admin;
+                    Step { used_as: if is_admin { KeyUse::Admin } else { KeyUse::Unused }, ..*step }.encode()
+                };
+                let bytes = new.0.into_iter().chain(steps.iter().zip(known).flat_map(encode)).collect();
+                Body::Unknown { kind: DIRECT_KIND, bytes }
+            }
+        })
+    }
+
     pub fn new_key(&self) -> Key {
         match self {
-            Self::Trail(Trail { new, .. }) | Self::Direct(new, _) => *new,
+            Self::Trail(Trail { new, .. }, _) | Self::Direct(new, _) => *new,
         }
     }
 
     pub fn steps(&self) -> &[Step] {
         match self {
-            Self::Trail(Trail { steps, .. }) | Self::Direct(_, steps) => steps,
+            Self::Trail(Trail { steps, .. }, _) | Self::Direct(_, steps) => steps,
         }
     }
 
     /// Without the old key's own signature, a stolen sponsor could have any key revoked.
     pub fn proved(&self, network: NetworkId) -> Vec<Step> {
         match self {
-            Self::Trail(trail) if trail.holds(network) => trail.steps.clone(),
-            Self::Trail(_) => Vec::new(),
+            Self::Trail(trail, admins) if trail.holds(network) => {
+                let as_known = |(at, step): (usize, &Step)| match admins >> at & 1 {
+                    1 => Step { used_as: KeyUse::Admin, ..*step },
+                    _ => *step,
+                };
+                trail.steps.iter().enumerate().map(as_known).collect()
+            }
+            Self::Trail(..) => Vec::new(),
             Self::Direct(new, steps) => {
                 steps.iter().filter(|step| step.proof.is_to(network, *new)).copied().collect()
             }

@@ -69,6 +69,14 @@ pub struct KeyArgs {
     // journal/bugs/bug-17-coming-back.md.
     #[arg(long, requires = "agent")]
     pub never_used: bool,
+    /// Erase an old secret that an earlier release has left in the folder. `status` lists them
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["agent", "passphrase", "ssh"])]
+    pub erase: Option<super::KeyName>,
+    /// Do not ask first
+    // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
+    // script whose input has been checked. See journal/one-secret.md.
+    #[arg(long, short, requires = "erase")]
+    pub yes: bool,
     /// Print it as OpenSSH writes a public key
     #[arg(long)]
     pub ssh: bool,

@@ -60,6 +60,11 @@ pub struct Join {
     pub label: Option<Label>,
     #[command(flatten)]
     pub guardians: ChosenGuardians,
+    /// With --yes: erase the present key even if it is or may be an admin's, or the sponsor is not known to be trusted
+    // Off by default, since an erased secret is gone for good, and the request may be refused. It lets a script move
+    // such a device (no gain to measure): use it once the sponsor has agreed. See journal/one-secret.md.
+    #[arg(long, requires = "yes")]
+    pub give_up_key: bool,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
     // script whose input has been checked. See journal/admin-tools.md.
@@ -91,6 +96,14 @@ pub struct Enroll {
     // no gain to measure, and it has no journal entry.
     #[arg(long, requires = "team")]
     pub new_team: bool,
+    /// Put it on no roster, not even in its old key's place
+    #[arg(long, conflicts_with = "team")]
+    pub no_team: bool,
+    /// Also revoke its device's earlier keys, as far as this device is above them and they are no admin's
+    // Off by default, since a revocation is final, and a restored device may not know that its key was an admin's. It
+    // saves a `revoke` for each (no gain to measure): use it in a script that moves members. See journal/one-secret.md.
+    #[arg(long)]
+    pub revoke_earlier: bool,
     /// The key's nickname on this device [default: the one in the request]
     #[arg(long)]
     pub name: Option<Nickname>,

@@ -3,16 +3,16 @@
 use std::io::{self, IsTerminal};
 
 use itertools::Itertools;
-use meetsync::Standing;
 use meetsync::fact::{Basis, Body, Key, Role, Scope};
-use meetsync::ticket::{Nickname, Request};
+use meetsync::ticket::{Nickname, Request, Ticket, WholeRequest};
+use meetsync::{RequestReview, Standing};
 use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
 use meetsync_cli::folder::Names;
 use serde_json::json;
 
 use super::settling::Dispute;
-use super::{Context, KeyNames, allowances, describe, naming, rosters};
+use super::{Context, KeyNames, allowances, describe, naming, old_keys, rosters};
 use crate::args::{Enroll, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::{input, output};
@@ -60,15 +60,14 @@ impl OldKey {
 pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     output::check_can_write(args.carry.qr_file.as_deref())?;
     let whole = input::request(&args.request)?;
-    let (request, succession) = (&whole.request, whole.succession());
-    let old = check(context, request, args)?;
+    let (request, (review, old)) = (&whole.request, check(context, &whole, args)?);
     check_team(context, args, request, old.as_ref())?;
     let (key, names) = (request.consent.key, context.folder.names()?);
     // A thief can call any key its successor. So a nickname, or a place in a team, goes only to a key that has signed
     // for that too, and is new: an old request may be shown again.
-    let is_new = standing_ever(context, key)? == Standing::Unknown;
+    let is_new = review.is_new(args.team.as_ref());
     let earlier = old.as_ref().filter(|_| is_new);
-    let inherits = is_new && succession.is_some();
+    let inherits = is_new && review.inherits;
     // The admin can say what the new key has not.
     let giver =
         earlier.filter(|old| inherits || (args.name.is_some() && args.name.as_ref() == names.of(&old.named)));
@@ -88,7 +87,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
             check_scope_is_no_wider(old, scope.as_ref(), &own)?;
         }
         context.output.advise(&rescue_notice(&context.names(), old, role));
-        if succession.is_none() {
+        if !review.inherits {
             context.output.advise(
                 "But ONLY THE OLD KEY says so: the device runs an earlier release, or this is another's request. \
                  It gets the old key's nickname, label and place only by --name, --label and --team.",
@@ -96,12 +95,13 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         }
     }
     let joins = team_to_join(context, args, key, old.as_ref())?;
-    let label = args.label.clone().or(whole.label.clone()).or_else(|| succession.and(was)?.label.clone());
+    let label =
+        args.label.clone().or(whole.label.clone()).or_else(|| was.filter(|_| review.inherits)?.label.clone());
     let even_if_stale = args.even_if_stale;
     // A revocation or a removal may come while the admin compares the keys.
     let confirm = |terms: &EnrollRequest| {
         context.output.confirm(&question(&context.names(), terms, name.as_ref(), joins.as_deref()))?;
-        check(context, request, args)?;
+        check(context, &whole, args)?;
         match team_to_join(context, args, key, old.as_ref())? {
             Some(now) if joins.as_ref() != Some(&now) => Err(Failure::usage(
                 "the team's roster has left this device out meanwhile, so nothing was signed; run this again",
@@ -111,6 +111,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     };
     let request = EnrollRequest {
         consent: request.consent.clone(),
+        request: Some(whole.to_text()),
         role,
         scope,
         label,
@@ -124,12 +125,9 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         }
         enrolled
     } else {
-        check_is_new(context, args, &key)?;
+        check_is_new(context, args, &key, &review)?;
         if !args.yes {
             confirm(&request)?;
-        }
-        if is_new && (old.is_some() || whole.has_others()) {
-            context.folder.keep_request(&whole)?;
         }
         let enrolled =
             context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
@@ -152,7 +150,7 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         context.output.advise(&allowances::forecast(enrollment, &spelling(&names, &key)));
     }
     let (successor, roster) = match (&old, &args.team) {
-        (Some(_), None) if !inherits => (None, None),
+        (Some(_), None) if !inherits || args.no_team => (None, None),
         (Some(old), _) => rosters::again_if_changed(|was_shown| {
             *was_shown = !args.yes && args.team.is_none();
             offer_successor(context, args, old, key, request.scope.as_ref())
@@ -168,8 +166,9 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         (None, None) => (None, None),
     };
 
+    let earlier = old_keys::offer_to_revoke(context, args, key);
     let welcome = enrolled.welcome;
-    let value = json!({ "enrollment": enrolled.enrollment, "welcome": welcome, "successor": successor, "roster": roster });
+    let value = json!({ "enrollment": enrolled.enrollment, "welcome": welcome, "successor": successor, "roster": roster, "earlier_keys": earlier });
     let (output, is_on_screen) = (context.output, io::stdout().is_terminal() && !context.output.json);
     if role == Role::Subkey {
         output.advise("A subkey meets nobody, so run `meetsync accept` on its device with this:");
@@ -182,7 +181,11 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         }
         output.advise("If it cannot, give this to `meetsync accept` there:");
     }
-    output.ticket(&value, &welcome, &args.carry)?;
+    // The key is enrolled, so this is not the command's failure.
+    if let Err(error) = output.qr(&welcome, &args.carry) {
+        tracing::warn!(%error, "the key is enrolled, but there is no QR code; make one with `meetsync welcome`");
+    }
+    output.result(&value, &welcome)?;
     Ok(Exit::Yes)
 }
 
@@ -202,27 +205,28 @@ pub fn raise_allowance(
     Ok(Exit::Yes)
 }
 
-fn check(context: &Context, request: &Request, args: &Enroll) -> Result<Option<OldKey>> {
-    let Some(old) = request.check(context.folder.network()?, context.folder.key()?)? else { return Ok(None) };
-    let explanation = context.client()?.explain(old, None)?;
-    // Once the rescue is done the old key revokes itself, and showing the request again enrolls nobody.
-    let is_done = !args.even_if_known
-        && context.client()?.explain(request.consent.key, None)?.standing == Standing::Trusted;
-    if explanation.is_revoked() && !args.even_if_revoked && !is_done {
+fn check(context: &Context, whole: &WholeRequest, args: &Enroll) -> Result<(RequestReview, Option<OldKey>)> {
+    whole.request.check(context.folder.network()?, context.folder.key()?)?;
+    let review = context.client()?.review_requests(&[whole.to_text()])?.swap_remove(0);
+    // Once the rescue is done the old key may be revoked, and showing the request again enrolls nobody.
+    let is_done = !args.even_if_known && review.standing == Standing::Trusted;
+    if let Some(old) = review.revoked.filter(|_| !args.even_if_revoked && !is_done) {
         return Err(Failure::Usage(format!(
             "the request comes from whoever has the revoked key {}, and that may be its thief. If the device is \
              back in safe hands, and in front of you, add --even-if-revoked",
             context.names().label(&old)
         )));
     }
+    let Some(old) = review.old else { return Ok((review, None)) };
+    let explanation = context.client()?.explain(old, None)?;
     let enrolled = explanation.chains.first().and_then(|chain| chain.links.last()).cloned();
     let scopes = explanation.chains.iter().filter_map(|chain| Some(chain.links.last()?.scope.clone()));
     let enrollments = explanation.chains.iter().filter_map(|chain| chain.links.last_chunk());
     let acted_as = enrollments.filter(|[_, own]| own.role == Role::Subkey).map(|[sponsor, _]| sponsor.key);
     let (scopes, acted_as) = (scopes.collect(), acted_as.collect());
-    let named = context.folder.holder_of_nickname(old)?;
+    let named = context.folder.names()?.holder(&review).unwrap_or(old);
     let standing = if explanation.is_revoked() { Standing::Revoked } else { explanation.standing };
-    Ok(Some(OldKey { key: old, named, standing, enrolled, scopes, acted_as }))
+    Ok((review, Some(OldKey { key: old, named, standing, enrolled, scopes, acted_as })))
 }
 
 /// An admin's default scope, `inherited` or else the sponsor's `own`, must lie within every one that the old key had.
@@ -270,19 +274,17 @@ fn give_name(context: &Context, shown: &Names, name: &Nickname, key: Key) -> Res
     Ok(())
 }
 
-/// As if nothing had been compacted.
-fn standing_ever(context: &Context, key: Key) -> Result<Standing> {
-    let standing = context.client()?.explain(key, None)?.standing;
-    Ok(standing.before_compaction(!context.client()?.dropped_by_compaction(&[key])?.is_empty()))
-}
-
 /// Refuses a key that is already known. It may have been revoked where this device has not heard of it, and a
 /// thief would ask in the same way.
-fn check_is_new(context: &Context, args: &Enroll, key: &Key) -> Result<()> {
-    let standing = standing_ever(context, *key)?;
-    let known = format!("the key {} is {}", context.names().label(key), describe::standing(standing));
-    match standing {
-        _ if standing.may_be_enrolled(args.even_if_known) => Ok(()),
+fn check_is_new(context: &Context, args: &Enroll, key: &Key, review: &RequestReview) -> Result<()> {
+    let known = format!("the key {} is {}", context.names().label(key), describe::standing(review.standing));
+    match review.standing {
+        _ if review.is_new(args.team.as_ref()) => Ok(()),
+        standing if args.even_if_known && standing.may_be_enrolled(true) => Ok(()),
+        Standing::Unknown => Err(Failure::Usage(format!(
+            "the key {key:.8} {}, and stolen since. If its owner is in front of you, add --even-if-known",
+            describe::NOT_NEW
+        ))),
         Standing::Revoked => Err(Failure::Usage(format!(
             "{known}, and no enrollment undoes that; run `meetsync rescue` on its device, which makes a fresh key"
         ))),
@@ -394,12 +396,10 @@ fn rescue_notice(names: &KeyNames, old: &OldKey, role: Role) -> String {
         text += "\nThe new key will act as THIS device, in every team that lists it.";
     }
     if old.standing == Standing::Trusted {
-        text += "\nIf a key above it was stolen, revoke that. The device ends its old key when it hears of this one.";
-        text += if old.enrolled.as_ref().is_some_and(|was| was.role == Role::Admin) {
-            "\nThat only erases the secret: revoking an admin's old key cuts off all below it, so hand them over first."
-        } else {
-            "\nIf it cannot meet this one now, have the old key revoked."
-        };
+        text += "\nIf a key above it was stolen, revoke that.";
+        if old.enrolled.as_ref().is_some_and(|was| was.role == Role::Admin) {
+            text += "\nRevoking an admin's old key cuts off all below it, so hand them over first.";
+        }
     }
     text + "\nA thief can make up devices and ask for their rescue. Do this only for someone you know, in person."
 }

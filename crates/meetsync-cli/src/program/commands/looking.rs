@@ -7,6 +7,7 @@ use meetsync::Standing;
 use meetsync_cli::api::{Answer, Coverage, Reach, Status, UnmetPeer, Verdict};
 use serde::Serialize;
 
+use super::old_keys::OldKeys;
 use super::{Context, KeyNames, allowances, describe, outlook};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
@@ -34,6 +35,8 @@ struct FullStatus {
     status: Status,
     coverage: Coverage,
     revocations: Vec<Reach>,
+    #[serde(flatten)]
+    old_keys: OldKeys,
 }
 
 pub fn status(context: &Context) -> Result<Exit> {
@@ -43,9 +46,15 @@ pub fn status(context: &Context) -> Result<Exit> {
         status.device.allowances.iter().map(|warning| allowances::warn(&mut client, &names, warning));
     let warnings: Vec<_> = warnings.collect::<Result<_>>()?;
     let (coverage, revocations) = (client.coverage()?, client.reach(None)?);
-    let notes = revocations.iter().map(|reach| outlook::reach(&names, reach)).chain(warnings).collect();
+    let old_keys = OldKeys::of(context, status.device.key)?;
+    let notes = revocations
+        .iter()
+        .map(|reach| outlook::reach(&names, reach))
+        .chain(warnings)
+        .chain(old_keys.notes(&names))
+        .collect();
     let text = status_text(&names, &status, &outlook::coverage(&names, &coverage), notes);
-    context.output.result(&FullStatus { status, coverage, revocations }, &text)?;
+    context.output.result(&FullStatus { status, coverage, revocations, old_keys }, &text)?;
     Ok(Exit::Yes)
 }
 
@@ -90,7 +99,8 @@ fn status_text(
     ];
     match device.standing {
         Standing::Trusted => {}
-        Standing::Unknown => lines.push("Once its request is enrolled, meet the sponsor's device.".into()),
+        Standing::Unknown => lines.push("Once its request is enrolled, meet the sponsor's device. If that still refuses it, the sponsor may have been\n\
+             revoked since: ask another admin, with `meetsync rescue`.".into()),
         _ => lines.push("`meetsync explain self` says why, and `meetsync rescue` is the way back.".into()),
     }
     if !device.has_members_secret {

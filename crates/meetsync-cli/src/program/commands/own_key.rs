@@ -13,7 +13,10 @@ use super::Context;
 use crate::args::KeyArgs;
 use crate::failure::{Exit, Failure, Result};
 
-pub fn key(Context { folder, output, .. }: &Context, args: &KeyArgs) -> Result<Exit> {
+pub fn key(context @ Context { folder, output, .. }: &Context, args: &KeyArgs) -> Result<Exit> {
+    if let Some(old) = &args.erase {
+        return super::old_keys::erase(context, old, args.yes);
+    }
     if let Some(public) = &args.agent {
         use_agent(folder, public, args.never_used)?;
     } else if args.passphrase && matches!(folder.key(), Err(FolderError::NoKey(_))) {

@@ -2,16 +2,14 @@
 //!
 //! A key must consent to its sponsor, and the sponsor must then sign. So all of these take two steps, and cannot take
 //! fewer: `join` here, and `enroll` there. A consent lets the sponsor revoke the key for good, so each request is
-//! made with a fresh key. The store stays.
+//! made with a fresh key, which replaces the old one for good. The store stays.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meetsync::Standing;
-use meetsync::fact::{Consent, Fact, Guardians, Key, NetworkId, Role, Signer};
-use meetsync::platform::{Clock, SystemClock};
+use meetsync::fact::{Consent, Fact, Guardians, Key, KeyUse, NetworkId, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
-use meetsync_cli::api::{ConsentRequest, ErrorCode};
+use meetsync::{MovePlan, MoveRisk, Standing};
+use meetsync_cli::api::{ConsentRequest, ErrorCode, RevokeRequest};
 use meetsync_cli::{Client, ClientError, Credentials, FolderError};
 use serde_json::json;
 
@@ -49,7 +47,11 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
 pub fn rescue(context: &Context, args: &Join) -> Result<Exit> {
     let invitation = input::ticket::<Invitation>(&args.invitation)?;
     let _lock = context.folder.lock_keys(FOLDER_WAIT)?;
-    if context.client()?.status()?.device.standing == Standing::Unknown && replaced_signer(context)?.is_none()
+    let is_rescue = context.folder.last_request()?.is_some_and(|last| last.request.rescue.is_some());
+    // Its credentials may be newer than its secret, or older.
+    if context.client()?.status()?.device.standing == Standing::Unknown
+        && !is_rescue
+        && context.folder.joined()?.chain.is_empty()
     {
         return Err(Failure::usage(
             "this device was never enrolled, so it needs no rescue; use `meetsync join`",
@@ -78,7 +80,10 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
     };
     let consent = consent.map_err(|error| describe::offer_override(context, error))?;
     context.output.advise("The sponsor knows this key already, so `enroll` will need --even-if-known.");
-    show(context, Request { network, sponsor, consent, name: args.name.clone(), rescue: None }.into(), args)
+    let mut made =
+        WholeRequest::from(Request { network, sponsor, consent, name: args.name.clone(), rescue: None });
+    made.keeps_key = true;
+    show(context, made, args)
 }
 
 /// For a device that has no store yet.
@@ -94,45 +99,45 @@ fn first_request(
     folder.drop_copied_fresh_mark()?;
     let current = folder.signer()?;
     let request = |secret: &dyn Signer| request(secret, charter.id(), invitation, guardians.clone(), args);
-    // `meetsync key` may have made it, so that others could name it as a guardian.
-    let is_unused = folder.is_fresh() && folder.credentials()?.is_none();
-    let mut made = request(&*current)?;
-    let last = folder.last_request()?.filter(|last| last.request.consent.key == current.key());
-    if let Some(last) = last.as_ref().filter(|last| last.request.consent == made.request.consent) {
-        // A request that was lost can be shown again.
-        made.sealed_others = last.sealed_others.clone();
-        made.others = last.others.clone();
-    } else {
-        if !is_unused {
-            if charter.as_charter().is_some_and(|charter| charter.roots.contains(&current.key())) {
+    let (own, last) = (request(&*current)?, folder.last_request()?);
+    let is_fresh = folder.is_fresh();
+    let credentials = Credentials { charter: charter.clone(), chain: Vec::new(), members_secret: None };
+    let made = match last {
+        Some(last) if last.request.consent == own.request.consent => shown_again(last, args),
+        // `meetsync key` may have made it, so that others could name it as a guardian.
+        None if is_fresh && folder.credentials()?.is_none() => folder.write_request(&own).map(|()| own)?,
+        last => {
+            if is_root(&credentials, &current.key()) {
                 return Err(Failure::usage(
                     "this key is a root's, and would stay one whatever became of the new key; give --dir a new \
                      folder to join in",
                 ));
             }
-            let (new, is_fresh) = (own_key::new_secret()?, folder.is_fresh());
-            made = request(&new)?;
-            if !is_fresh {
-                // It may have had a store, and a team.
-                folder.mark_admin(&current.key())?;
-            } else if last.is_some() {
-                // Nothing shows here whether the sponsor is trusted. But a key that has never had a store has done nothing.
-                made.entrust_others(&[&*current], SystemClock.date())?;
-            }
-            folder.replace_secret(&new, !is_fresh)?;
+            // A key that has never had a store has done nothing. Any other may have a team.
+            let used_as = if is_fresh { KeyUse::Unused } else { KeyUse::Admin };
+            let is_full = last.as_ref().is_some_and(|last| last.key_about_to_drop().is_some());
+            let risks =
+                [(!is_fresh).then_some(MoveRisk::ForgottenKey), is_full.then_some(MoveRisk::UnnamedKey)];
+            let risks = risks.into_iter().flatten().collect();
+            agree(
+                context,
+                args,
+                &MovePlan { standing: Standing::Unknown, used_as, subkeys: Vec::new(), risks },
+            )?;
+            let new = own_key::new_secret()?;
+            let mut made = request(&new)?;
+            made.follow(&*current, used_as, last.as_ref(), &new)?;
+            folder.write_secret(&folder.next_key_file(&new)?, Some(&made))?;
             folder.mark_fresh()?;
             tell_of_new_key(context, current.key());
+            made
         }
-        for other in other_signers(context, &made)? {
-            made.name_other(&*other, folder.was_admin(&other.key()))?;
-        }
-    }
-    folder.write_credentials(&Credentials { charter, chain: Vec::new(), members_secret: None })?;
-    folder.write_request(&made)?;
+    };
+    folder.write_credentials(&credentials)?;
     Ok(made)
 }
 
-/// For a device that has a store. If it has been enrolled, that key vouches for the new one.
+/// For a device that has a store. Its present key vouches for the new one.
 fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<WholeRequest> {
     let status = context.client()?.status()?.device;
     if invitation.charter()?.id() != status.network {
@@ -158,107 +163,87 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     let guardians = choose_guardians(context, args, invitation)?;
     let request = |secret: &dyn Signer| request(secret, status.network, invitation, guardians.clone(), args);
 
-    let current = context.folder.signer()?;
-    let is_enrolled = status.standing != Standing::Unknown && status.key == current.key();
-    let enrolled = if is_enrolled { Some(current.clone()) } else { replaced_signer(context)? };
-    // Before the key changes, since it fails on a bad choice of guardians.
-    let mut made = request(&*current)?;
-    let last = context.folder.last_request()?.filter(|last| last.request.consent == made.request.consent);
-    let mut signer = current.clone();
-    if is_enrolled || last.is_none() {
-        if is_enrolled && !args.yes {
-            context.output.confirm(&format!(
-                "As far as this device knows, its key is {}. It will use a new one, which is good for nothing \
-                 until it is enrolled.\n{}\nIf the old key is anyone's guardian, the new one is not, so cosign first. Go on?",
-                if status.standing == Standing::Trusted { "still trusted" } else { describe::standing(status.standing) },
-                what_becomes_of(context, status.key)?
-            ))?;
-        }
-        let new = own_key::new_secret()?;
-        made = request(&new)?;
-        // A store that has not caught up may have forgotten the enrollment.
-        context.folder.replace_secret(&new, is_enrolled || !status.caught_up)?;
-        // Or a new device that had first scanned the wrong invitation would count as wiped.
-        if !status.caught_up {
-            context.folder.mark_newer_than_store(&new.key())?;
-        }
-        tell_of_new_key(context, current.key());
-        signer = Arc::new(new);
+    let (folder, current) = (&context.folder, context.folder.signer()?);
+    // A command that was killed has left the daemon with the key before.
+    if status.key != current.key() {
+        restart_daemon(context, current.key())?;
     }
-    let key = signer.key();
-    let is_whole =
-        |last: &WholeRequest| last.succession().is_some() || (enrolled.is_none() && last.has_others());
-    match (last.filter(|last| last.request.consent.key == key && is_whole(last)), enrolled) {
-        // What it entrusts bears a date, and the request must be the same when it is shown again.
-        (Some(last), _) => {
-            let name = made.request.name.take();
-            made = last;
-            made.request.name = name;
-        }
-        (None, Some(old)) => {
-            made.sign_rescue(&*old, &*signer)?;
-            if may_have_been_admin(context, old.key())? {
-                made.mark_as_admins();
-            } else if may_entrust(context, old.key(), invitation.sponsor)? {
-                made.entrust_revocation(&*old, SystemClock.date())?;
-            }
-            entrust_others(context, &mut made)?;
-        }
-        (None, None) => entrust_others(context, &mut made)?,
+    let (mut client, consent) = (context.client()?, request(&*current)?.request.consent);
+    let status = client.status()?.device;
+    if status.key != current.key() {
+        return Err(Failure::usage("the daemon runs with another key than the folder's; start it again"));
     }
-    context.folder.write_request(&made)?;
-    if status.key != key && context.embedded.get().is_none() {
-        restart_daemon(context, key)?;
+    let plan = client.plan_move(invitation.sponsor)?;
+    let last = match folder.last_request()? {
+        Some(last) if plan.standing == Standing::Unknown && last.request.consent == consent => {
+            return Ok(shown_again(last, args));
+        }
+        last => last,
+    };
+    // All that can be refused comes before the first revocation.
+    let new = own_key::new_secret()?;
+    let (file, mut made) = (folder.next_key_file(&new)?, request(&new)?);
+    made.follow(&*current, plan.used_as, last.as_ref(), &new)?;
+    agree(context, args, &plan)?;
+    if client.plan_move(invitation.sponsor)?.risks != plan.risks && !args.give_up_key {
+        return Err(Failure::usage(
+            "news of this device's key has come meanwhile, so nothing was done; run this again",
+        ));
+    }
+    let mut revocations = Vec::new();
+    for key in plan.subkeys {
+        revocations.push(client.revoke(&RevokeRequest { key, plan: None, cosignatures: Vec::new() })?.bytes);
+    }
+    made.carry(&revocations);
+    // Or a new device that had first scanned the wrong invitation would count as wiped.
+    if !status.caught_up {
+        folder.mark_newer_than_store(&new.key())?;
+    }
+    folder.write_secret(&file, Some(&made))?;
+    tell_of_new_key(context, current.key());
+    if context.embedded.get().is_none() {
+        restart_daemon(context, new.key())?;
     }
     Ok(made)
 }
 
-/// The keys that are put aside, latest first, but for the two of `made`. Any may be enrolled, unknown to the device.
-fn other_signers(context: &Context, made: &WholeRequest) -> Result<Vec<Arc<dyn Signer>>> {
-    let (folder, Request { consent, rescue, .. }) = (&context.folder, &made.request);
-    let is_other = |key: &&Key| **key != consent.key && rescue.is_none_or(|proof| proof.old != **key);
-    let keys = folder.retired_keys()?;
-    Ok(keys.iter().filter(is_other).filter_map(|key| folder.retired_signer_without_asking(key)).collect())
+/// A request that was lost is the same when it is shown again.
+fn shown_again(mut last: WholeRequest, args: &Join) -> WholeRequest {
+    last.request.name = args.name.clone();
+    last
 }
 
-fn entrust_others(context: &Context, made: &mut WholeRequest) -> Result<()> {
-    let mut others = Vec::new();
-    for signer in other_signers(context, made)? {
-        made.name_other(&*signer, may_have_been_admin(context, signer.key())?)?;
-        if may_entrust(context, signer.key(), made.request.sponsor)? {
-            others.push(signer);
-        }
+/// Shows what will end. Only the key of a request that has come to nothing goes without a question.
+fn agree(
+    context: &Context,
+    args: &Join,
+    MovePlan { standing, used_as, subkeys, risks }: &MovePlan,
+) -> Result<()> {
+    if *used_as == KeyUse::Unused && risks.is_empty() {
+        return Ok(());
     }
-    let others: Vec<_> = others.iter().take(WholeRequest::MAX_OTHERS).map(|signer| &**signer).collect();
-    Ok(made.entrust_others(&others, SystemClock.date())?)
-}
-
-/// Whether the `sponsor` is to get the revocation of `old`. Anyone can make an invitation.
-fn may_entrust(context: &Context, old: Key, sponsor: Key) -> Result<bool> {
-    let sponsor = context.client()?.explain(sponsor, None)?;
-    let mut roles = sponsor.chains.iter().filter(|chain| chain.live).filter_map(|chain| chain.links.last());
-    Ok(sponsor.standing == Standing::Trusted
-        && roles.any(|link| link.role == Role::Admin)
-        && !may_have_been_admin(context, old)?)
-}
-
-fn may_have_been_admin(context: &Context, key: Key) -> Result<bool> {
-    Ok(context.folder.is_doubted(&key) || was_admin(context, key)?)
-}
-
-fn was_admin(context: &Context, key: Key) -> Result<bool> {
-    let chains = context.client()?.explain(key, None)?.chains;
-    Ok(context.folder.was_admin(&key)
-        || chains.iter().filter_map(|chain| chain.links.last()).any(|link| link.role == Role::Admin))
-}
-
-fn what_becomes_of(context: &Context, old: Key) -> Result<&'static str> {
-    Ok(if was_admin(context, old)? {
-        "The old key's secret is then erased. Those whom it enrolled stay as they are, and the new key cannot revoke \
-         them until `meetsync handover` has moved them to it."
+    let mut lines = vec![format!(
+        "As far as this device knows, its key is {}. Its secret will be ERASED NOW, also if the request is refused. \
+         The new key is good for nothing until it is enrolled.",
+        if *standing == Standing::Trusted { "still trusted" } else { describe::standing(*standing) }
+    )];
+    if !subkeys.is_empty() {
+        let subkeys = describe::some(&context.names(), subkeys, describe::MAX_SHOWN);
+        lines.push(format!("Its subkeys will be REVOKED: {subkeys}."));
+    }
+    lines.push("If the old key is anyone's guardian, the new one is not, so cosign first.".into());
+    lines.extend(risks.iter().map(|risk| format!("TAKE CARE: {risk}.")));
+    let shown = lines.join("\n");
+    if !args.yes {
+        context.output.confirm(&format!("{shown}\nGo on?"))
+    } else if risks.is_empty() || args.give_up_key {
+        context.output.advise(&shown);
+        Ok(())
     } else {
-        "The old key is then revoked and erased, and its subkeys end with it."
-    })
+        Err(Failure::Usage(format!(
+            "nothing was done, since --yes is not enough here. To go on, add --give-up-key:\n{shown}"
+        )))
+    }
 }
 
 fn is_root(credentials: &Credentials, key: &Key) -> bool {
@@ -311,17 +296,6 @@ fn show(context: &Context, mut made: WholeRequest, Join { label, carry, .. }: &J
         carry,
     )?;
     Ok(Exit::Yes)
-}
-
-/// The key that the credentials are still for, if it has been replaced. If that has ended, it is the key that vouched for
-/// the last request: one that fell before the device heard of it, or that is newer than restored credentials.
-fn replaced_signer(context: &Context) -> Result<Option<Arc<dyn Signer>>> {
-    let credentials = context.folder.joined()?;
-    let enrolled = credentials.chain.last().and_then(|fact| fact.as_enrollment()).map(|own| vec![own.key]);
-    let roots = || credentials.charter.as_charter().map(|charter| charter.roots.clone());
-    let mut keys = enrolled.or_else(roots).unwrap_or_default();
-    keys.extend(context.folder.last_request()?.and_then(|last| last.request.rescue).map(|proof| proof.old));
-    Ok(keys.iter().find_map(|key| context.folder.retired_signer(key).transpose()).transpose()?)
 }
 
 fn restart_daemon(context: &Context, key: Key) -> Result<()> {

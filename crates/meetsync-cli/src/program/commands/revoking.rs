@@ -145,8 +145,8 @@ fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
 
 fn not_revoked(names: &KeyNames, old: &Key) -> String {
     format!(
-        "Its device had an EARLIER KEY, which is NOT REVOKED: {}\nUnless the device heard of its new key, it still \
-         has that secret. See `meetsync revoke {old:.16} --preview`, and have that key revoked too.",
+        "Its device had an EARLIER KEY, which is NOT REVOKED: {}\nA backup or a copy of its folder may \
+         hold that secret. See `meetsync revoke {old:.16} --preview`, and have that key revoked too.",
         names.full_label(old)
     )
 }
@@ -173,7 +173,6 @@ fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, ..
     let EarlierKeys { to_end, mut left } = earlier_keys(&mut client, request.key);
     let (mut on_paper, mut plans) = (Vec::new(), Vec::new());
     for key in to_end {
-        // An entrusted revocation stays with the sponsor, who uses it on hearing of this one.
         match client.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0) {
             Some(plan) => {
                 on_paper.push(key);

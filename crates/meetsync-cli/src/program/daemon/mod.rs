@@ -8,7 +8,6 @@
 mod console;
 mod descriptors;
 mod directory;
-mod earlier_keys;
 mod embedded;
 mod following;
 mod kiss;

@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use meetsync::fact::{Role, Signer};
+use meetsync::fact::Signer;
 use meetsync::{Device, Identity, Standing};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::Progress;
@@ -12,7 +12,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 use super::console::Console;
-use super::earlier_keys::{self, Ending};
 use super::meetings::Meetings;
 use super::metrics::Metrics;
 use super::peers::PeerFinder;
@@ -42,7 +41,6 @@ pub struct Node {
     pub folder: DeviceFolder,
     /// What the credentials file holds.
     credentials: Mutex<Credentials>,
-    ending: Mutex<Ending>,
     changes: watch::Sender<()>,
     stopping: watch::Sender<bool>,
 }
@@ -52,6 +50,9 @@ impl Node {
         let lock = folder.lock()?;
         if let Err(error) = folder.clear_new_store() {
             tracing::warn!(%error, "could not clear what an interrupted `provision` left");
+        }
+        if let Err(error) = folder.remove_leftover_notes() {
+            tracing::warn!(%error, "could not remove an earlier release's notes on keys");
         }
         let Identity { signer, charter, chain, members_secret } = folder.identity()?;
         let credentials = Credentials { charter, chain, members_secret };
@@ -78,7 +79,6 @@ impl Node {
             restarts: AtomicBool::new(false),
             folder: folder.clone(),
             credentials: Mutex::new(credentials),
-            ending: Mutex::default(),
             changes,
             stopping: watch::Sender::new(false),
         };
@@ -106,27 +106,11 @@ impl Node {
         }
     }
 
-    /// Makes sure that a wipe would leave the members' secret, and a live chain if the store has one, and
-    /// that the folder then holds no earlier key. Call it after facts arrive, and when [`Node::has_unkept_secret`].
+    /// Makes sure that a wipe would leave the members' secret, and a live chain if the store has one.
+    /// Call it after facts arrive, and when [`Node::has_unkept_secret`].
     pub fn keep_credentials(&self) {
         if let Err(error) = self.try_keep_credentials() {
             tracing::warn!(%error, "could not bring the credentials up to date");
-        }
-        self.settle_doubts();
-        self.end_earlier_keys();
-    }
-
-    /// Call it after any meeting, since one that brings no fact counts too.
-    pub fn settle_doubts(&self) {
-        if let Err(error) = self.folder.settle_doubts(&self.device) {
-            tracing::warn!(%error, "could not note that the store knows this device's keys again");
-        }
-    }
-
-    /// Those of other devices, which this one has enrolled.
-    pub fn end_earlier_keys(&self) {
-        if let Err(error) = earlier_keys::end_those_of_revoked_keys(self, &mut self.ending.lock()) {
-            tracing::warn!(%error, "could not end the earlier keys of a revoked device, and will try again");
         }
     }
 
@@ -145,15 +129,6 @@ impl Node {
         if current != *written {
             self.folder.write_credentials(&current)?;
             *written = current;
-        }
-        let own = written.chain.last().and_then(|fact| fact.as_enrollment());
-        if let Some(own) = own.filter(|own| own.role == Role::Admin)
-            && let Err(error) = self.folder.mark_admin(&own.key)
-        {
-            tracing::warn!(%error, "could not note that this device's key is an admin's");
-        }
-        if let Err(error) = self.folder.end_retired_keys(&self.device) {
-            tracing::warn!(%error, "could not end this device's earlier keys, and will try again");
         }
         Ok(())
     }

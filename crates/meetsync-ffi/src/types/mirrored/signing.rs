@@ -1,11 +1,12 @@
 //! Joining and revoking.
 
 use meetsync::fact::{
-    Basis, Consent, Cosignature, FactId, Guardians, Key, Label, Role, Roster, Scope, Signature,
+    Basis, Consent, Cosignature, FactId, Guardians, Key, KeyUse, Label, Role, Roster, Scope, Signature,
 };
 use meetsync::ticket::Cosigned;
 use meetsync::{
-    ConsentRefusal, EarlierKey, HandedEnrollment, InForce, LaterKeys, RevocationPlan, RosterToEdit, Takeover,
+    ConsentRefusal, EarlierKey, EarlierKeys, HandedEnrollment, InForce, LaterKeys, MovePlan, MoveRisk,
+    ReplacedKey, ReplacedKeys, RevocationPlan, RosterToEdit, Standing, Takeover,
 };
 
 #[uniffi::remote(Enum)]
@@ -120,6 +121,64 @@ struct EarlierKey {
     key: Key,
     /// It is or may be an admin's. A team may hang from it, and would fall if it were revoked.
     was_admin: bool,
+}
+
+/// A device's earlier keys that are not revoked.
+#[uniffi::remote(Record)]
+struct EarlierKeys {
+    /// This device can revoke them alone, and no team is known to hang from them.
+    to_end: Vec<Key>,
+    /// They are an admin's, or this device is not above them.
+    left: Vec<Key>,
+}
+
+/// A key that is still trusted, although its device has taken the key `by`.
+#[uniffi::remote(Record)]
+struct ReplacedKey {
+    key: Key,
+    by: Key,
+    /// It is or may be an admin's, so hand over those whom it enrolled first.
+    was_admin: bool,
+}
+
+#[uniffi::remote(Record)]
+struct ReplacedKeys {
+    keys: Vec<ReplacedKey>,
+    /// False if there was too much to read. There may then be more.
+    is_complete: bool,
+}
+
+/// What ends when a device takes a new key.
+#[uniffi::remote(Record)]
+struct MovePlan {
+    /// That of the present key, whose secret is to be erased.
+    standing: Standing,
+    used_as: KeyUse,
+    /// They will be revoked.
+    subkeys: Vec<Key>,
+    /// If there are any, `Signer.request` needs `give_up_key`.
+    risks: Vec<MoveRisk>,
+}
+
+/// What a device knows of the key that it gives up.
+#[uniffi::remote(Enum)]
+enum KeyUse {
+    Unused,
+    /// Also if the device may have forgotten that.
+    Admin,
+    Member,
+}
+
+#[uniffi::remote(Enum)]
+enum MoveRisk {
+    /// The key is a trusted admin's.
+    AdminKey,
+    /// The device has lost its past, so the key may be an admin's.
+    ForgottenKey,
+    /// The key is trusted, and the invitation's sponsor is not known as a trusted admin.
+    UnknownSponsor,
+    /// So many requests have come to nothing that the next cannot name the key before them.
+    UnnamedKey,
 }
 
 /// The keys that a device is said to have taken after another, but for those that are revoked.

@@ -1,6 +1,7 @@
 mod audit;
 mod consenting;
 mod driving;
+mod earlier_keys;
 mod explain;
 mod export;
 mod freshness;
@@ -10,6 +11,5 @@ mod joining;
 mod later_keys;
 mod opening;
 mod rescue;
-mod retiring;
 mod rosters;
 mod signing;

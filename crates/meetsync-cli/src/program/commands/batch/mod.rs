@@ -103,17 +103,15 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
     let progress = ProgressDisplay::start("Enrolling");
     for (done, entries) in plan.new.chunks(ENROLLMENTS_PER_COMMIT).enumerate() {
         progress.set((done * ENROLLMENTS_PER_COMMIT) as u64, plan.new.len() as u64);
-        let request = |PlannedEnrollment { row, consent, label, .. }: &PlannedEnrollment| EnrollRequest {
+        let request = |PlannedEnrollment { row, consent, label, ticket }: &PlannedEnrollment| EnrollRequest {
             consent: consent.clone(),
+            request: Some(ticket.clone()),
             role: row.role,
             scope: row.scope.clone(),
             label: label.clone(),
             allowance_mb: 0,
             even_if_stale,
         };
-        for whole in entries.iter().flat_map(|entry| &entry.to_keep) {
-            context.folder.keep_request(whole)?;
-        }
         let signed = client.enroll_all(entries.iter().map(request).collect());
         signed.map_err(|error| describe::offer_override(context, error))?;
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use meetsync::fact::{Basis, Consent, Key, Label, NetworkId, Role, Roster, Scope};
-use meetsync::ticket::WholeRequest;
+use meetsync::ticket::{Ticket, WholeRequest};
 use meetsync::{CallerError, Standing};
 use meetsync_cli::api::{KeySummary, TeamView};
 use meetsync_cli::folder::AtPath;
@@ -35,8 +35,8 @@ pub struct PlannedEnrollment {
     pub consent: Consent,
     /// The row's, or else the one in the request.
     pub label: Option<Label>,
-    /// The request, if it entrusts the revocation of an earlier request's key.
-    pub to_keep: Option<WholeRequest>,
+    /// The request, as a ticket.
+    pub ticket: String,
 }
 
 #[derive(Serialize)]
@@ -62,12 +62,19 @@ impl Plan {
         let entries = plan.read_requests(folder, rows, status.network, status.key)?;
         let keys = entries.iter().map(|entry| entry.consent.key).collect_vec();
         let known = context.client()?.summaries(&keys)?;
-        let dropped = BTreeSet::from_iter(context.client()?.dropped_by_compaction(&keys)?);
+        let reviews = context
+            .client()?
+            .review_requests(&entries.iter().map(|entry| entry.ticket.clone()).collect_vec())?;
         let teams = teams_of(context, &entries)?;
         let taken_off = dropped_from_their_teams(context, &entries)?;
-        for (entry, mut known) in entries.into_iter().zip(known) {
-            known.standing = known.standing.before_compaction(dropped.contains(&known.key));
-            if known.standing == Standing::Unknown {
+        for ((entry, known), review) in entries.into_iter().zip(known).zip(reviews) {
+            if review.old.is_some() || (review.revoked.is_some() && known.standing == Standing::Unknown) {
+                let why =
+                    "it is from a device that had another key; do that in person, with `meetsync enroll`";
+                plan.leave_out(&entry.row, why.into());
+            } else if known.standing == Standing::Unknown && !review.is_new(entry.row.team.as_ref()) {
+                plan.leave_out(&entry.row, format!("its key {}", describe::NOT_NEW));
+            } else if known.standing == Standing::Unknown {
                 // It was listed before its enrollment, by an admin or by a run that was cut short.
                 match entry.row.team.as_ref().filter(|_| taken_off.contains(&known.key)) {
                     Some(team) => plan.leave_out(
@@ -122,7 +129,7 @@ impl Plan {
                     entries.push(PlannedEnrollment {
                         consent: whole.request.consent.clone(),
                         label: row.label.clone().or(whole.label.clone()),
-                        to_keep: whole.has_others().then_some(whole),
+                        ticket: whole.to_text(),
                         row,
                     });
                 }
@@ -153,11 +160,8 @@ impl Plan {
 fn read_request(path: &Path, row: &SheetRow, network: NetworkId, own: Key) -> Result<WholeRequest> {
     let labelled = WholeRequest::read(&input::text_in(File::open(path).at(path)?, path)?)?;
     let request = &labelled.request;
-    if request.check(network, own)?.is_some() {
-        Err(Failure::usage(
-            "it is from a device that had another key; do that in person, with `meetsync enroll`",
-        ))
-    } else if !request.consent.is_to(network, own) {
+    request.check(network, own)?;
+    if !request.consent.is_to(network, own) {
         Err(Failure::usage("its consent is forged"))
     } else if !request.consent.key.to_string().starts_with(&row.digits) {
         Err(Failure::Usage(format!("its key {:.16} is NOT the one in the sheet", request.consent.key)))

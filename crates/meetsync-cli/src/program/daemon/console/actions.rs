@@ -78,6 +78,10 @@ enum ConsoleAction {
     },
     Rescue {
         ticket: String,
+        // Off by default, since an erased secret is gone for good. The page sets it once a person has ticked each
+        // risk (no gain to measure). See journal/one-secret.md.
+        #[serde(default)]
+        give_up_key: bool,
     },
     HandOver {
         ticket: String,
@@ -112,7 +116,7 @@ impl ConsoleAction {
                 line.extend(json!(role).as_str().map(|role| format!("--role={role}")));
                 line.extend(label.map(|label| format!("--label={}", label.as_str())));
                 line.push(format!("--scope={scope}"));
-                line.extend(team.map(|team| format!("--team={team}")));
+                line.push(team.map_or("--no-team".into(), |team| format!("--team={team}")));
                 let flags = [
                     (new_team, "--new-team"),
                     (even_if_stale, "--even-if-stale"),
@@ -121,7 +125,11 @@ impl ConsoleAction {
                 line.extend(flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag.into()));
                 (line, ticket)
             }
-            Self::Rescue { ticket } => (words("rescue - --yes"), ticket),
+            Self::Rescue { ticket, give_up_key } => {
+                let mut line = words("rescue - --yes");
+                line.extend(give_up_key.then(|| "--give-up-key".into()));
+                (line, ticket)
+            }
             Self::HandOver { ticket, leaver, even_if_stale } => {
                 let mut line = words(&format!("handover consent - --from {leaver} --yes"));
                 line.extend(even_if_stale.then(|| "--even-if-stale".into()));

@@ -26,6 +26,7 @@ const FILES: &[(&str, &str)] = &files![
     "phone.js",
     "qr.js",
     "reach.js",
+    "replaced.js",
     "rescue.js",
     "revoke.js",
     "roster.js",

@@ -7,7 +7,7 @@ use axum::extract::State;
 use itertools::Itertools;
 use meetsync::fact::{Fact, Guardians, Key};
 use meetsync::ticket::{self, Cosigned, Invitation, Petition, Request, Ticket, WholeRequest};
-use meetsync::{Device, Error};
+use meetsync::{Device, Error, RequestReview};
 use meetsync_admin::bundle::{self, Bundle, Paper};
 use meetsync_admin::fact_file;
 use meetsync_cli::api::{ApiError, ErrorCode};
@@ -35,12 +35,11 @@ pub async fn scan(State(node): State<Arc<Node>>, LimitedBody(bytes): LimitedBody
         let unreadable = |failure| ErrorCode::NotFound.because(failure);
         let text = input::text_in(&bytes[..], Path::new("the picture")).map_err(unreadable)?;
         let mut contents = contents(&node.device, &text).map_err(refusal)?;
-        if let Ok(old) = Key::deserialize(&contents["old"])
-            && contents["inherits"] == true
-        {
+        if let Ok(review) = RequestReview::deserialize(&contents["review"]) {
             // `enroll` moves this nickname to the new key, so the page must say so.
-            let named = node.folder.holder_of_nickname(old).unwrap_or(old);
-            contents["old_name"] = json!(node.folder.names().unwrap_or_default().of(&named));
+            let names = node.folder.names().unwrap_or_default();
+            contents["old_name"] =
+                json!(names.holder(&review).filter(|_| review.inherits).and_then(|key| names.of(&key)));
         }
         (contents["kind"], contents["ticket"]) = (ticket::kind(&text).into(), text.as_str().into());
         Ok(contents)
@@ -60,8 +59,9 @@ fn contents(device: &Device, text: &str) -> Result<Value> {
         Request::KIND => {
             let whole = input::request(text)?;
             let WholeRequest { request, label, .. } = &whole;
-            let old = request.check(device.network(), device.key())?;
-            json!({ "key": request.consent.key, "guardians": request.consent.guardians, "name": request.name, "label": label, "old": old, "inherits": whole.succession().is_some() })
+            request.check(device.network(), device.key())?;
+            let review = device.review_requests(std::slice::from_ref(&whole))?.swap_remove(0);
+            json!({ "key": request.consent.key, "guardians": request.consent.guardians, "name": request.name, "label": label, "review": review })
         }
         Petition::KIND => {
             let plan = Petition::parse(text)?.plan_in(device.network())?;

@@ -242,10 +242,6 @@ fn run_meeting(
     let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
-    } else if report.peer.is_some() {
-        node.settle_doubts();
-        // The device may have been stale, or have revoked a key itself.
-        node.end_earlier_keys();
     }
     // Without a proved key this was no meeting: anyone can call, or replay a handshake.
     if report.peer.is_some() {

@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering;
 use axum::extract::State;
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
 use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
-use meetsync_cli::FolderError;
 use meetsync_cli::api::{
     BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, FactList, KeyList, KeysRequest, PrefixQuery,
     SuccessorQuery, Vouched, VoucherBytes,
@@ -13,7 +12,7 @@ use meetsync_cli::api::{
 
 use super::Shared;
 use super::plumbing::{Json, Query, Reply, answer, respond};
-use crate::daemon::{Node, earlier_keys};
+use crate::daemon::Node;
 
 const KEYS_IN_LIST: usize = 20;
 
@@ -122,22 +121,22 @@ fn with_earlier_keys(
     node: &Node,
     export: &UrgentExport,
     max_bytes: usize,
-) -> Result<UrgentExport, FolderError> {
+) -> Result<UrgentExport, meetsync::Error> {
     const MAX_SEARCHED: usize = 16;
     let mut keys = export.revoked.clone();
-    for (place, key) in export.revoked.iter().enumerate() {
-        // What a sponsor has said takes a search, which is too long for thousands of keys.
-        let look_up =
-            if place < MAX_SEARCHED { earlier_keys::all_of } else { earlier_keys::in_kept_requests };
-        match look_up(node, *key) {
-            Ok(earlier) => keys.extend(earlier.iter().filter(|old| old.is_revoked).map(|old| old.key)),
-            Err(error) => tracing::warn!(%error, "could not look for the earlier keys of {key:.8}"),
+    // Each takes a search, which is too long for thousands of keys.
+    for key in export.revoked.iter().take(MAX_SEARCHED) {
+        for old in node.device.earlier_keys(*key)? {
+            keys.extend(
+                (node.device.inspect()?.standing(&old.key)? == meetsync::Standing::Revoked)
+                    .then_some(old.key),
+            );
         }
     }
     if keys.len() == export.revoked.len() || export.left_out > 0 {
         return Ok(export.clone());
     }
-    Ok(node.device.export_urgent(&UrgentChoice { keys, max_bytes })?)
+    node.device.export_urgent(&UrgentChoice { keys, max_bytes })
 }
 
 /// Has the daemon start again, and so read its key and settings anew.

@@ -1,24 +1,20 @@
-//! A device that is stolen before it hears of its new key still holds the old one, so whoever revokes it ends that too.
+//! A device's change of key: what it gives up, what its sponsor is shown, and the keys that are left to revoke.
 
 use axum::extract::State;
-use meetsync::fact::{Fact, Key};
-use meetsync::{LaterKeys, RevocationPlan, Standing};
-use meetsync_admin::DeviceExt;
-use meetsync_cli::api::{ApiError, EarlierKeys, EndEarlierKeys, ErrorCode, KeyQuery};
+use itertools::Itertools;
+use meetsync::ticket::WholeRequest;
+use meetsync::{Device, EarlierKeys, LaterKeys, MovePlan, ReplacedKeys};
+use meetsync_cli::api::{
+    ApiError, EndEarlierKeys, EnrollRequest, ErrorCode, KeyQuery, MAX_FACTS, ReviewRequest, Reviews,
+};
 
 use super::Shared;
-use super::plumbing::{Json, Query, Reply, answer};
-use crate::daemon::{self, Node};
+use super::plumbing::{Json, Query, Reply, answer, bad_request, too_large};
 
-enum Means {
-    Right(RevocationPlan),
-    Entrusted(Fact),
-}
-
-/// The keys that the device with `key` had before.
+/// The keys that the device with `key` had before, and that are not revoked.
 #[utoipa::path(get, path = "/v1/earlier-keys", params(KeyQuery), responses((status = OK, body = EarlierKeys)))]
 pub async fn earlier_keys(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
-    answer(node, move |node| list(node, key)).await
+    answer(node, move |node| Ok(node.device.unrevoked_earlier_keys(key)?)).await
 }
 
 /// The keys that the device with `key` is said to have taken since.
@@ -27,7 +23,7 @@ pub async fn later_keys(State(node): Shared, Query(KeyQuery { key }): Query<KeyQ
     answer(node, move |node| Ok(node.device.later_keys(key)?)).await
 }
 
-/// Revokes earlier keys of a device whose present key is revoked, and gives those that remain.
+/// Revokes earlier keys of a device, and gives those that remain.
 #[utoipa::path(
     post, path = "/v1/earlier-keys", request_body = EndEarlierKeys,
     responses((status = OK, body = EarlierKeys))
@@ -36,36 +32,56 @@ pub async fn end_earlier_keys(
     State(node): Shared,
     Json(EndEarlierKeys { key, keys }): Json<EndEarlierKeys>,
 ) -> Reply {
+    answer(node, move |node| Ok(node.device.revoke_earlier_keys(key, &keys)?)).await
+}
+
+/// The keys below this device that are still trusted, although their devices have taken others.
+#[utoipa::path(get, path = "/v1/replaced-keys", responses((status = OK, body = ReplacedKeys)))]
+pub async fn replaced_keys(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(node.device.replaced_keys()?)).await
+}
+
+/// What would end if this device took a new key for the sponsor `key`.
+#[utoipa::path(get, path = "/v1/move-plan", params(KeyQuery), responses((status = OK, body = MovePlan)))]
+pub async fn plan_move(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| {
-        if node.device.inspect()?.standing(&key)? != Standing::Revoked {
-            return Err(ErrorCode::BadRequest.because("revoke the device's present key first"));
-        }
-        for (_, means) in find(node, key)?.into_iter().filter(|(old, _)| keys.contains(old)) {
-            match means {
-                Some(Means::Right(plan)) => drop(node.device.revoke(&plan, Vec::new())?),
-                Some(Means::Entrusted(revocation)) => node.device.release_entrusted(&revocation)?,
-                None => {}
-            }
-        }
-        list(node, key)
+        let last = node.folder.last_request().map_err(|error| ErrorCode::Failed.because(error))?;
+        Ok(node.device.plan_move(&key, last.as_ref())?)
     })
     .await
 }
 
-fn list(node: &Node, key: Key) -> Result<EarlierKeys, ApiError> {
-    let mut keys = EarlierKeys::default();
-    for (old, means) in find(node, key)? {
-        if means.is_some() { keys.to_end.push(old) } else { keys.left.push(old) }
+/// What this sponsor must know of some requests before it enrolls them. It signs nothing.
+#[utoipa::path(
+    post, path = "/v1/request-reviews", request_body = ReviewRequest,
+    responses((status = OK, body = Reviews))
+)]
+pub async fn review_requests(
+    State(node): Shared,
+    Json(ReviewRequest { requests }): Json<ReviewRequest>,
+) -> Reply {
+    if requests.len() > MAX_FACTS {
+        return Err(too_large().into());
     }
-    Ok(keys)
+    answer(node, move |node| {
+        let requests: Vec<_> = requests.iter().map(|text| checked(&node.device, text)).try_collect()?;
+        Ok(Reviews { reviews: node.device.review_requests(&requests)? })
+    })
+    .await
 }
 
-fn find(node: &Node, key: Key) -> Result<Vec<(Key, Option<Means>)>, ApiError> {
-    let mut found = Vec::new();
-    for old in daemon::earlier_keys::of(node, key).map_err(|error| ErrorCode::Failed.because(error))? {
-        let right = node.device.plan_revocation(old.key).ok().filter(|plan| plan.cosignatures_needed == 0);
-        let means = right.map(Means::Right).or(old.entrusted.map(Means::Entrusted));
-        found.push((old.key, means.filter(|_| !old.is_admin)));
+/// The ticket that comes with an enrollment, if one does.
+pub fn ticket_of(device: &Device, asked: &EnrollRequest) -> Result<Option<WholeRequest>, ApiError> {
+    match asked.request.as_ref().map(|text| checked(device, text)).transpose()? {
+        Some(whole) if whole.request.consent != asked.consent => {
+            Err(bad_request("body", "the request has another consent"))
+        }
+        whole => Ok(whole),
     }
-    Ok(found)
+}
+
+fn checked(device: &Device, text: &str) -> Result<WholeRequest, ApiError> {
+    WholeRequest::read(text)
+        .and_then(|whole| whole.request.check(device.network(), device.key()).map(|_| whole))
+        .map_err(|error| bad_request("body", error))
 }

@@ -6,8 +6,8 @@ use meetsync::ticket::{Invitation, Ticket};
 use meetsync::{Takeover, Terms};
 use meetsync_admin::{DeviceExt, HandoverProgress};
 use meetsync_cli::api::{
-    BatchEnrolled, BatchRequest, EnrollRequest, ErrorCode, FactView, KeyQuery, MAX_FACTS,
-    SuccessorConsentRequest, TakeoverRequest,
+    BatchEnrolled, BatchRequest, EnrollRequest, FactView, KeyQuery, MAX_FACTS, SuccessorConsentRequest,
+    TakeoverRequest,
 };
 
 use super::Shared;
@@ -31,10 +31,12 @@ pub async fn enroll_all(
         (consent, Terms { role, scope, label, allowance_mb })
     };
     answer(node, move |node| {
-        let kept = enrollments.iter().filter_map(|one| node.folder.kept_request(one.consent.key).transpose());
-        let kept = kept.collect::<Result<Vec<_>, _>>().map_err(|error| ErrorCode::Failed.because(error))?;
+        let tickets = enrollments
+            .iter()
+            .filter_map(|one| super::earlier_keys::ticket_of(&node.device, one).transpose());
+        let tickets = tickets.collect::<Result<Vec<_>, _>>()?;
         let keys = enrollments.into_iter().map(split).collect();
-        let facts = node.device.enroll_all_with_requests(keys, &kept, when_stale)?;
+        let facts = node.device.enroll_all_with_requests(keys, &tickets, when_stale)?;
         Ok(BatchEnrolled { ids: facts.iter().map(Fact::id).collect() })
     })
     .await

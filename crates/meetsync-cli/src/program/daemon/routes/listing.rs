@@ -24,18 +24,12 @@ pub async fn summaries(
         return Err(too_large().into());
     }
     answer(node, move |node| {
-        // In this order, since a compaction notes a key before it makes it unknown.
         let summaries = directory::summaries(&node.device.inspect()?, &keys)?;
         let dropped_from_team = match team {
             Some(team) => node.device.inspect()?.dropped_from(&team, &keys, &node.device.key())?,
             None => Vec::new(),
         };
-        // Most callers want only the names, and must get them.
-        let (dropped, dropped_error) = match node.device.dropped_by_compaction(&keys) {
-            Ok(dropped) => (dropped, None),
-            Err(error) => (Vec::new(), Some(error.to_string())),
-        };
-        Ok(KeySummaries { keys: summaries, dropped, dropped_error, dropped_from_team })
+        Ok(KeySummaries { keys: summaries, dropped_from_team })
     })
     .await
 }

@@ -35,10 +35,10 @@ pub async fn consent(State(node): Shared, Json(request): Json<ConsentRequest>) -
 pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> Reply {
     answer(node, move |node| {
         let device = &node.device;
-        let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale } = request;
+        let whole = super::earlier_keys::ticket_of(device, &request)?;
+        let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale, .. } = request;
         let (key, terms) = (consent.key, Terms { role, scope, label, allowance_mb });
-        let kept = node.folder.kept_request(key).map_err(|error| ErrorCode::Failed.because(error))?;
-        let fact = match kept.filter(|whole| whole.request.consent == consent) {
+        let fact = match whole {
             Some(whole) => device.enroll_request(&whole, terms, when_stale(even_if_stale))?,
             None => device.enroll_with(consent, terms, when_stale(even_if_stale))?,
         };
@@ -129,7 +129,6 @@ pub async fn revoke(State(node): Shared, Json(request): Json<RevokeRequest>) -> 
     answer(node, move |node| {
         let plan = checked_plan(&node.device, &request)?;
         let revocation = node.device.revoke(&plan, request.cosignatures).map_err(say_it_may_follow)?;
-        node.end_earlier_keys();
         Ok(FactView::from(revocation))
     })
     .await

@@ -1,6 +1,6 @@
 // The admin's side of adding a device, and of rescuing one. Both begin with the same invitation.
 
-import { get, run } from "./api.js";
+import { get, post, run } from "./api.js";
 import { actions, cancel, checkbox, confirmation, step } from "./flow.js";
 import { summaries } from "./names.js";
 import { banner, button, el, holds, keyList, row, rows, standingBadge, steps, who, wholeKey } from "./parts.js";
@@ -22,8 +22,9 @@ export const addDevice = () =>
 
 const field = (text, input) => el("label.field", text, input);
 
-export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits, old_name: oldName, ticket }) =>
-  step(old ? "Rescue it?" : "Add it to the team?", async () => {
+export const askToEnroll = ({ key, guardians, name, label: asked, review, old_name: oldName, ticket }) =>
+  step(review.old ? "Rescue it?" : "Add it to the team?", async () => {
+    const { old, inherits, revoked } = review;
     const [own, [known, was]] = await Promise.all([ownPlace(), summaries(old ? [key, old] : [key])]);
     if (!isAdmin(own)) throw new Error("only a trusted admin can add a device");
     if (known.standing !== "unknown")
@@ -32,8 +33,6 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
         rows([row(who(key), undefined, standingBadge(known.standing))]),
         actions(cancel("Close")),
       ];
-    // A standing does not show a revocation that is on the shelf.
-    if (old && (await get("explain", { key: old })).revocation?.key === old) was.standing = "revoked";
     const label = el("input", {
       value: (inherits ? was.label : null) ?? asked ?? name ?? "",
       placeholder: "Such as: Ana's tablet",
@@ -43,13 +42,13 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
     const scope = isInherited ? was.scope : own.scope;
     const place = old && scope && (await get("successor-roster", { team: scope, old, new: key }));
     const roleDoubt = old && (await doubtAboutRole(old));
-    // A dropped key has a question of its own.
     const lacksPlace = old && !place?.was_dropped && !(inherits && place?.was_listed);
     const listing = el(
       "select",
       el("option", { value: "" }, "Do not put it on the roster"),
       el("option", { value: "yes" }, "Put it on this team's roster"),
     );
+    listing.value = old && (lacksPlace || place?.was_dropped) ? "" : "yes";
     const team = el("input", { value: scope, autocapitalize: "none", spellcheck: false });
     // The old enrollment may be a thief's work, so it never makes anyone an admin.
     const role = el(
@@ -79,7 +78,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
       const terms = {
         label: label.value.trim() || null,
         scope: team.value.trim(),
-        team: lacksPlace && !listing.value ? null : team.value.trim(),
+        team: listing.value ? team.value.trim() : null,
         role: role.value,
       };
       // `enroll` would fall back on the very name that was erased, and a label is for good.
@@ -88,11 +87,11 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
       checkScope(terms.scope, own);
       const new_team = terms.team !== null && (await checkTeam(terms.team, own, was, newTeam));
       if (terms.team) await checkPlace(terms.team);
-      const even_if_revoked = was?.standing === "revoked";
+      const even_if_revoked = Boolean(revoked);
       showEnrolled(key, terms, was, await run("enroll", { ticket, ...terms, new_team, even_if_stale, even_if_revoked }));
     }
     return [
-      was && formerKey(was),
+      (was || revoked) && formerKey(revoked ? { key: revoked, standing: "revoked" } : was),
       was &&
         !inherits &&
         banner(
@@ -110,7 +109,8 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
       field("Team", team),
       newTeam,
       putBack,
-      lacksPlace && [el("p", "This device knows of no place in the team that passes to it."), field("Roster", listing)],
+      lacksPlace && el("p", "This device knows of no place in the team that passes to it."),
+      old && field("Roster", listing),
       roleDoubt,
       field("Role", role),
       guardians.keys.length > 0 && [
@@ -121,8 +121,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, old, inherits,
         statements: [
           "The other device shows this same key.",
           was && "I know its owner, who is here with me.",
-          was?.standing === "revoked" && "The device is back in safe hands.",
-          place?.was_dropped && "It belongs in the team above.",
+          revoked && "The device is back in safe hands.",
         ],
         verb: old ? "Rescue it" : "Add it",
         work,
@@ -165,7 +164,33 @@ async function checkTeam(team, own, was, newTeam) {
   throw new Error(`there is no team ${team}. Check the spelling, or tick “Start a new team”`);
 }
 
-const showEnrolled = (key, { team }, was, { successor, roster }) =>
+function earlierKeys(key, earlier) {
+  if (!earlier) return banner("warn", "Its earlier keys could not be read", "It may have one that is not revoked.");
+  const { to_end, left } = earlier;
+  const work = async () => {
+    const now = await post("earlier-keys", { key, keys: to_end });
+    step("Its earlier keys are revoked", () => [keyList(to_end), earlierKeys(key, now), actions(cancel("Done"))]);
+  };
+  return [
+    left.length > 0 && [
+      el("h3", "Earlier keys that are not revoked"),
+      el("p", "Each is an admin's, or this device is not above it. If it is still trusted, the admins above it are told."),
+      keyList(left),
+    ],
+    to_end.length > 0 && [
+      el("h3", "It has given up these keys, which are not revoked"),
+      keyList(to_end),
+      button("bad", "Revoke them…", () =>
+        step("Revoke its earlier keys for good?", () => [
+          keyList(to_end),
+          confirmation({ tone: "bad", verb: "Revoke for good", work }),
+        ]),
+      ),
+    ],
+  ];
+}
+
+const showEnrolled = (key, { team }, was, { successor, roster, earlier_keys }) =>
   step(was ? "It is rescued" : "It is added", () => [
     keyList([key]),
     banner(
@@ -173,8 +198,7 @@ const showEnrolled = (key, { team }, was, { successor, roster }) =>
       roster ? `It is on the roster of ${team ?? successor.team}` : "It is enrolled, and on no roster",
       "It learns that when the two devices meet, so keep them on the same Wi-Fi or hotspot.",
     ),
-    was?.standing === "trusted" &&
-      el("p", "Its old key is still trusted. The device ends that key once the two have met."),
+    earlierKeys(key, earlier_keys),
     successor?.not_carried_over.length > 0 && [
       el("p", "The roster that fell also listed these. If they belong, edit the roster:"),
       keyList(successor.not_carried_over),

@@ -5,6 +5,7 @@ import { troubles } from "./device.js";
 import { addDevice } from "./enroll.js";
 import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink } from "./parts.js";
 import { reachCard } from "./reach.js";
+import { replacedKeys } from "./replaced.js";
 import { untrusted } from "./rescue.js";
 import { chooseStolen } from "./revoke.js";
 import { editRoster } from "./roster.js";
@@ -30,6 +31,7 @@ export async function home(_, status) {
     ),
     isTrusted && (isTeam ? knowledge(team) : staleNote(status)),
     troubles(status),
+    isTrusted && (await replacedKeys()),
     status.conflicts
       .map(({ team }) => team)
       .filter((team, index, all) => all.indexOf(team) === index && holds(own.scope ?? "", team))

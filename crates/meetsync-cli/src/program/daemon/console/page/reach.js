@@ -46,7 +46,7 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
 }
 
 const earlierKeysWarning = () =>
-  banner("bad", "It had earlier keys, which are not revoked", "It may still hold them, so have them revoked too.");
+  banner("bad", "It had earlier keys, which are not revoked", "A backup may hold them, so have them revoked too.");
 
 // A device that has just moved is still known by its old key.
 async function laterKeys(key) {
@@ -135,7 +135,7 @@ export const askToImport = ({ kind, revokes, ticket }) =>
 // A store that is being repaired can tell nothing of a key, but keeps its revocation.
 const summariesOrKeys = (keys) => summaries(keys).catch(() => keys.map((key) => ({ key })));
 
-// A device that was stolen before it heard of its new key holds both that and the one before.
+// A backup, or a copy of its folder, may hold a device's earlier keys.
 async function keysLeft(keys) {
   const [earlier, later] = [new Set(), []];
   let isComplete = true;

@@ -21,6 +21,13 @@ const TROUBLES = {
   unknown: "No admin has enrolled its key, as far as it knows.",
 };
 
+const RISKS = {
+  admin_key: "This device gives up an admin's key. The new one cannot revoke those whom it added, until they are handed over.",
+  forgotten_key: "This device has lost its past, so the key that it gives up may be an admin's.",
+  unknown_sponsor: "This device gives up a trusted key for someone whom it does not know as a trusted admin.",
+  unnamed_key: "This device has asked so often that it can no longer name its oldest key. That must be revoked by hand.",
+};
+
 // The banner for a device that is not trusted, with the way back.
 export async function untrusted({ standing }) {
   if (standing === "trusted") return;
@@ -29,7 +36,7 @@ export async function untrusted({ standing }) {
     ? banner(
         "warn",
         "This device waits for an admin",
-        "Once they have scanned its code, keep the two devices on the same Wi-Fi or hotspot.",
+        "Once they have scanned its code, keep the two devices on the same Wi-Fi or hotspot. If that does not help, scan another admin's invitation.",
       )
     : banner("bad", "This device is not trusted", TROUBLES[standing]);
   note.append(
@@ -45,6 +52,7 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
     const [{ standing }] = await summaries([sponsor]);
     if (standing === "revoked" || standing === "cut_off")
       throw new Error("that admin is no longer trusted. Go to another");
+    const { subkeys, risks } = await get("move-plan", { key: sponsor });
     return [
       keyList([sponsor]),
       standing === "unknown" &&
@@ -53,24 +61,25 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
         banner("warn", "This device still seems to be trusted", "Go on only if your admin tells you to."),
       status.standing === "trusted" && standing === "trusted" && (await offerHandover(status.key, sponsor, ticket)),
       el("p", "In a rescue, this device takes a new key and keeps its facts. It can do nothing until the admin has added that key."),
-      el("p", "Then its old key is erased for good, and unless that was an admin's, revoked with its subkeys."),
+      el("p", "Its old key is erased at once and for good, also if the admin refuses."),
+      subkeys.length > 0 && [el("h3", "Its subkeys are revoked"), keyList(subkeys)],
       el("p", "If the old key is anyone's guardian, the new one is not. So first agree to any revocation that waits for it."),
       guardians.keys.length > 0 && [
         el("h3", `Any ${guardians.quorum} of these will be able to revoke it`),
         keyList(guardians.keys),
       ],
       confirmation({
-        statements: ["I know this admin, who is here with me."],
+        statements: ["I know this admin, who is here with me.", ...risks.map((risk) => RISKS[risk])],
         verb: "Take a new key",
-        work: () => rescue(ticket),
+        work: () => rescue({ ticket, give_up_key: risks.length > 0 }),
       }),
     ];
   });
 
 // The device restarts with its new key, which cuts the call. Asking again gives the same request.
-async function rescue(ticket) {
-  await run("rescue", { ticket }).catch((error) =>
-    error.code === "gone" ? run("rescue", { ticket }) : Promise.reject(error),
+async function rescue(asked) {
+  await run("rescue", asked).catch((error) =>
+    error.code === "gone" ? run("rescue", asked) : Promise.reject(error),
   );
   showRequest();
 }

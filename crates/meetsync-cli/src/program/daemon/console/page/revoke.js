@@ -111,7 +111,7 @@ export async function whatFalls(key) {
   const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
   const [self, { chains }] = await Promise.all([get("explain", { key: status.key }), get("explain", { key })]);
   if (preview.standing === "revoked") throw new Error("this device is revoked already");
-  // Any other trusted key revokes itself when its device moves, and a root cannot move.
+  // A root cannot move. Any other key's successor is named once this one is revoked.
   const mayHaveMoved =
     preview.standing === "trusted" && chains.some(({ links }) => links.length > 1 && links.at(-1).role === "admin");
   const namesakes = (mayHaveMoved || preview.standing === "cut_off") && (await namesakesOf(key).catch(() => false));

@@ -1,0 +1,41 @@
+//! What release 0.1.0 has left in a folder. That put old secrets aside, and only a person can say which are still needed.
+
+use meetsync::fact::Key;
+
+use super::{DeviceFolder, Result, STAGED};
+
+const REQUEST: &str = "request";
+/// Each is followed by a key. They hold no secret, and nothing reads them.
+const NOTES: [&str; 4] = ["admin-", "before-", "doubted-", "ended-"];
+
+impl DeviceFolder {
+    /// The keys whose secrets lie beside `secret.key`.
+    pub fn leftover_secrets(&self) -> Result<Vec<Key>> {
+        let key_in = |name: &String| name.strip_prefix("retired-")?.strip_suffix(".key")?.parse().ok();
+        let mut keys: Vec<Key> = self.file_names()?.iter().filter_map(key_in).collect();
+        keys.sort();
+        Ok(keys)
+    }
+
+    /// Also any copy that a killed `join` has left. The caller holds the lock on [the keys](Self::lock_keys).
+    pub fn erase_leftover_secret(&self, key: &Key) -> Result<()> {
+        for name in self.file_names()?.iter().filter(|name| name.starts_with(STAGED)) {
+            if self.key_file(name).is_ok_and(|file| file.is_some_and(|(file, _)| file.key() == *key)) {
+                self.remove(name)?;
+            }
+        }
+        self.remove(&format!("retired-{key}.key"))
+    }
+
+    pub fn remove_leftover_notes(&self) -> Result<()> {
+        let is_note = |name: &&String| {
+            NOTES.iter().any(|start| name.strip_prefix(start).is_some_and(|key| key.parse::<Key>().is_ok()))
+        };
+        self.file_names()?.iter().filter(is_note).try_for_each(|name| self.remove(name))
+    }
+
+    /// It may still be open, and it links the present key to the one before.
+    pub(super) fn leftover_request(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&self.read(REQUEST)?.unwrap_or_default()).into())
+    }
+}

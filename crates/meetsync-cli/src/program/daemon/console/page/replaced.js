@@ -1,0 +1,25 @@
+// The keys below this device that are still trusted, although their devices have taken others.
+
+import { get } from "./api.js";
+import { button, card, el, row, rows, who } from "./parts.js";
+import { askToRevoke } from "./revoke.js";
+
+const SHOWN = 10;
+
+const toRow = ({ key, by, was_admin }) =>
+  row(
+    who(key),
+    ["Replaced by ", who(by), was_admin && ". It may be an admin's, so hand over first"],
+    button("link", "Revoke…", () => askToRevoke(key)),
+  );
+
+export async function replacedKeys() {
+  const { keys, is_complete } = await get("replaced-keys").catch(() => ({ keys: [], is_complete: false }));
+  if (!keys.length && is_complete) return undefined;
+  return card(
+    "Earlier keys that are still trusted",
+    el("p.quiet", "Their devices have erased them, but a backup may hold one."),
+    rows(keys.slice(0, SHOWN).map(toRow)),
+    (keys.length > SHOWN || !is_complete) && el("p.quiet", "There may be more."),
+  );
+}

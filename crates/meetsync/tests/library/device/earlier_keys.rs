@@ -1,0 +1,228 @@
+//! A device's earlier keys are shown to those above them, revoked only when a person asks, and cut no team off.
+
+use meetsync::fact::{Body, Consent, Fact, Guardians, Key, KeyUse, RescueProof, Role};
+use meetsync::ticket::{Request, WholeRequest};
+use meetsync::{MoveRisk, Standing, Terms, WhenStale};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::{Member, roots, scope};
+
+use crate::support::{Phone, settings};
+
+/// The request of a device that has had these keys, the oldest first.
+fn request(sponsor: &Member, keys: &[&Member], used_as: KeyUse) -> WholeRequest {
+    let (network, sponsor) = (sponsor.charter.id(), sponsor.key());
+    let follow = |last: Option<WholeRequest>, pair: &[&Member]| {
+        let consent = Consent::sign(&pair[1].secret, network, sponsor, Guardians::default()).unwrap();
+        let mut whole = WholeRequest::from(Request { network, sponsor, consent, name: None, rescue: None });
+        whole.follow(&pair[0].secret, used_as, last.as_ref(), &pair[1].secret).unwrap();
+        Some(whole)
+    };
+    keys.windows(2).fold(None, follow).unwrap()
+}
+
+/// The root's phone, which holds `facts` and has then enrolled `new` in the place of `old`.
+fn moved(root: &Member, old: &Member, used_as: KeyUse, facts: &[Fact]) -> (Phone, Key) {
+    let (phone, new) = (Phone::caught_up(root).holding(facts), Member::without_chain("new", &root.charter));
+    let whole = request(root, &[old, &new], used_as);
+    phone.enroll_request(&whole, Terms::new(Role::Device), WhenStale::SignAnyway).unwrap();
+    (phone, new.key())
+}
+
+#[test]
+fn an_old_key_is_revoked_once_with_a_notice_and_only_if_it_was_shown() {
+    let [root, ..] = roots();
+    let old = root.enroll("old", Role::Device, "n");
+    let (phone, new) = moved(&root, &old, KeyUse::Member, &[old.enrollment()]);
+    assert_eq!(phone.revoke_earlier_keys(new, &[]).unwrap().to_end, [old.key()]);
+    for _ in 0..2 {
+        assert_eq!(phone.revoke_earlier_keys(new, &[old.key(), new]).unwrap(), Default::default());
+    }
+    assert_eq!([old.key(), new].map(|key| phone.standing(key)), [Standing::Revoked, Standing::Trusted]);
+    // The charter, two enrollments, the trail, the revocation and its notice.
+    assert_eq!(phone.status().unwrap().facts, 6);
+}
+
+#[test]
+fn no_meeting_or_restart_revokes_it_and_a_promotion_that_comes_later_is_heeded() {
+    let [root, ..] = roots();
+    let [old, first, second] = ["old", "first", "second"].map(|name| root.enroll(name, Role::Device, "n"));
+    let promoted = root.enroll_on(0, old.secret.clone(), Role::Admin, scope("n"), Guardians::default());
+    for (news, standing) in [(vec![], Standing::Revoked), (vec![promoted.enrollment()], Standing::Trusted)] {
+        let (mut phone, new) = moved(&root, &old, KeyUse::Member, &[old.enrollment()]);
+        for peer in [&first, &first, &second] {
+            let news = if peer.key() == second.key() { &news[..] } else { &[] };
+            meet(&phone, &Phone::caught_up(peer).holding(news));
+            phone = phone.restart();
+            assert_eq!(phone.standing(old.key()), Standing::Trusted);
+        }
+        let shown = phone.replaced_keys().unwrap().keys;
+        assert_eq!(
+            Vec::from_iter(shown.iter().map(|one| (one.key, one.by, one.was_admin))),
+            [(old.key(), new, !news.is_empty())]
+        );
+        phone.revoke_earlier_keys(new, &[old.key()]).unwrap();
+        assert_eq!(phone.standing(old.key()), standing);
+    }
+}
+
+#[test]
+fn an_app_whose_wiped_store_an_earlier_release_confirmed_doubts_its_admin_without_naming_its_old_key() {
+    let [root, ..] = roots();
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let [old, new] = ["old", "new"].map(|name| admin.enroll(name, Role::Device, "n"));
+    for is_converted in [false, true] {
+        let (sponsor, wiped) =
+            (Phone::caught_up(&admin).holding(&[new.enrollment()]), Phone::caught_up(&old));
+        let disk = wiped.disk.clone();
+        drop(wiped);
+        if is_converted {
+            disk.create("confirmed-again").unwrap();
+        }
+        let phone = Phone::on(disk, &new, settings()).restart();
+        meet(&phone, &sponsor);
+        assert_eq!(phone.is_trusted(&admin.key()).is_ok(), !is_converted);
+    }
+}
+
+#[test]
+fn nothing_is_shown_until_the_new_key_is_enrolled_by_the_one_who_passes_the_trail_on() {
+    let [root, ..] = roots();
+    let [old, bystander] = ["old", "bystander"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let (sponsor, new) = moved(&root, &old, KeyUse::Member, &[old.enrollment()]);
+    let facts = meetsync_admin::DeviceExt::arrivals(&*sponsor, 0, 10).unwrap().facts;
+    let [.., word, enrollment] = &facts[..] else { panic!("{facts:?}") };
+    let copied = bystander.sign(word.body().clone());
+    for (facts, shown) in [(vec![word], 0), (vec![&copied, enrollment], 0), (vec![word, enrollment], 1)] {
+        let facts = Vec::from_iter(facts.into_iter().cloned());
+        let phone =
+            Phone::caught_up(&root).holding(&[old.enrollment(), bystander.enrollment()]).holding(&facts);
+        assert_eq!(
+            [phone.replaced_keys().unwrap().keys.len(), phone.earlier_keys(new).unwrap().len()],
+            [shown; 2]
+        );
+    }
+}
+
+#[test]
+fn the_old_key_can_be_ended_although_the_new_one_has_fallen() {
+    let [root, ..] = roots();
+    let (old, stolen) = (root.enroll("old", Role::Device, "n"), root.enroll("stolen", Role::Admin, "n"));
+    let new = stolen.enroll("new", Role::Device, "n");
+    for fallen in [&new, &stolen] {
+        let (sponsor, phone) =
+            (Phone::caught_up(&stolen), Phone::caught_up(&root).holding(&[old.enrollment()]));
+        let whole = request(&stolen, &[&old, &new], KeyUse::Member);
+        sponsor.enroll_request(&whole, Terms::new(Role::Device), WhenStale::SignAnyway).unwrap();
+        meet(&phone, &sponsor);
+        let phone = phone.holding(&[root.revoke(fallen)]);
+        assert_eq!(phone.replaced_keys().unwrap().keys[0].key, old.key());
+        phone.revoke_earlier_keys(new.key(), &[old.key()]).unwrap();
+        assert_eq!(phone.standing(old.key()), Standing::Revoked);
+    }
+}
+
+#[test]
+fn a_key_that_is_or_may_have_been_an_admins_or_a_roots_is_only_named() {
+    let [root, other, _] = roots();
+    let (old, leaver) = (root.enroll("old", Role::Device, "n"), root.enroll("leaver", Role::Admin, "n"));
+    let promoted = leaver.enroll_on(0, old.secret.clone(), Role::Admin, scope("n"), Guardians::default());
+    let as_admin = vec![old.enrollment(), leaver.enrollment(), promoted.enrollment()];
+    // Wiped, and not yet told of the promotion.
+    let wiped = Phone::of(&old).plan_move(&root.key(), None).unwrap();
+    assert_eq!((wiped.used_as, wiped.risks), (KeyUse::Admin, vec![MoveRisk::ForgottenKey]));
+    for (old, used_as, facts) in [
+        (&old, KeyUse::Member, as_admin.clone()),
+        // A handover's copies may yet bring it back, with its team.
+        (&old, KeyUse::Member, [as_admin, vec![root.revoke(&leaver)]].concat()),
+        (&old, KeyUse::Admin, vec![old.enrollment()]),
+        (&other, KeyUse::Member, vec![]),
+        (&root, KeyUse::Member, vec![]),
+    ] {
+        let (phone, new) = moved(&root, old, used_as, &facts);
+        assert_eq!(phone.revoke_earlier_keys(new, &[old.key()]).unwrap().left, [old.key()]);
+        assert_eq!(phone.standing(old.key()), Standing::Trusted);
+    }
+}
+
+#[test]
+fn a_key_above_the_new_one_is_not_revoked() {
+    let [root, ..] = roots();
+    let old = root.enroll("old", Role::Device, "n");
+    let (phone, new) = (Phone::caught_up(&old), Member::without_chain("new", &root.charter));
+    let whole = request(&old, &[&old, &new], KeyUse::Member);
+    phone.enroll_request(&whole, Terms::new(Role::Subkey), WhenStale::SignAnyway).unwrap();
+    phone.revoke_earlier_keys(new.key(), &[old.key()]).unwrap();
+    assert_eq!(phone.standing(new.key()), Standing::Trusted);
+}
+
+#[test]
+fn a_request_is_judged_by_the_last_key_in_use_however_many_have_come_to_nothing_since() {
+    let [root, ..] = roots();
+    let old = root.enroll("old", Role::Device, "n");
+    let void: Vec<_> = (0..8).map(|n| Member::without_chain(&format!("void {n}"), &root.charter)).collect();
+    let whole = request(&root, &Vec::from_iter([&old].into_iter().chain(&void)), KeyUse::Member);
+    assert_eq!(whole.key_about_to_drop(), Some(old.key()));
+    let phone = Phone::caught_up(&root).holding(&[old.enrollment(), root.revoke(&old)]);
+    let review = phone.review_requests(&[whole]).unwrap().remove(0);
+    assert_eq!((review.old, review.revoked, review.earlier.len()), (Some(old.key()), Some(old.key()), 8));
+}
+
+#[test]
+fn a_sponsor_can_name_as_an_earlier_key_only_one_that_has_signed_for_the_new() {
+    let [root, ..] = roots();
+    let sponsor = root.enroll("sponsor", Role::Admin, "n");
+    let (old, new) = (root.enroll("old", Role::Device, "n"), sponsor.enroll("new", Role::Device, "n"));
+    let network = Phone::caught_up(&root).network();
+    for (signed_for, found) in [(new.key(), vec![old.key()]), (sponsor.key(), vec![])] {
+        let proof = RescueProof::sign(&old.secret, network, signed_for).unwrap();
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        let said = sponsor.sign(Body::Unknown { kind: 8, bytes });
+        let phone = Phone::caught_up(&root).holding(&[sponsor.enrollment(), new.enrollment(), said]);
+        let earlier = phone.earlier_keys(new.key()).unwrap();
+        assert_eq!(earlier.iter().map(|one| one.key).collect::<Vec<_>>(), found);
+    }
+}
+
+#[test]
+fn nor_as_a_further_one_and_no_more_than_five() {
+    let [root, ..] = roots();
+    let sponsor = root.enroll("sponsor", Role::Admin, "n");
+    let (new, network) = (sponsor.enroll("new", Role::Device, "n"), Phone::caught_up(&root).network());
+    let earlier: Vec<_> = (0..7).map(|n| root.enroll(&format!("old {n}"), Role::Device, "n")).collect();
+    let mut bytes = new.key().0.to_vec();
+    for (n, old) in earlier.iter().enumerate() {
+        let proof =
+            RescueProof::sign(&old.secret, network, if n == 1 { root.key() } else { new.key() }).unwrap();
+        bytes.extend([&old.key().0[..], &proof.signature.0, &[0]].concat());
+    }
+    let said = sponsor.sign(Body::Unknown { kind: 8, bytes });
+    let phone = Phone::caught_up(&root).holding(&[sponsor.enrollment(), new.enrollment(), said]);
+    let found: Vec<_> = phone.earlier_keys(new.key()).unwrap().iter().map(|one| one.key).collect();
+    assert_eq!(found, [0, 2, 3, 4].map(|n| earlier[n].key()));
+}
+
+#[test]
+fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
+    let [root, ..] = roots();
+    let [sponsor, thief] = ["sponsor", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));
+    let (old, new) = (root.enroll("old", Role::Device, "n"), sponsor.enroll("new", Role::Device, "n"));
+    let network = Phone::caught_up(&root).network();
+    let word = |sponsor: &Member, old: &Member| {
+        let proof = RescueProof::sign(&old.secret, network, new.key()).unwrap();
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+        sponsor.sign(Body::Unknown { kind: 8, bytes })
+    };
+    let honest = [sponsor.enrollment(), new.enrollment(), word(&sponsor, &old)];
+    let (mut by_other_sponsors, mut by_the_stolen_sponsor) = (vec![thief.enrollment()], Vec::new());
+    for n in 0..20 {
+        let puppet = thief.enroll(&format!("puppet {n}"), Role::Admin, "n");
+        let again = puppet.enroll("new", Role::Admin, "n");
+        by_other_sponsors.extend([puppet.enrollment(), again.enrollment(), word(&puppet, &puppet)]);
+        by_the_stolen_sponsor.push(word(&sponsor, &puppet));
+    }
+    let is_found = [by_other_sponsors, by_the_stolen_sponsor].map(|decoys| {
+        let phone = Phone::caught_up(&root).holding(&honest).holding(&decoys);
+        phone.earlier_keys(new.key()).unwrap().iter().any(|one| one.key == old.key())
+    });
+    assert_eq!(is_found, [true, true]);
+}

@@ -1,0 +1,1 @@
+# One secret for a device
