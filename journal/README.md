@@ -114,6 +114,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [attacks](attacks.md) | What got in when each design was attacked, and what held |
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
+| [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
@@ -512,7 +513,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed. What the fix caused is **open**: not tried. Nor was a single bad sector, which has no test |
 | [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
 | [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
-| [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | partly fixed; the rest **open**: not tried |
+| [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
 | [776](bugs/bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |

@@ -21,3 +21,6 @@ Up to 224 more revocations in such a call, within the limits that it had. They t
 One with 224 later revocations behind it stays for a meeting after the repair, and a thief can make those. So may one that finds the places taken by the carrier's spare. A fair draw from all was not tried: it reads every mark for a caller that has shown no chain.
 
 The fix also lets old revocations of subkeys fill the hearer's spare. A new one in a later call is then cut down to its key: that device gives no yes, but does not pass it on. The fix was kept, since the old bug gave a yes on that device itself. `test_224_old_revocations_of_subkeys` is expected to fail.
+
+## With the home
+A device under repair now keeps whole revocations in the home, where 224 old ones leave room for the new. The test passes: see [the restated tests](../home-tests.md#the-tests-of-real-processes).

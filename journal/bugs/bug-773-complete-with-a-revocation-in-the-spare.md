@@ -26,3 +26,6 @@ A meeting may be called partial or cut although the carrier had stored the revoc
 
 If the peer knows the key already, the meeting is still `complete` although the carrier has not stored the revocation. And after an old overflow of the spare, two sound disks can be told that their meeting was `cut` by a disk. No fix of either was tried. `test_it_waits_in_the_spare` and `test_a_stored_revocation_cuts_no_meeting` are expected to fail.
 The simulator's `Progress` is looser than the rule: it excuses an incomplete meeting after any `Unvouched` and any enrollment with its revocation, and so does not see the second case.
+
+## With the home
+A revocation that the log lacks is now in force, so such a meeting is rightly complete. Both marked tests pass: see [the restated tests](../home-tests.md#the-tests-of-real-processes).

@@ -22,3 +22,6 @@ Nothing. A store that has already taken such a fact is not searched for it: wipe
 
 It showed the bug on real processes (`test_a_puppet_signs_no_roster`), and found no other way into the cache in twelve cases.
 But `ingest/declined.rs` still reads the chains of pending records. If such an enrollment's `via` turns out to be a roster, a sound store is called damaged, and answers nothing until it is repaired and has met a peer. No fix was tried. `test_its_via_turns_out_to_be_a_roster` is expected to fail.
+
+## With the home
+The false report of damage needed the spare. Its test passes, also while keys are doubted: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
