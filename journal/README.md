@@ -85,6 +85,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | entry | the decision |
 | --- | --- |
 | [admin-tools](admin-tools.md) | Previewing a revocation; joining in two steps; rescue; bundles |
+| [one-secret](one-secret.md) | A device keeps one secret, and only a person revokes its earlier keys |
 | [handover](handover.md) | An admin can leave without anyone needing a new key |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
@@ -154,7 +155,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [25](bugs/bug-25-conflicts-hidden-from-the-status.md) | One scope's conflicts hid another's from the status | partly fixed; the rest is forced |
 | [26](bugs/bug-26-agreeing-on-more.md) | Agreeing on more made a device refuse | fixed |
 | [27](bugs/bug-27-roster-edit-undoes-a-removal.md) | A roster edit undid a confirmed removal | fixed |
-| [28](bugs/bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | partly fixed; a restored admin is forced, and a sponsor of an earlier release names no earlier key |
+| [28](bugs/bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | ended by [one secret](one-secret.md) |
 | [29](bugs/bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bugs/bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
 | [31](bugs/bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed; the rest is forced |
@@ -418,12 +419,12 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [537](bugs/bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
 | [538](bugs/bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
 | [550](bugs/bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
-| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | partly fixed; **open** if nothing names that key: the only fix was tried for bug 284, and undone |
+| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | ended by [one secret](one-secret.md) |
 | [552](bugs/bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
 | [553](bugs/bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
-| [554](bugs/bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | partly fixed; **open** if `request` is lost too: not tried |
-| [555](bugs/bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | **open**: the fix caused bug 600, and was undone |
-| [556](bugs/bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | **open**: a fix was tried and undone |
+| [554](bugs/bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | ended by [one secret](one-secret.md) |
+| [555](bugs/bug-555-a-granted-request-that-comes-back.md) | The old key lives on if a granted request comes back from a backup | ended by [one secret](one-secret.md) |
+| [556](bugs/bug-556-more-void-requests-than-are-named.md) | A granted key is not named after five further requests | ended by [one secret](one-secret.md) |
 | [560](bugs/bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
 | [561](bugs/bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
 | [562](bugs/bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
@@ -489,8 +490,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [723](bugs/bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
 | [724](bugs/bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
 | [725](bugs/bug-725-status-waits-for-the-successor-herself.md) | `handover status` waits for the successor herself, and names no cure that works | fixed |
-| [726](bugs/bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | fixed, but **open** if the damage passes after a compaction: not tried |
-| [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | **open**: forced once the file is lost. A second copy was not tried |
+| [726](bugs/bug-726-enroll-goes-without-the-note.md) | `enroll` takes a cut-off key for new if `dropped-keys` is unreadable or damaged | ended by [one secret](one-secret.md) |
+| [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md) | A sponsor that cannot read a kept request does not end the earlier key | ended by [one secret](one-secret.md) |
 | [731](bugs/bug-731-a-failed-read-of-the-shelf.md) | A failed read of the shelf gave a yes for a revoked key | fixed, but for a record that no read has got since the start, which is under bug 481 |
 | [732](bugs/bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bugs/bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
@@ -499,11 +500,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [750](bugs/bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bugs/bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
 | [752](bugs/bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
-| [753](bugs/bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | fixed with the passphrase at hand; otherwise **open**: not tried |
+| [753](bugs/bug-753-a-sponsor-in-an-agent-ends-no-earlier-key.md) | A sponsor whose key is in ssh-agent never ends a stolen tablet's earlier key | ended by [one secret](one-secret.md) |
 | [754](bugs/bug-754-an-app-rescues-a-revoked-key.md) | An app rescues a key that was revoked while the admin compared keys | fixed |
 | [755](bugs/bug-755-one-lost-request-hides-an-earlier-key.md) | One lost request, and the console says nothing of a stolen tablet's earlier key | fixed |
-| [756](bugs/bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | **open**: not tried |
-| [757](bugs/bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed; for a disk that fills, **open**: not tried |
+| [756](bugs/bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | ended by [one secret](one-secret.md) |
+| [757](bugs/bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
 | [758](bugs/bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
 | [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
 | [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |
@@ -550,10 +551,9 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
 | [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
-| [727](bugs/bug-727-an-unreadable-request-ends-no-earlier-key.md#why-it-stays-open) | If `before-KEY` is unreadable and an earlier release enrolled the key, nothing names the earlier key |
 | [178](bugs/bug-178-an-orphan-made-midway.md), [217](bugs/bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
 | [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
-| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke` |
+| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |

@@ -146,3 +146,7 @@ These held: an admin and a root that moved under `d65c0dc`, whose old keys were 
 By reading, a thief cannot have a key ended that has not signed for its successor. The console was only read.
 
 The three replaced tests are as strict, by reading: their assertions are unchanged, and with `revoke` the root would have done what they ask of the sponsor.
+
+## How it ended
+
+No key revokes itself any more, and the folder holds no second secret: see [one secret](../one-secret.md).

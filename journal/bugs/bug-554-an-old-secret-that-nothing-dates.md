@@ -25,3 +25,7 @@ If the present key's own request is vouched for by the old key, the old key came
 
 If `request` comes from the backup too, the folder has two enrolled admins' keys, a line that does not name the present one, and another key's request. So has the folder of [bug 362](bug-362-a-restored-key-ends-a-later-one.md), where `secret.key` is the older key and the one put aside is in use. To erase it there loses an admin's key, and the files' times are too weak a reason for that.
 Only a line in `secret.key` itself could not be lost without the present key. That was not tried, since no earlier release could then start with that folder.
+
+## How it ended
+
+No secret is put aside, so none comes back beside the present one: see [one secret](../one-secret.md).

@@ -20,3 +20,7 @@ A key on the old key's line is later than it, wherever it stands on that line. O
 ## Test
 
 `test_a_granted_request_that_comes_back_…` in `test_key_order_limits.py` is expected to fail. `test_one_that_was_revoked_as_superfluous_…` guards the other side.
+
+## How it ended
+
+The folder holds only the secret that came back, and `status` shows the old key to the admins above it: see [one secret](../one-secret.md).

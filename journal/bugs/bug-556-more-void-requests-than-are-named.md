@@ -21,3 +21,7 @@ The device cannot know which request was granted, so any choice of four leaves t
 ## Test
 
 `test_a_granted_request_before_more_void_…` in `test_earlier_keys.py` is expected to fail.
+
+## How it ended
+
+The trail names eight keys, and `join` asks before one drops out. None of their secrets is kept: see [one secret](../one-secret.md).

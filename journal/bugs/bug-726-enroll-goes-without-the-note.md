@@ -29,3 +29,7 @@ Such a file stops enrolling, also for a key that is new, until a person deletes 
 An independent check found that the second fix leaves a gap, which the first did not have. A compaction adds nothing to a damaged note. If the sound file is then put back, it lacks that compaction's keys, and `enroll` signs one as new. By the code, one read that gives wrong bytes does the same.
 
 `test_a_key_dropped_while_the_note_was_damaged` shows it, and is marked. There was no time to try a fix. To empty a note that was read as damaged, as `provision` does, would cover the wrong read, but not the file that is put back.
+
+## How it ended
+
+The file is gone. `enroll` goes by the request and by the rosters in force: see [one secret](../one-secret.md).

@@ -21,3 +21,7 @@ If an earlier release enrolled the key, there is no word on its earlier keys eit
 ## Test
 
 `test_a_sponsor_who_cannot_read_the_request…` in `test_earlier_keys.py` is expected to fail.
+
+## How it ended
+
+The sponsor keeps no request, and ends nothing by herself. The trail is a fact: see [one secret](../one-secret.md).

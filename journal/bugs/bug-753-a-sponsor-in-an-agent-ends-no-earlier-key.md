@@ -25,3 +25,7 @@ With the agent alone there is no secret to open it with, as with an app's key st
 ## What it cost
 
 A process that is given both the agent and the passphrase now has the secret in its memory, and takes the time to decrypt it.
+
+## How it ended
+
+Nothing is sealed to the sponsor any more: see [one secret](../one-secret.md).

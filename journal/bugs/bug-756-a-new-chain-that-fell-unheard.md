@@ -18,3 +18,7 @@ No fix was tried. A peer would have to send a cut-off chain to a key that it ref
 ## Test
 
 `test_a_device_whose_new_chain_fell_before_it_heard`, which is expected to fail.
+
+## How it ended
+
+The old secret is erased at once, and `status` names a new rescue as the cure. The device still cannot learn that it is cut off: see [one secret](../one-secret.md).

@@ -25,3 +25,7 @@ Nothing.
 ## What is left
 
 On a disk that takes an empty file but not the image, `--json enroll --qr-file` still enrolls and prints only an error. Running it again finishes. No fix was tried, and `test_a_disk_that_takes_only_an_empty_file` is expected to fail.
+
+## How it ended
+
+`enroll` now prints its result, and only warns that there is no image.

@@ -217,7 +217,7 @@ class StolenTablet(Region):
         tablet = self.root.sponsor("tablet")
         self.gather()
         old = tablet.key
-        self.omar.ok("enroll", tablet.ok("join", self.omar.ok("invite")["invitation"], "--yes")["request"], "--yes")
+        self.omar.ok("enroll", tablet.ok("join", self.omar.ok("invite")["invitation"], "--yes", "--give-up-key")["request"], "--yes")
         self.gather()
         named = bytes.fromhex(old) + bytes(65)
         self.root.ok("revoke", self.sign_as_a_tablet(os.urandom(32) + 5 * named for _ in range(false_words)), "--yes")
