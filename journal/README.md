@@ -419,7 +419,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [537](bugs/bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
 | [538](bugs/bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
 | [550](bugs/bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
-| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | ended by [one secret](one-secret.md) |
+| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | partly fixed; **open** if nothing names that key: the only fix was tried for bug 284, and undone |
 | [552](bugs/bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
 | [553](bugs/bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
 | [554](bugs/bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | ended by [one secret](one-secret.md) |

@@ -5,7 +5,7 @@ A device that takes a new key erases the old secret in the same step. It keeps o
 ## The problem
 
 In release 0.1.0, `join` put the old secret aside, and the device later worked out which of its secrets to revoke and erase. It judged by six kinds of side file and by their times, and a restore can change any of those.
-Each fix added a file. Nine bugs stayed open, and most ended in one of two ways: a stolen tablet held a second trusted key, or a restored admin revoked herself and cut off her team.
+Each fix added a file. The bugs that stayed open mostly ended in one of two ways: a stolen tablet held a second trusted key, or a restored admin revoked herself and cut off her team.
 
 ## The options
 
@@ -40,11 +40,11 @@ In every row, `revoke` named each secret that the thief still had. One secret by
 - The design had only the device say whether a key was an admin's. An existing test failed: a promotion that is cut off may be known to the sponsor alone. The fact now ends in a byte of hers.
 - "The old key" of a request is not the one before the newest. That one has often come to nothing. It is the last that the sponsor knows as enrolled, and a newcomer who scanned the wrong invitation has none.
 - A backup can bring an older secret back, and the device then goes on from that. Its two later keys are on no common trail. So `later_keys` starts from the earlier keys too.
-- We meant to guess a converted store's own chain from the trail, in place of the `retired-` files. Doubting whatever chain the store begins with needs no guess, and ends [bug 551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md). A store of format 12 or 13 that was honestly provisioned may now wait for one more peer.
+- To be rid of `Settings::earlier_keys`, we first had a converted store doubt whatever chain it begins with. Every test passed, and [bug 551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) with them. But [much the same had been tried](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md#what-is-still-open), and had stopped an honest fleet that was provisioned. So the folder still names its old keys, in one call, `name_keys_before_upgrade`.
 
 ## What it costs
 
-- **`join` cannot be taken back.** In the model the key in use was gone in 54,156 lives, against 3,949, since half of its requests come to nothing. Such a device needs another sponsor. So `--yes` alone gives up no admin's key, no forgotten one, and no trusted one for an unknown sponsor.
+- **`join` cannot be taken back.** In the model, whose devices ask far more often than real ones, 54,156 lives ended with an open request and no secret of the last granted key, against 3,949. Such a device needs a sponsor before it can do anything. So `--yes` alone gives up no admin's key, no forgotten one, and no trusted one for an unknown sponsor.
 - **A sponsor who is not above the old key can no longer end it.** It stays trusted until an admin above it looks at `status`. Its secret is erased, so that matters only with a backup or a copy.
 - **Without `dropped-keys`, a key that a compaction has dropped can pass for new.** It is refused if a roster in force lists it, or if its request was made with `--keep-key`. Otherwise its thief gets no more than a fresh key would, except where the key is someone's guardian. The check reads every team's roster.
 - A request carries at most four subkeys' revocations, where the model carried all. If `join` is killed and run again, it carries none of those that the first run signed. They all travel in meetings.
@@ -65,7 +65,7 @@ Many other tests only gained `--give-up-key` where they move an admin or ask an 
 | --- | --- | --- |
 | `library/device/retiring.rs`, now `earlier_keys.rs` | `a_devices_old_key_revokes_itself_with_a_notice…` | `an_old_key_is_revoked_once_with_a_notice…`: the sponsor revokes it |
 | | `a_store_that_may_be_an_old_copy…`, `one_peer_that_is_no_root…` | `no_meeting_or_restart_revokes_it…` |
-| | `an_app_whose_wiped_store…once_it_names_its_old_key` | `…without_naming_its_old_key`. Its control is now a store that was not converted |
+| | `an_app_whose_wiped_store…` | the same, through `name_keys_before_upgrade` |
 | | `nothing_ends_until_the_new_key_is_enrolled`, `nor_if_that_is_only_revoked…` | `nothing_is_shown_until_the_new_key_is_enrolled…`, and `FallenNewKey` below |
 | | `the_old_key_ends_although_the_new_one_has_fallen` | `the_old_key_can_be_ended_although…` |
 | | `a_key_that_is_or_may_have_been_an_admins_is_only_erased`, `a_roots_secret_is_kept…` | `a_key_that_is_or_may_have_been_an_admins_or_a_roots_is_only_named`. `join` still refuses on a root |

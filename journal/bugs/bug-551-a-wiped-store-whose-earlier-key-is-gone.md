@@ -30,7 +30,3 @@ A small file in some converted stores. On a full disk such a device keeps its ol
 
 With no file that names the key, all that is left is a log that begins with somebody's chain. So does that of a device that was honestly provisioned, since a snapshot begins with the first enrollments. Nothing that the earlier release stored ties the two keys together.
 So a fix has to doubt provisioned stores too. That was tried for [bug 284](bug-284-confirmed-by-its-thief-before-the-upgrade.md#what-is-still-open), stopped an honest fleet, and was not tried again.
-
-## How it ended
-
-A converted store now doubts whatever chain it begins with, so no earlier key is needed: see [one secret](../one-secret.md).

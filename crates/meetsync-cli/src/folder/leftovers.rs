@@ -1,6 +1,7 @@
 //! What release 0.1.0 has left in a folder. That put old secrets aside, and only a person can say which are still needed.
 
 use meetsync::fact::Key;
+use meetsync::ticket::WholeRequest;
 
 use super::{DeviceFolder, Result, STAGED};
 
@@ -15,6 +16,13 @@ impl DeviceFolder {
         let mut keys: Vec<Key> = self.file_names()?.iter().filter_map(key_in).collect();
         keys.sort();
         Ok(keys)
+    }
+
+    /// Those, and the one that vouched for the last request, whose secret may be gone.
+    pub(super) fn leftover_keys(&self) -> Result<Vec<Key>> {
+        let last = self.leftover_request().ok().and_then(|text| WholeRequest::read(&text).ok());
+        let voucher = last.and_then(|last| last.request.rescue).map(|proof| proof.old);
+        Ok(self.leftover_secrets()?.into_iter().chain(voucher).collect())
     }
 
     /// Also any copy that a killed `join` has left. The caller holds the lock on [the keys](Self::lock_keys).

@@ -57,6 +57,7 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
     def test_one_that_has_changed_its_key_since(self):
         self.assert_its_admin_needs_a_second_word("moved")
 
+    @known_issue(551, "a thief would be trusted")
     def test_one_whose_earlier_key_is_not_in_its_folder(self):
         # The test above is its control. An operator can delete that file, and this folder has no request.
         next(self.device("moved").dir.glob("retired-*")).unlink()

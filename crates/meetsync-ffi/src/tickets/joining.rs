@@ -230,6 +230,11 @@ impl Device {
         Ok(self.inner()?.replaced_keys()?)
     }
 
+    /// After a store of format 12 or 13 was converted, call it with the keys that this device had before, until it succeeds.
+    pub fn name_keys_before_upgrade(&self, keys: Vec<Key>) -> Result<()> {
+        Ok(self.inner()?.name_keys_before_upgrade(&keys)?)
+    }
+
     /// All the keys that the device with `key` had before, the latest first.
     pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>> {
         Ok(self.inner()?.earlier_keys(key)?)

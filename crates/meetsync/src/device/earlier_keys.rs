@@ -45,6 +45,13 @@ impl Device {
         self.unrevoked_earlier_keys(key)
     }
 
+    /// Only for a store that was converted from format 12 or 13. Such a store may have been wiped, and confirmed by a
+    /// thief, while the device had one of these `keys`. No fact of that time links them to the present one.
+    pub fn name_keys_before_upgrade(&self, keys: &[Key]) -> Result<(), Error> {
+        self.check_process()?;
+        Ok(self.0.ledger.doubt_earlier_confirmation(&[keys, &[self.key()]].concat())?)
+    }
+
     fn plans_for_earlier_keys(&self, key: Key) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
         let (trust, mut found) = (self.trust()?, Vec::new());
         for old in trust.earlier_keys(&key)? {

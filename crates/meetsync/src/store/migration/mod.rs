@@ -20,7 +20,7 @@ use super::manifest::Manifest;
 use super::{Store, files};
 
 /// The files in the store's folder that only earlier releases have a use for.
-const OBSOLETE: &[&str] = &["dropped-keys", "first-chain", "retiring"];
+const OBSOLETE: &[&str] = &["dropped-keys", "retiring"];
 
 impl Store {
     /// Gives the manifest today's format, if it has an earlier one. A disk that takes nothing must not keep the device
