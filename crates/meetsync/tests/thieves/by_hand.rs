@@ -30,7 +30,9 @@ impl Call {
     fn begin(channel: Channel, side: Side, victim: &Device, first: Option<Message>) -> Self {
         let session = victim.meet(if side == Side::Dialer { Side::Listener } else { Side::Dialer }).unwrap();
         let mut call = Self { channel, session, heard: Vec::new() };
-        call.listen().say(first).listen();
+        // A device that cannot read its store takes that for the end, and would hear nothing after it.
+        let swaps_only_revocations = call.listen().channel.is_peer_unreadable();
+        call.say(first.filter(|_| !swaps_only_revocations)).listen();
         call
     }
 

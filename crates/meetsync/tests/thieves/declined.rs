@@ -234,7 +234,9 @@ fn neither_the_key_of_a_declined_revocation_nor_one_below_it_gets_a_meeting() {
         disk.hand_in(&victim, &[net.depose(1)]);
         let outcome = |peer| dock(&device(&net, peer, &[]), &victim)[1].outcome;
         assert_eq!([&net.teams[1][0], &net.teams[1][4]].map(outcome), [Outcome::Refused; 2]);
-        assert_eq!(outcome(&net.teams[2][4]), Outcome::Complete);
+        // No meeting is complete while a revocation is only in memory.
+        let usual = if trouble == Trouble::ReadOnly { Outcome::Cut } else { Outcome::Complete };
+        assert_eq!(outcome(&net.teams[2][4]), usual);
     }
 }
 

@@ -9,7 +9,7 @@ use meetsync::platform::Disk;
 use meetsync::{Device, Error, Outcome, Staleness};
 use meetsync_testkit::disk::Image;
 use meetsync_testkit::link::meet;
-use meetsync_testkit::network::{give, is_revoked, maintain};
+use meetsync_testkit::network::{count_held, give, is_revoked, maintain};
 use meetsync_testkit::{FaultyDisk, Member};
 
 use crate::bulk::{device, dock, says_yes};
@@ -99,6 +99,10 @@ fn a_thief_silences_other_keys_only_beyond_the_room_for_names_and_until_the_oper
         give(&tablet, &junk);
         tablet.declare_handed_in_again().unwrap();
         assert!(is_revoked(&tablet, &net.teams[0][3]));
+        // No meeting has counted under the alarm.
+        if scene.room == Room::Tiny {
+            scene.meet_witnesses(&tablet, &enrollments);
+        }
         assert!(says_yes(&tablet, &net.teams[0][4]));
         drop(tablet);
         let tablet = scene.start();
@@ -181,8 +185,14 @@ fn a_key_in_a_crowd_is_no_witness() {
 fn a_key_in_a_crowd_gets_no_meeting() {
     for scene in Tablet::with_each(ANY_ROOM) {
         let (tablet, thief, history) = after_a_teams_crowd(&scene);
-        let reports = meet(&device(&scene.net, &thief, &history), &tablet);
-        assert!(reports[1].outcome == Outcome::Refused, "a thief got a meeting");
+        let (caller, news) = (device(&scene.net, &thief, &history), scene.net.filler(2));
+        give(&tablet, &news[..1]);
+        give(&caller, &news[1..]);
+        let [_, report] = meet(&caller, &tablet);
+        // Under the alarm anybody may be revoked, so it only swaps revocations.
+        let outcome = if scene.room == Room::Tiny { Outcome::Cut } else { Outcome::Refused };
+        assert!(report.outcome == outcome && !report.witnessed, "a thief got a meeting");
+        assert_eq!([&caller, &tablet].map(|side| count_held(side, &news)), [1, 1]);
     }
 }
 
