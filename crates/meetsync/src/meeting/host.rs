@@ -58,8 +58,8 @@ impl Host<'_> {
         self.ledger.offered_orphans(&self.pause())
     }
 
-    pub(super) fn dead_keys(&self) -> store::Result<Arc<DeadKeys>> {
-        self.ledger.dead_keys(&self.pause())
+    pub(super) fn dead_keys(&self, least: usize) -> store::Result<Arc<DeadKeys>> {
+        self.ledger.dead_keys(least, &self.pause())
     }
 
     pub(super) fn view(&self) -> store::Result<View> {

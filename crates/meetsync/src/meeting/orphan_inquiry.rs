@@ -15,6 +15,10 @@ use super::{Failure, Host, Result};
 use crate::fact::Key;
 use crate::ingest::OrphanOffer;
 
+/// Only an inquiry that has found something gets beyond the first, and only then are the others listed.
+const FIRST_LISTED: usize = INQUIRIES_IN_VAIN * KEYS_IN_INQUIRY;
+const MOST_LISTED: usize = MAX_INQUIRIES * KEYS_IN_INQUIRY;
+
 /// Two keys may have one hint, which costs a name in vain. It is salted, so a thief cannot aim for that.
 fn hint(salt: &[u8; 32], key: &ShortId) -> [u8; 3] {
     let factor = u64::from_le_bytes(salt.as_chunks().0[1]) | 1;
@@ -65,18 +69,34 @@ pub struct Inquiry {
     /// The keys that are still to be asked about, once they have been listed, and those of the open question.
     keys: Option<Vec<ShortId>>,
     open: Option<Vec<ShortId>>,
+    /// The keys that were listed first, if there may be more.
+    first_listed: Option<BTreeSet<ShortId>>,
     in_vain: usize,
 }
 
 impl Inquiry {
     pub fn new(salt: [u8; 32], peer: Option<Key>, more: MoreOrphans, own: &OrphanOffer) -> Self {
         let has_the_rest = more.digest == own.digest;
-        Self { salt, peer, more, has_the_rest, skipped: BTreeSet::new(), keys: None, open: None, in_vain: 0 }
+        Self {
+            salt,
+            peer,
+            more,
+            has_the_rest,
+            skipped: BTreeSet::new(),
+            keys: None,
+            open: None,
+            first_listed: None,
+            in_vain: 0,
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
         let keys: usize = self.keys.iter().chain(&self.open).map(Vec::capacity).sum();
-        size_of::<ShortId>() * (keys + self.skipped.len() + self.more.strangers.0.len())
+        size_of::<ShortId>()
+            * (keys
+                + self.first_listed.as_ref().map_or(0, BTreeSet::len)
+                + self.skipped.len()
+                + self.more.strangers.0.len())
     }
 
     /// Takes the pages of strangers out of `unheard`, if there is no room for strangers and one inquiry costs less.
@@ -88,12 +108,13 @@ impl Inquiry {
         if skipped.is_empty() || host.ledger.has_room_for_strangers(&host.pause())? {
             return Ok(());
         }
-        let dead = host.dead_keys()?;
-        if dead.unrevoked.len() + dead.revoked.len()
-            <= KEYS_IN_INQUIRY.min(skipped.len() * KEYS_FOR_SKIPPED_PAGE)
+        let dead = host.dead_keys(FIRST_LISTED)?;
+        if let Some(revoked) = &dead.revoked
+            && dead.unrevoked.len() + revoked.len()
+                <= KEYS_IN_INQUIRY.min(skipped.len() * KEYS_FOR_SKIPPED_PAGE)
         {
             unheard.retain(|tag| !skipped.contains(tag));
-            (self.skipped, self.keys) = (skipped, Some([&dead.unrevoked[..], &dead.revoked].concat()));
+            (self.skipped, self.keys) = (skipped, Some([&dead.unrevoked[..], revoked].concat()));
         }
         Ok(())
     }
@@ -101,13 +122,14 @@ impl Inquiry {
     /// The next question, once all names that are to be heard have been gone through.
     pub fn next(&mut self, host: &Host, has_unheard: bool) -> Result<Option<Vec<[u8; 3]>>> {
         if self.keys.is_none() && !self.has_the_rest && (has_unheard || !self.more.is_whole) {
-            let dead = host.dead_keys()?;
-            self.keys = Some(dead.unrevoked.iter().copied().take(MAX_INQUIRIES * KEYS_IN_INQUIRY).collect());
+            let dead = host.dead_keys(FIRST_LISTED)?;
+            let first = dead.unrevoked.iter().copied().take(FIRST_LISTED).collect_vec();
+            self.first_listed = (first.len() == FIRST_LISTED).then(|| first.iter().copied().collect());
+            self.keys = Some(first);
         }
-        while let Some(left) = self.keys.as_mut().filter(|left| !left.is_empty())
-            && self.in_vain < INQUIRIES_IN_VAIN
+        while self.in_vain < INQUIRIES_IN_VAIN
+            && let Some(keys) = self.next_keys(host)?
         {
-            let keys = left.drain(..left.len().min(KEYS_IN_INQUIRY)).collect_vec();
             if self.skipped.is_empty() && host.ledger.vain_inquiries().contains(&self.digest(&keys)) {
                 self.in_vain += 1;
                 continue;
@@ -115,6 +137,16 @@ impl Inquiry {
             return Ok(Some(self.open.insert(keys).iter().map(|key| hint(&self.salt, key)).collect()));
         }
         Ok(None)
+    }
+
+    fn next_keys(&mut self, host: &Host) -> Result<Option<Vec<ShortId>>> {
+        let Some(left) = &mut self.keys else { return Ok(None) };
+        if let Some(asked) = self.first_listed.take_if(|_| left.is_empty()) {
+            let dead = host.dead_keys(MOST_LISTED)?;
+            let others = dead.unrevoked.iter().copied().filter(|key| !asked.contains(key));
+            left.extend(others.take(MOST_LISTED - FIRST_LISTED));
+        }
+        Ok((!left.is_empty()).then(|| left.drain(..left.len().min(KEYS_IN_INQUIRY)).collect()))
     }
 
     /// The lots that an answer adds.

@@ -2,14 +2,15 @@
 //!
 //! Their orphans are paid for. Where a peer has more orphans than are heard, it is asked about these keys instead.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::MOST_READ;
-use crate::fact::{Key, Role};
-use crate::store::{Record, Result, View, in_fair_order};
+use super::fallen_walks::{InTurns, OldestFirst, Walk};
+use crate::fact::Key;
+use crate::store::{Record, Result, Subtree, View};
 use crate::trust::LogPoint;
 
 /// Those of 16 peers at least, in 32 KB.
@@ -19,8 +20,12 @@ const REMEMBERED: usize = 1024;
 pub(crate) struct DeadKeys {
     /// Those known longest, which a thief's new keys cannot push back, take turns with all as shared down the tree.
     pub unrevoked: Vec<[u8; 8]>,
-    /// These matter only as signers.
-    pub revoked: Vec<[u8; 8]>,
+    /// Whether `unrevoked` may be only the start of that order.
+    pub has_more: bool,
+    /// These matter only as signers, and only while all dead keys are few. `None` if they are over [`MOST_READ`].
+    pub revoked: Option<Vec<[u8; 8]>>,
+    /// How many enrollments the list took to make.
+    read: usize,
 }
 
 impl DeadKeys {
@@ -30,7 +35,7 @@ impl DeadKeys {
         if as_of.generation != view.generation() {
             return Ok(false);
         }
-        let most = MOST_READ + self.unrevoked.len() + self.revoked.len();
+        let most = MOST_READ + self.read;
         for (read, record) in view.records_from(as_of.end).enumerate() {
             if read == most || may_change_them(view, &record?)? {
                 return Ok(false);
@@ -71,45 +76,57 @@ impl VainInquiries {
     }
 }
 
-pub(super) fn list(view: &View, pause: &dyn Fn()) -> Result<DeadKeys> {
-    let mut read = 0;
-    let mut note_read = || {
-        read += 1;
+/// Lists up to `most` unrevoked ones. A longer list begins with the same.
+pub(super) fn list(view: &View, most: usize, pause: &dyn Fn()) -> Result<DeadKeys> {
+    let (fallen, mut revoked, mut read) = (fallen_subtrees(view, pause)?, BTreeSet::new(), 0);
+    let mut first_of = |walk: &mut dyn Walk| -> Result<Vec<[u8; 8]>> {
+        let mut seen = HashSet::new();
+        let mut is_wanted = |key: Key| {
+            read += 1;
+            if read % MOST_READ == 0 {
+                pause();
+            }
+            if view.is_enrolled(&key)? {
+                return Ok(false);
+            }
+            let is_revoked = view.is_revoked(&key)?;
+            revoked.extend((is_revoked && revoked.len() <= MOST_READ).then(|| start(key)));
+            Ok(!is_revoked && seen.insert(key))
+        };
+        std::iter::from_fn(|| walk.next(&mut is_wanted).transpose()).map_ok(start).take(most).collect()
+    };
+    let oldest = first_of(&mut OldestFirst::new(view, &fallen)?)?;
+    // So few go in one inquiry, whatever their order.
+    let shared =
+        if oldest.len() <= MOST_READ { Vec::new() } else { first_of(&mut InTurns::new(view, &fallen)?)? };
+    Ok(DeadKeys {
+        has_more: oldest.len() == most,
+        unrevoked: oldest.into_iter().interleave(shared).unique().take(most).collect(),
+        revoked: (revoked.len() <= MOST_READ).then(|| revoked.into_iter().collect()),
+        read,
+    })
+}
+
+fn start(key: Key) -> [u8; 8] {
+    std::array::from_fn(|index| key.0[index])
+}
+
+/// The subtrees of the revoked keys that have enrolled any, but for those within another.
+fn fallen_subtrees(view: &View, pause: &dyn Fn()) -> Result<Vec<Subtree>> {
+    let mut fallen = Vec::new();
+    // Most revoked keys are subkeys, which sponsor none.
+    for (read, record) in (1..).zip(view.latest_member_revocations()?) {
         if read % MOST_READ == 0 {
             pause();
         }
-    };
-    // Most revoked keys are subkeys, which sponsor none.
-    let mut sponsors = Vec::new();
-    for record in view.latest_member_revocations()? {
-        sponsors.extend(record?.fact.revoked_key());
-        note_read();
-    }
-    let (mut visited, mut seen) = (BTreeSet::new(), BTreeSet::new());
-    let (mut unrevoked, mut revoked) = (Vec::new(), Vec::new());
-    let start = |key: &Key| -> [u8; 8] { std::array::from_fn(|index| key.0[index]) };
-    while let Some(sponsor) = sponsors.pop() {
-        if !visited.insert(sponsor) {
-            continue;
-        }
-        for record in view.enrollments_by(&sponsor)? {
-            let record = record?;
-            note_read();
-            let Some(enrollment) = record.fact.as_enrollment() else { continue };
-            let key = enrollment.key;
-            sponsors.extend((enrollment.role != Role::Subkey).then_some(key));
-            if !seen.insert(key) || view.is_enrolled(&key)? {
-                continue;
-            }
-            match view.first_enrollment(&key)? {
-                Some(_) if view.is_revoked(&key)? => revoked.push(start(&key)),
-                Some(link) => unrevoked.push((link.at, link.subtree(), start(&key))),
-                None => {}
-            }
+        if let Some(key) = record?.fact.revoked_key()
+            && view.enrollments_by(&key)?.next().transpose()?.is_some()
+            && let Some(subtree) = view.first_subtree(&key)?
+            && view.first_revoked(&subtree)? == Some(subtree.len() - 1)
+        {
+            fallen.push(subtree);
         }
     }
-    unrevoked.sort_unstable_by_key(|(at, ..)| *at);
-    let oldest = unrevoked.iter().map(|(.., key)| *key).collect_vec();
-    let fair = in_fair_order(unrevoked, 1, |(_, subtree, _)| (subtree, 1)).into_iter().map(|(.., key)| key);
-    Ok(DeadKeys { unrevoked: oldest.into_iter().interleave(fair).unique().collect(), revoked })
+    fallen.reverse();
+    Ok(fallen)
 }

@@ -7,7 +7,7 @@ use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{List, Message, MoreOrphans, OrphanMessage};
 use meetsync::{Device, Side};
 use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{count_held, give, is_revoked};
+use meetsync_testkit::network::{count_held, give, is_revoked, maintain};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use super::{complete, device, says_yes};
@@ -182,6 +182,49 @@ fn everyday_facts_do_not_have_a_thiefs_dead_keys_listed_again() {
     give(&victim, &[net.revoke(admin, &lost), net.revoke(admin, &unknown), net.roster(admin, 9, &[phone])]);
     let second = reads();
     assert!(second < first / 10, "{second} reads, and {first} the first time");
+}
+
+#[test]
+fn an_inquiry_reads_no_more_behind_more_dead_keys() {
+    let net = Network::new();
+    let thief = &net.teams[0][0];
+    let (deputies, mut junk) = enrolled(&net, thief, Role::Admin, 30);
+    junk.extend(deputies.iter().flat_map(|deputy| enrolled(&net, deputy, Role::Device, 1000).1));
+    let [some, many] = [10_000, 30_000].map(|count| {
+        let disk = Arc::<FaultyDisk>::default();
+        let victim =
+            net.device_on(disk.clone(), &net.teams[21][4], &[&junk[..count], &[net.depose(0)]].concat());
+        maintain(&victim);
+        disk.reads_during(|| assert_eq!(count_asked_about(&net, &victim), 1024))
+    });
+    assert!(many < some + some / 2, "{many} reads, and {some} for a third as many");
+}
+
+/// The peer holds the enrollments of more revoked keys than are listed at first.
+#[test]
+fn an_inquiry_that_finds_revocations_goes_through_all_dead_keys_once() {
+    let net = Network::new();
+    let admin = net.enroll(&net.coordinators[0], Role::Admin);
+    let (lost, mut history) = enrolled(&net, &admin, Role::Device, 9000);
+    history.extend([admin.enrollment(), net.revoke(&net.coordinators[0], &admin)]);
+    let victim = device(&net, &net.teams[21][4], &history);
+    let all = lost.iter().map(|key| key.key().0.as_chunks().0[0]).collect_vec();
+    let (mut call, mut asked) = (call_with_more(&net, &victim, 20, [1; 32]), 0);
+    while let Some(message) = call.heard.pop() {
+        if let Message::Orphans(OrphanMessage::Inquire(hints)) = message {
+            // Only the first list is of use, which earns one more.
+            let keys = if asked == 0 { all[..1].to_vec() } else { Vec::new() };
+            asked += hints.0.len();
+            call.say(found(keys)).listen();
+        } else if let Message::Orphans(OrphanMessage::Want(_)) = message {
+            call.say([Message::Orphans(OrphanMessage::Revocations {
+                facts: Vec::new().into(),
+                is_last: true,
+            })])
+            .listen();
+        }
+    }
+    assert_eq!(asked, lost.len());
 }
 
 #[test]
