@@ -91,6 +91,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
 | [crowds-of-callers](crowds-of-callers.md) | Callers wait for a place, so each announcement is read |
+| [cost-of-looking](cost-of-looking.md) | What each request and command costs at 3 million facts, and how lists are paged |
 | [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
@@ -485,7 +486,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [718](bugs/bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | partly fixed; the rest **open**: not tried |
 | [719](bugs/bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | **open**: no choice of copies helps, and signing a new list was not tried |
 | [720](bugs/bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed. What the fix caused is **open**: not tried |
-| [721](bugs/bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | partly fixed; the rest **open**: not tried |
+| [721](bugs/bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed; a subkey that is listed after a wipe is **open** |
 | [722](bugs/bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
 | [723](bugs/bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
 | [724](bugs/bug-724-status-looks-only-at-her-latest-roster.md) | `handover status` looks only at the latest roster of an admin below the leaver | fixed |
@@ -537,6 +538,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
 | [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
 | [933](bugs/bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
+| [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
 
 ### Limits that have no test
 

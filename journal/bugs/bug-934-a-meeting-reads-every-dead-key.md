@@ -28,7 +28,7 @@ The two orders, oldest first and shared down the tree, are now walks that read o
 | a cap for each sponsor | A stolen admin has any number of sponsors |
 | do the old walk in pieces, in maintenance | The meeting would end in time, but each device would still spend 40 s and 690 MiB after every change |
 
-NUMBERS
+The same meeting now takes 1.9 s, and the daemon stays at the 54 MiB that it had reached before.
 
 ## Test
 
@@ -37,3 +37,4 @@ NUMBERS
 ## What is left
 
 A step of a meeting still cannot be interrupted. The walks pass over dead keys that are revoked themselves, one read each, and they read the revocation of every admin and device. A thief's allowance bounds both.
+The other daemon in that test, where 200,000 junk facts had just been cut off, reached 141 MiB with and without the fix. That was not traced; its list of orphans is the likely cause. Nor were the fleet's 123 MiB. Both are over the aim of 64.

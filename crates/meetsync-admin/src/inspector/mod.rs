@@ -6,7 +6,7 @@ mod search;
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::store::Subtree;
 use meetsync::trust::{Conflict, ConflictCursor, Trust};
-use meetsync::{Device, Error, InForce, RosterToEdit, Standing};
+use meetsync::{CallerError, Device, Error, InForce, RosterToEdit, Standing};
 
 use crate::ConflictPage;
 pub use search::FoundMembers;
@@ -42,6 +42,7 @@ pub use search::FoundMembers;
 /// # }
 /// ```
 pub struct Inspector<'a> {
+    device: &'a Device,
     trust: Trust<'a>,
 }
 
@@ -61,7 +62,7 @@ pub struct Placement {
 
 impl<'a> Inspector<'a> {
     pub(crate) fn of(device: &'a Device) -> Result<Self, Error> {
-        Ok(Self { trust: device.trust()? })
+        Ok(Self { device, trust: device.trust()? })
     }
 
     /// The network's root keys, revoked or not.
@@ -97,7 +98,20 @@ impl<'a> Inspector<'a> {
 
     /// The revocations of roots, admins and devices, the last to arrive first.
     pub fn revocations(&self) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<'_>, Error> {
-        let records = self.trust.view().all_member_revocations()?;
+        self.revocations_from(None)
+    }
+
+    /// As [`Self::revocations`], from that of the key `first` on. It is an unknown cursor if that is not revoked.
+    pub fn revocations_from(
+        &self,
+        first: Option<Key>,
+    ) -> Result<impl Iterator<Item = Result<Fact, Error>> + use<'_>, Error> {
+        let view = self.trust.view();
+        let from = match first {
+            Some(key) => view.revoking(&key)?.ok_or(CallerError::UnknownCursor)?.at,
+            None => view.end(),
+        };
+        let records = view.member_revocations(from, self.device.ledger().unenrolled_orphans()?)?;
         Ok(records.filter_map(|record| {
             record.map(|record| record.fact.revocation().cloned()).map_err(Error::from).transpose()
         }))
@@ -106,6 +120,11 @@ impl<'a> Inspector<'a> {
     /// The teams that have ever had a roster, and whose names begin with `scope`, in order.
     pub fn teams(&self, scope: &Scope) -> Result<impl Iterator<Item = Result<Scope, Error>>, Error> {
         Ok(self.trust.view().teams_with_rosters_in(&Subtree::default(), scope)?.map(|team| Ok(team?)))
+    }
+
+    /// The teams that have ever had a roster, in order, from `first` on.
+    pub fn teams_from(&self, first: &Scope) -> Result<impl Iterator<Item = Result<Scope, Error>>, Error> {
+        Ok(self.trust.view().teams_from(first)?.map(|team| Ok(team?)))
     }
 
     /// A team's highest live roster that is not in conflict.

@@ -18,6 +18,10 @@ pub struct ListQuery {
     pub scope: Option<Scope>,
     /// Only the keys that have this in their labels, or the teams that have it in their names.
     pub text: Option<String>,
+    /// The most entries in the page.
+    pub limit: Option<usize>,
+    /// The `next` of the page before.
+    pub from: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -41,15 +45,21 @@ pub struct KeySummaries {
 pub struct DeviceList {
     /// Roots, admins and devices, by scope and then by label.
     pub devices: Vec<KeySummary>,
-    /// False if there was too much to read.
+    /// False if there is a next page, or there was too much to read.
     pub complete: bool,
+    /// Give it as `from` for the next page.
+    #[serde(default)]
+    pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TeamList {
     pub teams: Vec<ListedTeam>,
-    /// False if there was too much to read.
+    /// False if there is a next page, or there was too much to read.
     pub complete: bool,
+    /// Give it as `from` for the next page.
+    #[serde(default)]
+    pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -64,8 +74,11 @@ pub struct ListedTeam {
 pub struct RevocationList {
     /// Of roots, admins and devices, the last to arrive first.
     pub revocations: Vec<ListedRevocation>,
-    /// False if there was too much to read.
+    /// False if there is a next page, or there was too much to read.
     pub complete: bool,
+    /// Give it as `from` for the next page.
+    #[serde(default)]
+    pub next: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

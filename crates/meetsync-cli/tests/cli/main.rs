@@ -29,6 +29,7 @@ mod many_callers;
 mod no_room;
 mod openapi;
 mod outlook;
+mod pages;
 mod peers;
 mod revoking;
 mod slips;

@@ -1,4 +1,4 @@
-"""`list revocations` lists a subkey for good after a wipe, and loses a stolen tablet again after `compact` and `provision`."""
+"""`list revocations` keeps a stolen tablet after `compact` and `provision`. It lists a subkey for good after a wipe."""
 
 import shutil
 import unittest
@@ -48,7 +48,6 @@ class ListedRevocations(ProcessTest):
             self.root.ok("provision", self.home / "stick")
         self.assertIn(self.tablet.key, self.listed(self.root), "a stolen tablet is left out")
 
-    @known_issue(721, "a stolen tablet is left out")
     def test_a_tablet_after_a_provision(self):
         self.assert_the_tablet_is_listed(provisions=True)
 

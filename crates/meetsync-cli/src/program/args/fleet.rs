@@ -16,6 +16,12 @@ pub struct ListArgs {
     /// Only the keys with this in their labels, and the look-alikes of those; or the teams with it in their names
     #[arg(long, value_name = "TEXT")]
     pub search: Option<String>,
+    /// Print a page of at most so many rows
+    #[arg(long, value_name = "ROWS")]
+    pub limit: Option<usize>,
+    /// Go on where the page before said
+    #[arg(long, value_name = "NEXT")]
+    pub from: Option<String>,
     /// Print CSV for a spreadsheet, with whole keys, instead of a table
     #[arg(long)]
     pub csv: bool,

@@ -13,24 +13,37 @@ use crate::failure::{Exit, Failure, Result};
 use crate::table::Table;
 
 pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
-    let (query, mut client) =
-        (ListQuery { scope: args.scope.clone(), text: args.search.clone() }, context.client()?);
+    let whole_scope = ListQuery { scope: args.scope.clone(), ..ListQuery::default() };
+    let query = ListQuery {
+        text: args.search.clone(),
+        limit: args.limit,
+        from: args.from.clone(),
+        ..whole_scope.clone()
+    };
+    let mut client = context.client()?;
     let digits = if args.csv { 64 } else { 8 };
     match args.what {
         Listed::Devices => {
-            let (list, teams) = (client.devices(&query)?, client.teams(&ListQuery { text: None, ..query })?);
-            show(context, args, &list, &devices(&list, &teams, digits), list.complete && teams.complete)
+            let (list, teams) = (client.devices(&query)?, client.teams(&whole_scope)?);
+            show(
+                context,
+                args,
+                &list,
+                &devices(&list, &teams, digits),
+                list.complete && teams.complete,
+                &list.next,
+            )
         }
         Listed::Teams => {
             let list = client.teams(&query)?;
             let signers =
                 list.teams.iter().filter_map(|team| Some(team.roster.as_ref()?.signer)).collect_vec();
             let table = teams(&list, client.summaries(&signers)?, digits);
-            show(context, args, &list, &table, list.complete)
+            show(context, args, &list, &table, list.complete, &list.next)
         }
         Listed::Revocations => {
             let list = client.revocations(&query)?;
-            show(context, args, &list, &revocations(&list.revocations, digits), list.complete)
+            show(context, args, &list, &revocations(&list.revocations, digits), list.complete, &list.next)
         }
     }
 }
@@ -41,10 +54,13 @@ fn show(
     list: &impl Serialize,
     table: &Table,
     complete: bool,
+    next: &Option<String>,
 ) -> Result<Exit> {
     let text = if args.csv { table.to_csv().map_err(Failure::System)? } else { table.to_text() };
     context.output.result(list, &text)?;
-    if !complete {
+    if let Some(next) = next {
+        context.output.advise(&format!("THE LIST IS NOT COMPLETE: for the next page, add `--from {next}`."));
+    } else if !complete {
         context.output.advise("THE LIST IS NOT COMPLETE: there is too much to read. Narrow it with --scope.");
     }
     Ok(Exit::of(complete))

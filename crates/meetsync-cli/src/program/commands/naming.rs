@@ -35,7 +35,7 @@ impl Context {
 
     /// Any admin can copy a label, so a label only finds keys, and a person picks one by its digits.
     fn no_such_name(&self, text: &str) -> Failure {
-        let query = ListQuery { scope: None, text: Some(text.into()) };
+        let query = ListQuery { text: Some(text.into()), ..ListQuery::default() };
         let is_joined = self.folder.store().exists();
         let found = is_joined.then(|| self.client().ok()?.devices(&query).ok()).flatten();
         let found = found.map(|list| list.devices).unwrap_or_default();

@@ -206,7 +206,8 @@ fn an_inquiry_that_finds_revocations_goes_through_all_dead_keys_once() {
     let net = Network::new();
     let admin = net.enroll(&net.coordinators[0], Role::Admin);
     let (lost, mut history) = enrolled(&net, &admin, Role::Device, 9000);
-    history.extend([admin.enrollment(), net.revoke(&net.coordinators[0], &admin)]);
+    history.insert(0, admin.enrollment());
+    history.push(net.revoke(&net.coordinators[0], &admin));
     let victim = device(&net, &net.teams[21][4], &history);
     let all = lost.iter().map(|key| key.key().0.as_chunks().0[0]).collect_vec();
     let (mut call, mut asked) = (call_with_more(&net, &victim, 20, [1; 32]), 0);

@@ -11,6 +11,7 @@ mod facts;
 mod fleet;
 mod labelling;
 mod listing;
+mod lists;
 mod looking;
 mod openapi;
 mod outlook;
@@ -75,7 +76,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(signing::plan))
         .routes(routes!(signing::preview))
         .routes(routes!(signing::cosign))
-        .routes(routes!(signing::revoke, listing::revocations))
+        .routes(routes!(signing::revoke, lists::revocations))
         .routes(routes!(signing::revoke_later))
         .routes(routes!(admin::keys))
         .routes(routes!(admin::unenrolled))
@@ -107,8 +108,8 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(fleet::plan_takeover, fleet::take_over))
         .routes(routes!(fleet::handover_progress))
         .routes(routes!(listing::summaries))
-        .routes(routes!(listing::devices))
-        .routes(routes!(listing::teams))
+        .routes(routes!(lists::devices))
+        .routes(routes!(lists::teams))
         .routes(routes!(outlook::reach))
         .routes(routes!(outlook::coverage))
         .routes(routes!(browsing::search))
