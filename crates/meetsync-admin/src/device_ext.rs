@@ -5,8 +5,9 @@ use meetsync::{Device, Error};
 
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
-    Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverProgress, Inspector,
-    Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, explain, export, listing, preview, rescue,
+    Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverNeeds, HandoverProgress,
+    Inspector, Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, deputies, explain, export,
+    listing, preview, rescue,
 };
 
 /// What an administrator asks of a [`Device`]. All of it works when the device is stale, so never decide by it.
@@ -29,6 +30,11 @@ pub trait DeviceExt: Borrow<Device> {
     /// As [`preview`](Self::preview), but it reads far more, and says who has yet to act in the handover of a leaver's keys.
     fn handover_progress(&self, leaver: &Key) -> Result<HandoverProgress, Error> {
         preview::handover_progress(self.borrow(), leaver)
+    }
+
+    /// Which coordinators have no standing deputy, and whether this device has a late copy to make.
+    fn handover_needs(&self) -> Result<HandoverNeeds, Error> {
+        deputies::handover_needs(self.borrow())
     }
 
     /// Proposes the roster that gives `new` the place of `old`.

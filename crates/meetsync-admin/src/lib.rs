@@ -19,6 +19,7 @@
 
 mod audit;
 pub mod bundle;
+mod deputies;
 mod device_ext;
 mod explain;
 mod export;
@@ -29,6 +30,7 @@ mod rescue;
 mod snapshot;
 
 pub use audit::Audit;
+pub use deputies::HandoverNeeds;
 pub use device_ext::DeviceExt;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportPart, UrgentChoice, UrgentExport};

@@ -18,6 +18,8 @@ use meetsync::{CallerError, Device, Error, InForce, Staleness, Standing};
 const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
 const MAX_FACTS_READ_PER_KEY: usize = 8_000;
+/// Of rosters and edits, in the index. That is as quick as reading those facts.
+const MAX_ENTRIES_READ: usize = 5 * MAX_FACTS_READ;
 const MAX_TEAMS_READ: usize = 4096;
 const MAX_LISTED: usize = 32;
 /// Nobody waits to revoke a leaver, and its subtree may be a whole region with all its subkeys.
@@ -44,6 +46,10 @@ pub struct Preview {
     pub teams: u64,
     /// The first 32 of them, by name.
     pub rosters: Vec<RosterChange>,
+    /// The teams whose roster in force would stay, but which would lose an earlier roster or an edit that no handover has
+    /// copied. A later conflict could then undo a removal, or an undone one go unflagged.
+    #[serde(default)]
+    pub not_copied: Vec<Scope>,
     /// False if there was too much to read. All counts but `facts` are then "at least".
     pub exact: bool,
     /// Set if the device has not lately compared all that lies below the key with a peer. More may then fall.
@@ -91,14 +97,13 @@ pub struct HandoverProgress {
     pub preview: Preview,
     /// The admins and devices directly below it that no successor has taken over, or not with all their allowance
     /// or with the word on their earlier keys.
-    /// Also the leaver itself, if its last roster of a team lies below the one in force and has not been copied.
+    /// Also the leaver itself, if a roster or an edit of its own has not been copied.
     pub to_take_over: BTreeSet<Key>,
     /// The keys that would outlive it, but of which some enrollment or roster would not.
     pub to_sign_again: BTreeSet<Key>,
     /// Those of the falling subkeys that are the leaver's own.
     pub own_subkeys: u64,
-    /// The teams of which the leaver has a roster that is not in force and has no copy. They do not hold the handover
-    /// up, since a long history is never copied whole.
+    /// The teams of which the leaver has a roster that is not in force, or an edit, with no copy.
     #[serde(default)]
     pub cut_short: Vec<Scope>,
 }
@@ -172,6 +177,7 @@ fn look(
         demoted: 0,
         teams: 0,
         rosters: Vec::new(),
+        not_copied: Vec::new(),
         exact: true,
         stale,
     };
@@ -227,24 +233,23 @@ impl Look<'_> {
             signed.take(MAX_TEAMS_READ + 1).process_results(|signed| teams.extend(signed))?;
         }
         self.found.preview.exact &= teams.len() <= MAX_TEAMS_READ;
-        let chains =
-            grants.iter().filter(|grant| grant.role == Role::Admin).map(Grant::subtree).collect_vec();
+        let (leaver, mut reads_left) = (self.found.preview.key, MAX_ENTRIES_READ * self.reads_times);
         for team in teams.into_iter().take(MAX_TEAMS_READ) {
             let (before, after) = (self.before.apparent_roster(&team)?, self.after.apparent_roster(&team)?);
             if before.as_ref().map(|r| (r.version, &r.members))
                 == after.as_ref().map(|r| (r.version, &r.members))
             {
-                // A late conflict can still put it in force.
-                if self.after.lacks_copy_of_latest(&team, &chains, highest_copied)? {
-                    self.found.to_take_over.insert(self.found.preview.key);
-                }
-                // A plain preview does not show these, and must not wait for a thief's many signers.
-                if self.reads_times == HANDOVER_READS_TIMES {
-                    for signer in self.before.yet_to_copy_rosters(&team, &self.found.preview.key)? {
+                let signers =
+                    self.before.signers_not_copied(&team, &leaver, highest_copied, &mut reads_left)?;
+                self.found.preview.exact &= signers.is_some();
+                let signers = signers.unwrap_or_default();
+                self.found.preview.not_copied.extend((!signers.is_empty()).then(|| team.clone()));
+                for signer in signers {
+                    if signer == leaver {
+                        self.found.to_take_over.insert(leaver);
+                        self.found.cut_short.push(team.clone());
+                    } else {
                         self.note_unless_falling(signer)?;
-                    }
-                    if self.after.lacks_any_copy(&team, &chains)? {
-                        self.found.cut_short.push(team);
                     }
                 }
                 continue;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use meetsync::Identity;
 use meetsync::fact::{
-    Author, Body, Charter, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key,
-    MembersSecret, Notice, Revocation, Role, Roster, Scope, SecretKey, Signer,
+    Author, Body, Change, Charter, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key,
+    MembersSecret, Notice, Revocation, Role, Roster, RosterEdit, Scope, SecretKey, Signer,
 };
 
 /// The same name always gives the same key.
@@ -238,6 +238,14 @@ impl Member {
 
     pub fn roster(&self, team: &str, version: u64, members: &[&Self]) -> Fact {
         self.sign(Body::Roster(Roster::new(scope(team), version, members.iter().map(|member| member.key()))))
+    }
+
+    /// What an admin signs beside her roster of that version, to say whom it adds and drops.
+    pub fn edit(&self, team: &str, version: u64, added: &[Key], dropped: &[Key]) -> Fact {
+        let added = added.iter().map(|key| (*key, Change::Added));
+        let changes = added.chain(dropped.iter().map(|key| (*key, Change::Dropped))).collect();
+        let edit = RosterEdit { team: scope(team), version, changes };
+        self.sign(edit.bodies().next().expect("it changes something"))
     }
 
     /// A roster of the team that is its own scope.

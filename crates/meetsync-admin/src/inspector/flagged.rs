@@ -21,10 +21,10 @@ impl Inspector<'_> {
         let mut scopes = VecDeque::from_iter(page.next.clone().map(|from| (Scope::ALL, from)));
         for _ in 0..MAX_SAMPLES {
             let Some((scope, from)) = scopes.pop_front() else { break };
-            let ConflictPage { mut conflicts, next } = self.unsettled_conflicts(None, Some(&from), 1)?;
-            // Without a conflict, the page has ended early among settled ones.
-            let found = conflicts.pop();
-            let Some(at) = found.as_ref().map(|conflict| conflict.cursor()).or(next) else { continue };
+            let Some(found) = self.unsettled_conflicts(None, Some(&from), 1)?.conflicts.pop() else {
+                continue;
+            };
+            let at = found.cursor();
             if !scope.holds(&at.team) {
                 continue;
             }
@@ -35,13 +35,13 @@ impl Inspector<'_> {
                     scopes.push_back((part, at));
                     next
                 }
-                None if found.is_some() => first_after(at.team.as_str()),
-                None => Some(at.team),
+                None => first_after(at.team.as_str()),
             };
             if let Some(team) = next {
                 scopes.push_front((scope, ConflictCursor { team, version: u64::MAX }));
             }
-            page.conflicts.extend(found.filter(|new| page.conflicts.iter().all(|old| old.team != new.team)));
+            page.conflicts
+                .extend(Some(found).filter(|new| page.conflicts.iter().all(|old| old.team != new.team)));
         }
         page.conflicts.sort_by(|a, b| a.team.cmp(&b.team));
         Ok(page)

@@ -137,7 +137,8 @@ impl<'a> Inspector<'a> {
         Ok(self.trust.roster_to_edit(team)?)
     }
 
-    /// Those of `keys` that the roster in force does not list, though a live roster of the team does, or any by `own`.
+    /// Those of `keys` that the roster in force does not list, though a live roster of the team does, or any by `own`,
+    /// or that an edit has dropped.
     pub fn dropped_from(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<Vec<Key>, Error> {
         Ok(self.trust.dropped_from(team, keys, own)?)
     }

@@ -88,7 +88,12 @@ impl From<Error> for ApiError {
             Error::Caller(CallerError::NoConsent(ConsentRefusal::NotAgreed)) => ErrorCode::AskOwner,
             Error::Caller(CallerError::NotEntitled | CallerError::NoConsent(_)) => ErrorCode::NotEntitled,
             Error::Caller(CallerError::UntrustedAsker(_)) => ErrorCode::UntrustedAsker,
-            Error::Caller(CallerError::TooMuchToTakeOver | CallerError::KnownKey(_)) => ErrorCode::BadRequest,
+            Error::Caller(
+                CallerError::TooMuchToTakeOver
+                | CallerError::NoRoomToTakeOver { .. }
+                | CallerError::TooHighToTakeOver(_)
+                | CallerError::KnownKey(_),
+            ) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
                 ErrorCode::BadRequest
             }

@@ -44,3 +44,12 @@ pub struct TakeoverRequest {
     /// That of the plan which the person was shown. If the plan has changed, nothing is signed.
     pub basis: Basis,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LateCopyRequest {
+    /// Those of the plan's keys that a person has agreed to.
+    pub keys: Vec<Key>,
+    /// That of the plan which the person was shown. If the plan has changed, nothing is signed.
+    pub basis: Basis,
+}

@@ -29,7 +29,7 @@ pub use datagrams::{Datagram, DatagramQuery};
 pub use earlier_keys::{EndEarlierKeys, ReviewRequest, Reviews};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
-pub use fleet::{BatchEnrolled, BatchRequest, SuccessorConsentRequest, TakeoverRequest};
+pub use fleet::{BatchEnrolled, BatchRequest, LateCopyRequest, SuccessorConsentRequest, TakeoverRequest};
 pub use listing::{
     DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList,
     SummariesRequest, TeamList,

@@ -83,6 +83,10 @@ pub struct RosterRequest {
     /// By default, one more than the highest live version.
     pub version: Option<u64>,
     pub members: Vec<Key>,
+    /// The keys about which a person has decided, that they belong if they are among `members` and otherwise not. That
+    /// clears their flags. It needs a `basis`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub confirmed: Vec<Key>,
     // Off by default, since the device may have missed a revocation. It signs without a meeting (gain not measured):
     // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]

@@ -2,7 +2,7 @@
 
 use meetsync::Takeover;
 use meetsync::fact::{Basis, Key};
-use meetsync_admin::HandoverProgress;
+use meetsync_admin::{HandoverNeeds, HandoverProgress};
 
 use super::{Client, Result};
 use crate::api;
@@ -23,6 +23,18 @@ impl Client {
 
     pub fn take_over(&mut self, leaver: Key, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
         self.post("/v1/handover/takeover", api::TakeoverRequest { leaver, keys, basis })
+    }
+
+    pub fn plan_late_copy(&mut self) -> Result<Takeover> {
+        self.get("/v1/handover/late-copy", ())
+    }
+
+    pub fn copy_late(&mut self, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
+        self.post("/v1/handover/late-copy", api::LateCopyRequest { keys, basis })
+    }
+
+    pub fn handover_needs(&mut self) -> Result<HandoverNeeds> {
+        self.get("/v1/handover/needs", ())
     }
 
     pub fn handover_progress(&mut self, leaver: Key) -> Result<HandoverProgress> {

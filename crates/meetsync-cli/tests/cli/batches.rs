@@ -83,7 +83,7 @@ fn a_batch_signs_one_roster_for_each_team_and_only_once() {
 
     assert_eq!(office.run(YES, SHEET, SIGN)["enrolled"], dry["enrolled"]);
     assert_eq!(office.run(YES, SHEET, &[])["already_enrolled"], dry["enrolled"]);
-    assert_eq!(office.facts(), before + 3 + 2);
+    assert_eq!(office.facts(), before + 3 + 2 * 2, "three enrollments, and two rosters with their edits");
     assert_eq!(office.members("north/water"), ["a", "b"].map(key).into_iter().sorted().collect_vec());
     let ana = &office.admin.ok(&["list", "devices", "--search", "perez"])["devices"][0];
     assert_eq!(["key", "role", "scope"].map(|field| text(&ana[field])), [&key("a"), "admin", "north/water"]);

@@ -82,7 +82,8 @@ fn a_settled_conflict_is_still_listed_but_raises_no_alarm_until_its_settler_is_r
     };
     alarms(&[2]);
 
-    root.client().add_facts(&[settler.forge_roster(3)]).unwrap();
+    let drops_ana = settler.as_member().edit("team", 3, &[], &[ana.key().parse().unwrap()]);
+    root.client().add_facts(&[drops_ana, settler.forge_roster(3)]).unwrap();
     alarms(&[]);
     ana.meet(&hub);
     assert_eq!(versions(&ana.ok(&["roster", "show", "team"])), [2]);
@@ -116,14 +117,12 @@ fn behind_settled_teams(settled: usize) -> Device {
 }
 
 #[test]
-fn a_page_passes_only_so_many_settled_teams_but_the_status_looks_beyond_them() {
+fn a_page_passes_any_number_of_settled_teams() {
     let root = behind_settled_teams(4100);
     let first = root.ok(&["status"]);
-    assert_eq!(versions(&first), [14]);
+    assert_eq!(versions(&first), Vec::from_iter((5..=14).rev()));
     let page = root.ok(&["roster", "conflicts", "--unsettled"]);
-    assert_eq!((&page["conflicts"], &page["more_conflicts"]), (&json!([]), &first["more_conflicts"]));
-    let rest = root.ok(&["roster", "conflicts", "--unsettled", "--from", &text(&first["more_conflicts"])]);
-    assert_eq!(versions(&rest), Vec::from_iter((3..=14).rev()));
+    assert_eq!((versions(&page), &page["more_conflicts"]), (Vec::from_iter((3..=14).rev()), &Value::Null));
 }
 
 #[test]

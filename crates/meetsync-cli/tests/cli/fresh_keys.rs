@@ -106,7 +106,8 @@ fn an_admin_who_moves_keeps_her_team_and_can_hand_it_over_to_her_new_key() {
 
     ben.ok(&["handover", "consent", &invitation_of(&alma), "--yes"]);
     all_meet();
-    alma.ok(&["handover", "accept", &old, "--yes"]);
+    let plan = alma.ok(&["handover", "accept", &old, "--dry-run"]);
+    alma.ok(&["handover", "accept", &old, "--seen", &text(&plan["basis"])]);
     all_meet();
     root.ok(&["revoke", &old, "--yes"]);
     root.ok(&["check", &ben.key(), "--team", "team"]);

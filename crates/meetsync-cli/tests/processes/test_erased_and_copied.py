@@ -8,7 +8,7 @@ from known_issues import known_issue
 from one_secret import ask, assert_it_can_go_on
 from support import YES, ProcessTest, comes_to_hold
 from test_earlier_keys import enroll
-from test_handover_limits import TEAM, Region, meet_all, running
+from test_handover_limits import TEAM, Region, meet_all, running, sign_as_shown
 from test_restoring import BACK_UP, RESTORE
 
 
@@ -90,7 +90,8 @@ class Copies(Region):
         self.sam.ok("roster", "add", TEAM, self.spare[1])  # out of range
         self.omar.meet(self.root)
         self.root.ok("revoke", self.dana.key, "--yes")
-        meet_all(self.root, self.omar)
+        meet_all(self.root, self.omar, alma)
+        sign_as_shown(alma, "handover", "recover")
 
         def is_copied():
             meet_all(self.root, self.omar, alma)

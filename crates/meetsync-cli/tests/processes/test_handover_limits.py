@@ -26,6 +26,11 @@ def brought_back(device):
     return [key for flag in device.ok("status")["conflicts"] for key in flag.get("brought_back", [])]
 
 
+def sign_as_shown(device, *command):
+    """Looks at a plan of `handover` or `deputy`, and signs just that. Returns what was signed."""
+    return device.ok(*command, "--seen", device.ok(*command, "--dry-run")["basis"])
+
+
 class Region(ProcessTest):
     """Dana leaves, and omar succeeds her. Sam is a team's admin who is not below her."""
 
@@ -129,7 +134,8 @@ class EarlierRosters(Region):
         if hears_of_the_revocation_first:
             self.omar.meet(self.root)
             self.root.ok("revoke", self.dana.key, "--yes")
-            meet_all(self.root, self.omar)
+            meet_all(self.root, self.omar, alma)
+            sign_as_shown(alma, "handover", "recover")
         else:
             self.revoke_the_leaver(alma)
 
@@ -166,7 +172,7 @@ class EarlierRosters(Region):
 
 
 class LongHistory(Region):
-    """A roster of 1,024 members counts as 129 of the 4,096 facts, and one of a single member as one."""
+    """The sizes lie on both sides of what an earlier release would copy: 4,096 facts, or 32 of the largest rosters."""
 
     def sign_history(self, team, sizes):
         for size in sizes:
@@ -191,24 +197,21 @@ class LongHistory(Region):
     def test_teams_that_leave_no_room_for_an_earlier_roster(self):
         self.assert_the_previous_version_stays(large_teams=32)
 
-    @known_issue(563, "a dropped member is allowed")
     def test_two_late_conflicts_beside_teams_that_leave_no_room(self):
         self.assert_the_previous_version_stays(large_teams=32, conflicts=2)
 
     def test_control_two_late_conflicts_beside_one_team_fewer(self):
         self.assert_the_previous_version_stays(large_teams=31, conflicts=2)
 
-    def test_what_is_left_out_is_named(self):
+    def test_nothing_is_left_out(self):
         self.sign_history("north/short", [1, 2])
         self.sign_history("north/large", [1024] * 33 + [1])
         self.gather()
-        accepted = self.omar.run("handover", "accept", self.dana.key, "--yes")
+        self.assertEqual(len(sign_as_shown(self.omar, "handover", "accept", self.dana.key)["rosters"]), 36)
         self.gather()
         status = self.root.run("handover", "status", self.dana.key)
-        for said in accepted, status:
-            self.assertEqual(said.returncode, YES)
-            self.assertIn("LEFT OUT: part of the leaver's history of north/large.", said.stdout + said.stderr)
-        self.assertIn("costs nothing but what is left out", status.stdout)
+        self.assertEqual(status.returncode, YES)
+        self.assertIn("revoking it costs nothing.", status.stdout)
 
     def test_control_one_team_fewer(self):
         self.assert_the_previous_version_stays(large_teams=31)
@@ -268,11 +271,12 @@ class ThiefOfTheLeaver(Region):
         self.dana.ok("roster", "add", TEAM, self.dropped, "--yes")
         ids = self.dana.api("GET", f"/v1/arrivals?after={cursor}")[1]["ids"]
         facts = [self.dana.api("GET", f"/v1/facts/{one}")[1] for one in ids]
-        [word] = [fact["bytes"] for fact in facts if fact["body"].get("number") == 6]
+        [word] = [fact["bytes"] for fact in facts if fact["body"].get("number") == 9]
         if plants_a_word:
             self.root.api("POST", "/v1/facts", {"facts": [word]})
         meet_all(self.root, self.omar, self.sam)
-        self.assertEqual(brought_back(self.root), [self.dropped])
+        # Her own word counts, until she is revoked.
+        self.assertEqual(brought_back(self.root), [] if plants_a_word else [self.dropped])
         self.omar.run("handover", "accept", self.dana.key, "--yes")
         self.root.ok("revoke", self.dana.key, "--yes")
         meet_all(self.root, self.omar, self.sam)
@@ -289,7 +293,7 @@ class ThiefOfTheLeaver(Region):
 class MovedTablet(Region):
     def move(self, device, sponsor, role="device"):
         old = device.key
-        request = device.ok("join", sponsor.ok("invite")["invitation"], "--yes")["request"]
+        request = device.ok("join", sponsor.ok("invite")["invitation"], "--yes", "--give-up-key")["request"]
         sponsor.ok("enroll", request, "--role", role, "--yes")
         return old, device.key
 

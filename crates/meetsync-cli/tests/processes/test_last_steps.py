@@ -65,7 +65,6 @@ class Batch(ProcessTest):
         self.assertEqual(root.ok("list", "teams")["teams"][0]["roster"]["members"], [kept])
         self.assertEqual((done.returncode, root.standing(kept), root.standing(dropped)), (NO, "trusted", "unknown"))
 
-    @known_issue(593, "a dropped key is put back")
     def test_a_key_that_a_revoked_admin_had_dropped_stays_out(self):
         (sheet := self.home / "sheet.csv").write_text(f"request,team\none,{TEAM}\n")
         (folder := self.home / "requests").mkdir()

@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 from test_removed_and_moved import TEAM, meet_all, running
 
@@ -44,7 +43,6 @@ class ItsSponsorLeaves(ProcessTest):
         is_flagged = root.ok("roster", "conflicts", "--unsettled")["conflicts"] != []
         self.assertTrue(is_flagged or not is_allowed, "ben is back in the team, and nothing is flagged")
 
-    @known_issue(761, "nothing is flagged")
     def test_it_is_rescued(self):
         self.assert_flagged_or_denied(True, True)
 

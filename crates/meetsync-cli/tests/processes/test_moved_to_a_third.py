@@ -1,8 +1,7 @@
-"""What is left of bug 761: a new key is linked to the old one only while its sponsor signs rosters of the team."""
+"""A removal that a new key undoes is flagged, whoever has enrolled that key."""
 
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 from test_removed_and_moved import TEAM, meet_all, running
 
@@ -44,7 +43,6 @@ class SponsorWhoSignsNoRoster(ProcessTest):
         is_allowed = self.root.run("check", ben.key, "--team", TEAM).returncode == YES
         self.assertTrue(is_flagged or not is_allowed, "ben is back in the team, and nothing is flagged")
 
-    @known_issue(761, "nothing is flagged")
     def test_another_admin_lists_the_new_key(self):
         self.assert_flagged_or_denied(False)
 

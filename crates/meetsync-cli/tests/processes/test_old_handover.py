@@ -51,6 +51,8 @@ class UnderAnEarlierRelease(ProcessTest):
             return root.standing(self.device("thief").key) != "cut_off"
 
         self.assertFalse(comes_to_hold(is_back, 3), "the thief is trusted")
+        self.assertEqual(alma.run("handover", "recover", "--yes").returncode == YES, not alma.ok("status")["has_late_copy"])
+        alma.meet(root)
         self.assertEqual(root.run("check", self.device("thief").key, "--team", TEAM).returncode, NO)
 
     def test_at_the_upgrade(self):
@@ -60,12 +62,10 @@ class UnderAnEarlierRelease(ProcessTest):
         self.alma = self.device("away")
         self.assert_the_thief_stays_out()
 
-    def test_after_a_flipped_bit_in_the_note(self):
-        note = self.alma.dir / "store/given-up"
+    def test_beside_a_damaged_note_of_the_last_release(self):
         self.alma.serve().meet(self.root)
-        self.assertTrue(comes_to_hold(lambda: note.stat().st_size > 0))
         self.alma.stop()
-        note.write_bytes(bytes([note.read_bytes()[0] ^ 1]) + note.read_bytes()[1:])
+        (self.alma.dir / "store/given-up").write_bytes(b"\1")
         self.assert_the_thief_stays_out()
 
     def test_after_a_snapshot(self):
@@ -101,12 +101,17 @@ class UnderThisRelease(ProcessTest):
         self.alma.stop()
         self.alma.ok("provision", self.home / "snapshot")
         self.alma.serve()
-
-        def is_back():
-            self.alma.meet(self.root)
-            return self.root.run("check", self.tablet.key).returncode == YES
-
-        self.assertTrue(comes_to_hold(is_back))
+        meet_all(self.root, self.alma)
+        self.assertEqual(self.root.run("check", self.tablet.key).returncode, NO)
+        self.assertIn("meetsync handover recover", self.alma.run("status").stdout)
+        recover = self.alma.asking("handover", "recover")
+        self.assertTrue(recover.wait_for("Go on?"))
+        self.assertIn(self.tablet.key[:8], recover.said)
+        recover.answer("y")
+        self.assertEqual(recover.exit(), YES)
+        meet_all(self.root, self.alma)
+        self.assertEqual(self.root.run("check", self.tablet.key).returncode, YES)
+        self.assertFalse(self.alma.ok("status")["has_late_copy"])
 
 
 if __name__ == "__main__":

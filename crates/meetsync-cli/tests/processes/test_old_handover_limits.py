@@ -1,4 +1,4 @@
-"""What is left of bug 760, and what its fix cost. `test_old_handover.py` describes the folders."""
+"""Only a person runs a late copy, whatever the device has been through. `test_old_handover.py` describes the folders."""
 
 import shutil
 import tarfile
@@ -6,8 +6,8 @@ import unittest
 from pathlib import Path
 
 import test_old_handover
-from known_issues import known_issue
 from support import NO, ProcessTest, comes_to_hold
+from test_handover_limits import sign_as_shown
 from test_old_handover import TEAM, meet_all, running
 
 
@@ -25,7 +25,6 @@ class FreshWithoutTheRevocation(ProcessTest):
         if meets_a_teammate_first:
             meet_all(teammate, alma)
             self.assertIsNone(alma.ok("status")["stale"])
-            comes_to_hold(lambda: not (alma.dir / "store/given-up").exists(), 10)
         meet_all(root, omar, alma, running(root, "depot", "device", "south"))
 
         def is_back():
@@ -35,7 +34,6 @@ class FreshWithoutTheRevocation(ProcessTest):
         self.assertFalse(comes_to_hold(is_back, 30 if meets_a_teammate_first else 3), "the thief is trusted")
         self.assertEqual(root.run("check", thief, "--team", TEAM).returncode, NO)
 
-    @known_issue(760, "the thief is trusted")
     def test_an_admin_who_first_meets_a_teammate_who_was_away_too(self):
         self.assert_the_thief_stays_out(True)
 
@@ -62,6 +60,7 @@ class WipedDuringAHandover(ProcessTest):
         alma.ok("provision", self.home / "snapshot")
         meet_all(root, omar, alma.serve(), running(root, "depot", "device", "south"))
         self.assertIsNone(alma.ok("status")["stale"])
+        self.assertEqual(sign_as_shown(alma, "handover", "recover")["keys"], [tablet])
 
         def is_back():
             alma.meet(root)
@@ -69,7 +68,6 @@ class WipedDuringAHandover(ProcessTest):
 
         self.assertTrue(comes_to_hold(is_back, 5 if is_wiped else 60), "her tablet stays cut off")
 
-    @known_issue(760, "her tablet stays cut off")
     def test_after_a_wipe_and_a_snapshot(self):
         self.assert_her_tablet_comes_back(True)
 

@@ -1,8 +1,7 @@
-"""A rescue takes a member for dropped, and leaves her out of her team, if she was added in a conflict that is long settled."""
+"""A rescue keeps the place of a member who was added in a conflict that is long settled."""
 
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 from test_handover_limits import TEAM, meet_all, running
 
@@ -27,7 +26,6 @@ class RescueAfterAConflict(ProcessTest):
         sam.meet(root)
         self.assertEqual(sam.run("check", ana.key, "--team", TEAM).returncode, YES, said)
 
-    @known_issue(720, "may have been dropped")
     def test_two_admins_added_members_at_once(self):
         self.assert_she_keeps_her_place(in_conflict=True)
 

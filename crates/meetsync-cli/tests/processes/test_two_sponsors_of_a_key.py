@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import ProcessTest
 from test_moved_to_a_third import move
 from test_removed_and_moved import TEAM, meet_all, running
@@ -31,7 +30,6 @@ class EarlierKeyWithTwoSponsors(ProcessTest):
         flags = [len(one.ok("roster", "conflicts", "--unsettled")["conflicts"]) for one in everyone]
         self.assertEqual(flags, [0] * len(everyone), "a false flag")
 
-    @known_issue(761, "a false flag")
     def test_its_enrollments_come_in_two_orders(self):
         self.assert_all_flag_alike(True)
 

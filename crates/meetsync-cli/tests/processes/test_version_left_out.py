@@ -1,10 +1,9 @@
-"""A late copy leaves out a version, so another admin's roster of that version, which undoes a removal, comes into force."""
+"""A late copy must leave out no version, or another admin's roster of that one, which undoes a removal, comes into force."""
 
 import unittest
 
-from known_issues import known_issue
 from support import NO, YES, comes_to_hold
-from test_handover_limits import TEAM, Region, meet_all
+from test_handover_limits import TEAM, Region, meet_all, sign_as_shown
 
 
 class VersionLeftOut(Region):
@@ -28,6 +27,8 @@ class VersionLeftOut(Region):
         meet_all(self.root, self.omar, pia)
         if pia_edits:
             pia.ok("roster", "add", TEAM, pia.key)  # her version 3, made from version 1
+        meet_all(self.root, self.omar, alma)
+        sign_as_shown(alma, "handover", "recover")
 
         def is_copied():
             meet_all(self.root, self.omar, alma)
@@ -37,7 +38,6 @@ class VersionLeftOut(Region):
         meet_all(self.root, self.omar, self.sam, pia)
         self.assertEqual(self.root.run("check", self.dropped, "--team", TEAM).returncode, NO, "a dropped member is allowed")
 
-    @known_issue(717, "a dropped member is allowed")
     def test_another_admin_signs_the_version_that_is_left_out(self):
         self.assert_her_removal_lasts(pia_edits=True)
 

@@ -60,7 +60,7 @@ impl Device {
         Ok(self.inner()?.inspect()?.flagged_conflicts(limit as usize)?)
     }
 
-    /// Those that still need an admin, of one team or of all. Only these have `brought_back` and `made_by`, and a
+    /// Those that still need an admin, of one team or of all. Only these have `brought_back`, `left_out` and `made_by`, and a
     /// removal that was undone may be among them alone. A page may be empty and still have a `next`.
     #[uniffi::method(default(team = None, start = None, limit = 100))]
     pub fn unsettled_conflicts(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use meetsync::fact::{Basis, Guardians, Key, Scope};
 use meetsync::{Standing, Takeover};
-use meetsync_admin::DeviceExt;
+use meetsync_admin::{DeviceExt, HandoverNeeds};
 
 use super::signing::when_stale;
 use super::{Device, Owner};
@@ -21,9 +21,17 @@ pub struct HandoverStatus {
     pub to_take_over: Vec<Key>,
     /// The keys that have yet to hear of the handover, and to pass on what they then sign.
     pub to_sign_again: Vec<Key>,
-    /// The teams of which an earlier roster of the leaver's has no copy, even if it is `complete`. Late conflicts can
-    /// bring back a removed member there.
+    /// The teams of which the leaver has a roster that is not in force, or an edit, with no copy.
     pub cut_short: Vec<Scope>,
+}
+
+/// What a person may have to do about handovers.
+#[uniffi::remote(Record)]
+pub struct HandoverNeeds {
+    /// The coordinators, this device or admins that it has enrolled, with whom the admin of a narrower scope would fall.
+    pub without_deputy: Vec<Key>,
+    /// Whether `plan_late_copy` has anything to show.
+    pub has_late_copy: bool,
 }
 
 #[uniffi::export]
@@ -55,6 +63,22 @@ impl Device {
     /// signs nothing and throws `Changed`.
     pub fn take_over(&self, leaver: Key, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
         Ok(self.inner()?.take_over(&leaver, &keys, basis)?)
+    }
+
+    /// What `copy_late` would sign: all that this device had signed under a leaver who was revoked before the device had
+    /// followed the handover. Show a person all of it, since those keys may have been stolen since.
+    pub fn plan_late_copy(&self) -> Result<Takeover> {
+        Ok(self.inner()?.plan_late_copy()?)
+    }
+
+    /// As `take_over`, for the plan of a late copy.
+    pub fn copy_late(&self, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
+        Ok(self.inner()?.copy_late(&keys, basis)?)
+    }
+
+    /// Which coordinators have no standing deputy, and whether this device has a late copy to make. It works when stale.
+    pub fn handover_needs(&self) -> Result<HandoverNeeds> {
+        Ok(self.inner()?.handover_needs()?)
     }
 
     /// Revoke the leaver only once this is complete. It works when stale, and reads all that lies below the leaver.

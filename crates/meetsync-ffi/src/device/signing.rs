@@ -46,18 +46,20 @@ impl Device {
     }
 
     /// Signs the roster that replaces the one from which `basis` was read. If that has changed since, it signs
-    /// nothing and throws `Changed`.
+    /// nothing and throws `Changed`. It clears the flags of the `confirmed` keys, about which a person has decided.
     // `even_if_stale`: off by default, since the device may have missed a revocation. It signs without a meeting
     // (gain not measured): use it as a founder, or when no peer can be reached. See journal/agreement.md.
-    #[uniffi::method(default(even_if_stale = false))]
+    #[uniffi::method(default(even_if_stale = false, confirmed = []))]
     pub fn edit_roster(
         &self,
         team: Scope,
         basis: Basis,
         members: Vec<Key>,
         even_if_stale: bool,
+        confirmed: Vec<Key>,
     ) -> Result<Fact> {
-        Ok(self.inner()?.edit_roster(team, basis, None, members, when_stale(even_if_stale))?.into())
+        let when_stale = when_stale(even_if_stale);
+        Ok(self.inner()?.edit_roster_confirming(team, basis, None, members, &confirmed, when_stale)?.into())
     }
 
     /// Signs a team's whole list of members, whatever the one in force says. Without a version, it follows the

@@ -84,6 +84,21 @@ pub enum CallerError {
         "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"
     )]
     TooMuchToTakeOver,
+    /// A handover's copies would nearly fill an allowance, so that peers might not take them all.
+    #[error(
+        "the copies would nearly fill the allowance of {key}, so nothing was signed; have its sponsor raise that to {needs_mb} MB, unless it is a thief who has signed so much"
+    )]
+    NoRoomToTakeOver {
+        /// The key that would sign them, or one above it.
+        key: Key,
+        /// An allowance that would do, in millions of bytes.
+        needs_mb: u64,
+    },
+    /// A handover would copy a roster whose version is so high that the team could run out of versions.
+    #[error(
+        "a roster of {0} has a version at or near the last there is, so nothing was signed; revoke its signer if that key is stolen; if not, have it withdraw the roster, by signing another list with the same version"
+    )]
+    TooHighToTakeOver(Scope),
     /// The fact that was to be signed or provisioned is not valid.
     #[error("the fact was refused, and nothing changed ({0}); check what was given, and sign again")]
     Refused(#[source] Refusal),

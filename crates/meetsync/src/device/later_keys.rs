@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Device, Error};
 use crate::fact::{Key, KeyUse, Role};
-use crate::store::address::{Tier, notices_and_unknown};
+use crate::store::address::Tier;
 use crate::store::{Position, Subtree, View};
 use crate::trust::Grant;
 use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
@@ -182,9 +182,9 @@ impl<'a> Search<'a> {
     fn open(&mut self, sponsor: Subtree) -> Result<Unread, Error> {
         let mut parts = VecDeque::new();
         if self.opened.insert(sponsor.clone()) {
-            let [facts, admins] = [notices_and_unknown(&sponsor), Tier::Members.slots(&sponsor, Role::Admin)]
-                .map(|span| self.view.positions_ever_in(&span, MAX_READ_EACH));
-            let (facts, admins) = (facts?, admins?);
+            let facts = Word::positions(self.view, &sponsor)?;
+            let admins =
+                self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Admin), MAX_READ_EACH)?;
             self.is_complete &= facts.len().max(admins.len()) < MAX_READ_EACH;
             let devices = match self.reach {
                 Reach::Everyone => {
@@ -194,7 +194,7 @@ impl<'a> Search<'a> {
             };
             self.is_complete &= devices.len() < MAX_READ;
             // The oldest is read first, which is from before any theft.
-            parts.push_back(Unread::Facts(facts.into_iter().sorted().rev().dedup().collect()));
+            parts.push_back(Unread::Facts(facts.into_iter().rev().collect()));
             let unread = |at| Unread::Enrollment { sponsor: sponsor.clone(), at };
             parts.extend(admins.into_iter().sorted().map(unread));
             // All of them get one turn, lest they crowd out the admins.

@@ -1,19 +1,18 @@
 //! Signing rosters. A roster lists every member, so one that is built on an old list undoes whatever has changed
 //! since. An edit therefore names what it was made from, and is stored only while that still stands.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 
 use super::{CallerError, Device, Error, WhenStale};
-use crate::fact::{Basis, Body, Fact, FactId, Key, Roster, Scope};
-use crate::trust::{Grant, RosterToEdit, Trust, edited, readmission};
+use crate::fact::{Basis, Body, Change, Fact, Key, Roster, RosterEdit, Scope};
+use crate::trust::{RosterToEdit, Trust};
 
 /// How often a roster that names no basis is signed anew, because a meeting has taken its version.
 const MAX_TRIES: usize = 8;
 /// A cut-off roster that is further above the live ones than this is a thief's, and its version is not skipped.
 const MAX_SKIPPED: u64 = 256;
-/// The note of the latest rosters that this store signed while a later one than any live one was cut off.
-const PAST_A_FALL: &str = "signed-past-a-fall";
-const MAX_NOTED: usize = 1024;
 
 impl Device {
     /// What an edit of a team's roster starts from. It works when stale, so never decide by it who may act.
@@ -32,9 +31,23 @@ impl Device {
         members: Vec<Key>,
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
+        self.edit_roster_confirming(team, basis, version, members, &[], when_stale)
+    }
+
+    /// As [`Device::edit_roster`]. A person has also decided about each of the `confirmed` keys, that it belongs if it is
+    /// among the `members`, and otherwise not. That clears the flag of an edit which was undone, whatever the outcome.
+    pub fn edit_roster_confirming(
+        &self,
+        team: Scope,
+        basis: Basis,
+        version: Option<u64>,
+        members: Vec<Key>,
+        confirmed: &[Key],
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
         self.check_process()?;
         let _turn = self.0.signing_roster.lock();
-        self.try_roster(&team, Some(basis), version, &members, when_stale)
+        self.try_roster(&team, Some(basis), version, &members, confirmed, when_stale)
     }
 
     /// Signs a roster of exactly these members, whatever the one in force says. Without a version, it follows the
@@ -48,7 +61,7 @@ impl Device {
     ) -> Result<Fact, Error> {
         self.check_process()?;
         let _turn = self.0.signing_roster.lock();
-        let attempt = || self.try_roster(&team, None, version, &members, when_stale);
+        let attempt = || self.try_roster(&team, None, version, &members, &[], when_stale);
         for _ in 1..MAX_TRIES {
             match attempt() {
                 Err(Error::Caller(CallerError::RosterChanged(_))) => {}
@@ -64,6 +77,7 @@ impl Device {
         basis: Option<Basis>,
         named: Option<u64>,
         members: &[Key],
+        confirmed: &[Key],
         when_stale: WhenStale,
     ) -> Result<Fact, Error> {
         let grant = || self.grant_to_sign(when_stale, Some(team), |grant| grant.may_sign_roster(team));
@@ -82,60 +96,55 @@ impl Device {
             }
             Ok(())
         };
-        still_stands(&self.trust()?)?;
+        let (trust, roster) = (self.trust()?, Roster::new(team.clone(), version, members.to_vec()));
+        still_stands(&trust)?;
+        let edit = self.edit_that_makes(&trust, &roster, confirmed, basis.is_some())?;
+        drop(trust);
         // A key store may ask a person, who can take any time. So the store is not locked meanwhile, and all is
         // checked again.
-        let fact = self.sign(via.id, Body::Roster(Roster::new(team.clone(), version, members.to_vec())))?;
-        let rosters = [vec![fact.clone()], self.copies_of_roster(&fact, &via)?].concat();
-        // Without a basis, the caller may never have seen the removal that it undoes.
-        let notes =
-            if basis.is_some() { self.notes_on_edit(team, &via, version, members)? } else { Vec::new() };
-        let mut facts = Vec::new();
-        for (body, via) in notes.iter().cartesian_product(rosters.iter().filter_map(Fact::via)) {
-            facts.push(self.sign(via, body.clone())?);
-        }
-        facts.extend(rosters);
+        let fact = self.sign(via.id, Body::Roster(roster))?;
+        // The edit comes first, since a disk that fills up may take only some, and it counts only with its roster.
+        let mut facts: Vec<_> = edit.bodies().map(|body| self.sign(via.id, body)).try_collect()?;
+        facts.push(fact.clone());
+        facts.extend(self.copies_under_other_chains(&facts)?);
         grant()?;
-        self.note_if_past_a_fall(team, &fact)?;
         self.keep_if(&facts, still_stands).map(|()| fact)
     }
 
-    /// A roster does not say what it was made from. One that a meeting brings back to a restored store looks just
-    /// like one that was signed after the fall of an admin, and so left out that admin's members without dropping them.
-    fn note_if_past_a_fall(&self, team: &Scope, roster: &Fact) -> Result<(), Error> {
-        let trust = self.trust()?;
-        if trust.highest_version_held(team, u64::MAX)? > trust.highest_version(team)? {
-            let mut noted = self.signed_past_a_fall();
-            noted.insert(0, roster.id());
-            noted.truncate(MAX_NOTED);
-            if let Err(error) = self.store().write_note(PAST_A_FALL, &noted) {
-                tracing::warn!(%error, "further rescues into this team may need the team to be named");
+    /// How `roster` differs from the one in force, which its signer may not `have_read`.
+    fn edit_that_makes(
+        &self,
+        trust: &Trust,
+        roster: &Roster,
+        confirmed: &[Key],
+        have_read: bool,
+    ) -> Result<RosterEdit, Error> {
+        let Roster { team, version, members } = roster;
+        let mut edit = RosterEdit { team: team.clone(), version: *version, changes: Vec::new() };
+        let old = trust.apparent_roster(team)?;
+        if old.as_ref().is_some_and(|old| old.version >= *version) {
+            return Ok(edit);
+        }
+        let old = old.map(|old| old.members).unwrap_or_default();
+        let confirmed: BTreeSet<_> = confirmed.iter().collect();
+        let dropped: BTreeSet<_> = old.iter().filter(|key| !roster.lists(key)).collect();
+        let mut replaced = BTreeSet::new();
+        for key in members.iter().filter(|key| old.binary_search(key).is_err() && !confirmed.contains(key)) {
+            let earlier = if dropped.is_empty() { Vec::new() } else { trust.earlier_keys(key)? };
+            if earlier.iter().any(|one| dropped.contains(&one.key)) {
+                edit.changes.extend(earlier.iter().map(|one| (*key, Change::Replaces(one.key))));
+                replaced.extend(earlier.iter().map(|one| one.key));
+            } else if have_read || !trust.was_dropped_by_another(team, key, &self.key())? {
+                // Otherwise it may come from a list that is older than the removal, which must then be flagged.
+                edit.changes.push((*key, Change::Added));
             }
         }
-        Ok(())
-    }
-
-    /// The latest rosters that this very store signed while the team's last roster was cut off.
-    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
-    pub(crate) fn signed_past_a_fall(&self) -> Vec<FactId> {
-        self.store().read_note(PAST_A_FALL).unwrap_or_default()
-    }
-
-    /// What the rosters alone would not show of an edit: whom it puts back knowingly, and what another's roster listed.
-    fn notes_on_edit(
-        &self,
-        team: &Scope,
-        via: &Grant,
-        version: u64,
-        members: &[Key],
-    ) -> Result<Vec<Body>, Error> {
-        let (trust, signer) = (self.trust()?, via.subtree());
-        let Some(old) = trust.apparent_roster(team)? else { return Ok(Vec::new()) };
-        let put_back = trust.would_bring_back(team, &old, &signer, members)?;
-        let listed = trust.to_note_as_edited(team, &old, &signer, members)?;
-        let put_back = (!put_back.is_empty()).then(|| readmission::body(team, old.version, &put_back));
-        let listed = (!listed.is_empty()).then(|| edited::body(team, version, &listed));
-        Ok(put_back.into_iter().chain(listed).collect())
+        let removed = dropped.into_iter().filter(|key| !replaced.contains(key));
+        let decided = removed.merge(confirmed).dedup();
+        edit.changes.extend(
+            decided.map(|key| (*key, if roster.lists(key) { Change::Added } else { Change::Dropped })),
+        );
+        Ok(edit)
     }
 
     fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {

@@ -67,6 +67,10 @@ pub struct Notice {
     pub revocation: Fact,
 }
 
+impl Notice {
+    pub(crate) const KIND: u8 = 4;
+}
+
 impl Revocation {
     /// The revocation that `author` would sign. `chain` is the enrollments from a root down to `key`, and is
     /// empty for a root. It keeps only as many cosignatures as the quorum needs, and does not check that

@@ -133,7 +133,7 @@ pub(crate) fn rosters_beside(signer: &Subtree, address: &[u8]) -> Span {
 }
 
 /// The notices, and the facts of unknown kinds, that the last key of `signer` signed.
-pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
+pub(super) fn notices_and_unknown(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Other))
 }
 

@@ -20,8 +20,6 @@ impl Store {
     /// An empty file, from before a conversion until the device has looked at what it says: an earlier release has
     /// confirmed this store, which is not its key's first or has lost facts.
     pub(crate) const CONFIRMED_AGAIN: &str = "confirmed-again";
-    /// Made empty before a conversion and by provisioning. The device notes in it which of its chains are cut off for good.
-    pub(crate) const GIVEN_UP: &str = "given-up";
 
     /// Opens the store on `disk`, or makes an empty one. A damaged store opens too, so that it can be
     /// repaired. `progress` is called only during a conversion.
@@ -55,9 +53,6 @@ impl Store {
         }
         if is_earlier && manifest.caught_up && manifest.made_with.is_none() {
             disk.create(Self::CONFIRMED_AGAIN)?;
-        }
-        if is_earlier {
-            disk.create(Self::GIVEN_UP)?;
         }
         let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
         let last_table = in_use.into_iter().flatten().max();
@@ -158,6 +153,9 @@ pub(super) fn load(
         return Err(damaged("the log is not the one that was indexed"));
     }
     let mut view = View::open(disk, manifest, options, health.clone())?;
+    if manifest.indexing.lacks_kinds {
+        view.backfill_kinds()?;
+    }
     let head = Head::read(disk)?;
     let mut appender = Appender::open(disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest)? {

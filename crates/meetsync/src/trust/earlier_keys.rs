@@ -6,8 +6,7 @@ use itertools::Itertools;
 use super::Trust;
 use crate::fact::trail::{Step, Trail};
 use crate::fact::{Body, Key, KeyUse, NetworkId, Role};
-use crate::store::address::notices_and_unknown;
-use crate::store::{Result, Subtree, in_fair_order};
+use crate::store::{Position, Result, Subtree, View, in_fair_order};
 
 /// The kind for a device of release 0.1.0. That kept its old secrets, so each signed for the new key itself.
 const DIRECT_KIND: u8 = 8;
@@ -36,6 +35,20 @@ pub(crate) enum Word {
 }
 
 impl Word {
+    pub const KINDS: [u8; 2] = [Trail::KIND, DIRECT_KIND];
+
+    /// Where the first words of the last key of `sponsor` lie, in the order in which they came.
+    pub fn positions(view: &View, sponsor: &Subtree) -> Result<Vec<Position>> {
+        let mut positions = Vec::new();
+        for kind in Self::KINDS {
+            view.positions_of_kind(sponsor, kind)?
+                .take(MAX_READ_EACH)
+                .process_results(|found| positions.extend(found))?;
+        }
+        positions.sort();
+        Ok(positions)
+    }
+
     pub fn read(body: &Body) -> Option<Self> {
         match body {
             Body::Unknown { kind: Trail::KIND, bytes } => {
@@ -132,9 +145,7 @@ impl Trust<'_> {
     /// The first of each kind to have come, whatever the sponsor's thief has added.
     fn first_word(&self, sponsor: &Subtree, new: Key) -> Result<Vec<Step>> {
         let (mut steps, mut kinds) = (Vec::new(), Vec::new());
-        for at in
-            self.view.positions_ever_in(&notices_and_unknown(sponsor), MAX_READ_EACH)?.into_iter().sorted()
-        {
+        for at in Word::positions(&self.view, sponsor)? {
             if let Some(word) = Word::read(self.view.read(at)?.fact.body())
                 && word.new_key() == new
                 && !kinds.contains(&std::mem::discriminant(&word))

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 
 use super::signers::LiveSigners;
-use super::{Grant, InForce, Trust};
+use super::{InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
 use crate::store::{Result, RosterScan, Subtree};
 
@@ -87,96 +87,8 @@ impl Trust<'_> {
         Ok(self.view.roster_at(one.at)?.0 == *roster)
     }
 
-    /// The live version that would be in force if all above `roster`'s were in conflict, and whether `roster` lacks one
-    /// of its members. Below a long run of conflicts it names none, and says yes unseen.
-    pub(crate) fn compare_with_fallback(&self, roster: &Roster) -> Result<(Option<u64>, bool)> {
-        let window = self.window(self.view.rosters(&roster.team)?, roster.version, MAX_VERSIONS)?;
-        match window.values().rev().find(|listings| listings.len() == 1) {
-            Some(only) => {
-                let (fallback, _) = self.view.roster_at(only[0].at)?;
-                Ok((Some(fallback.version), fallback.members.iter().any(|key| !roster.lists(key))))
-            }
-            None => Ok((None, window.len() == MAX_VERSIONS)),
-        }
-    }
-
-    /// Whether the highest roster under `chains`, up to version `most`, has no live copy. Ask it
-    /// [supposing](Trust::supposing_revoked) that their key is revoked.
-    #[doc(hidden)]
-    pub fn lacks_copy_of_latest(&self, team: &Scope, chains: &[Subtree], most: u64) -> Result<bool> {
-        let mut latest = Vec::new();
-        for chain in chains {
-            let mut scan = self.view.rosters_by(team, chain)?;
-            scan.skip_down_to(most)?;
-            latest.extend(scan.next_listing()?);
-        }
-        let Some(latest) = latest.into_iter().max_by_key(|one| one.version) else { return Ok(false) };
-        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
-        while let Some(is_live) = signers.advance()? {
-            signers.rosters.skip_down_to(latest.version)?;
-            while is_live
-                && let Some(one) = signers.rosters.next_listing()?.filter(|one| one.version == latest.version)
-            {
-                if one.members == latest.members {
-                    return Ok(false);
-                }
-            }
-        }
-        Ok(true)
-    }
-
-    /// Whether any roster under `chains` has no live copy. Ask it as [`Trust::lacks_copy_of_latest`].
-    #[doc(hidden)]
-    pub fn lacks_any_copy(&self, team: &Scope, chains: &[Subtree]) -> Result<bool> {
-        let mut lacking = HashSet::new();
-        for chain in chains {
-            let mut scan = self.view.rosters_by(team, chain)?;
-            while let Some(one) = scan.next_listing()? {
-                lacking.insert((one.version, one.members));
-            }
-        }
-        let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
-        while !lacking.is_empty()
-            && let Some(is_live) = signers.advance()?
-        {
-            while is_live && let Some(one) = signers.rosters.next_listing()? {
-                lacking.remove(&(one.version, one.members));
-            }
-        }
-        Ok(!lacking.is_empty())
-    }
-
-    /// The admins below `leaver` who have not signed each of their rosters of `team` again under a chain without it.
-    /// A copy of the latest shows nothing of the others, since a new roster is signed under all chains at once.
-    #[doc(hidden)]
-    pub fn yet_to_copy_rosters(&self, team: &Scope, leaver: &Key) -> Result<Vec<Key>> {
-        let (mut signers, mut found) = (LiveSigners::new(self, self.view.rosters(team)?), Vec::new());
-        while let Some(is_live) = signers.advance()? {
-            let Some(&signer) = signers.chain().last() else { continue };
-            if !is_live || signer == *leaver || !signers.chain().contains(leaver) {
-                continue;
-            }
-            let mut lacking = HashSet::new();
-            while let Some(one) = signers.rosters.next_listing()? {
-                lacking.insert((one.version, one.members));
-            }
-            let grants = self.live_grants(&signer)?;
-            for chain in grants.iter().filter(|one| !one.chain.contains(leaver)).map(Grant::subtree).unique()
-            {
-                let mut copies = self.view.rosters_by(team, &chain)?;
-                while !lacking.is_empty()
-                    && let Some(one) = copies.next_listing()?
-                {
-                    lacking.remove(&(one.version, one.members));
-                }
-            }
-            found.extend((!lacking.is_empty()).then_some(signer));
-        }
-        Ok(found)
-    }
-
     /// Those of `keys` that the roster in force does not list, though another roster of the team does: a live one, or any
-    /// by `own`. It reads them all.
+    /// by `own`. It reads them all. So is one that an edit has dropped, even an edit that is cut off.
     pub fn dropped_from(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<Vec<Key>> {
         let in_force = self.apparent_roster(team)?;
         let is_out = |key: &&Key| !in_force.as_ref().is_some_and(|roster| roster.lists(key));
@@ -199,6 +111,9 @@ impl Trust<'_> {
             if is_live {
                 read_all(&mut signers.rosters)?;
             }
+        }
+        for key in unseen {
+            dropped.extend(self.was_dropped_since(team, key, 0)?.then_some(*key));
         }
         Ok(dropped)
     }

@@ -21,8 +21,7 @@ const MAX_TEAMS: usize = 128;
 pub struct Memos {
     pub rosters: Cache<Scope, Box<Search>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
-    /// The same for the unsettled conflicts: teams with no conflict, and with one live signer at most, who has edited no
-    /// other's roster.
+    /// The same for the unsettled conflicts.
     pub undisputed: Mutex<Option<ConflictFreeRanges>>,
 }
 

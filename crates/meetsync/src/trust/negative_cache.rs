@@ -3,20 +3,26 @@
 //! A thief can put any number of made-up teams in conflict. Its revocation ends those conflicts, but the
 //! index still lists the teams as contested. Only a new roster can start a conflict, so a cached range stays
 //! valid except for the teams that have had a new roster since.
+//!
+//! The ranges with no unsettled conflict are kept in the same way. A new edit can flag its team too, and an admin's
+//! revocation any team.
 
 use std::collections::BTreeMap;
 
-use parking_lot::Mutex;
-
+use super::Trust;
 use super::memo::{ConflictFreeRanges, LogPoint, WORTH_KEEPING};
-use super::{Trust, edited};
-use crate::fact::Scope;
+use crate::fact::{Key, Role, RosterEdit, Scope};
 use crate::store::Result;
 
 /// Each roster of a new team can split a range, and a thief can make up any number of teams.
 const MAX_RANGES: usize = 8192;
 
-type Cache = Mutex<Option<ConflictFreeRanges>>;
+/// Which of the two caches.
+#[derive(Clone, Copy, PartialEq)]
+enum Sought {
+    Conflicts,
+    Unsettled,
+}
 
 impl ConflictFreeRanges {
     /// The end of the cached range that directly follows `team`, if there is one.
@@ -62,26 +68,32 @@ impl Trust<'_> {
         first: &Scope,
         visit: impl FnMut(&Scope) -> Result<Visit>,
     ) -> Result<()> {
-        self.visit(&self.memos.conflict_free, first, |first| self.view.contested_teams(first), visit)
+        self.visit(Sought::Conflicts, first, |first| self.view.contested_teams(first), visit)
     }
 
-    /// The same for the teams in which a removal may have been undone, which needs no two lists of one version.
+    /// The same for the teams in which an edit may have been undone, which needs no two lists of one version.
     pub(super) fn visit_disputed(
         &self,
         first: &Scope,
         visit: impl FnMut(&Scope) -> Result<Visit>,
     ) -> Result<()> {
-        self.visit(&self.memos.undisputed, first, |first| self.view.teams_from(first), visit)
+        self.visit(Sought::Unsettled, first, |first| self.view.teams_from(first), visit)
     }
 
     fn visit<Teams: Iterator<Item = Result<Scope>>>(
         &self,
-        cache: &Cache,
+        sought: Sought,
         first: &Scope,
         teams_from: impl Fn(&Scope) -> Result<Teams>,
         mut visit: impl FnMut(&Scope) -> Result<Visit>,
     ) -> Result<()> {
-        let mut conflict_free = self.cached_conflict_free(cache)?;
+        // A look for undone edits takes as long as the team's history, so the shortest range is worth keeping.
+        let (cache, worth_keeping) = match sought {
+            Sought::Conflicts => (&self.memos.conflict_free, WORTH_KEEPING),
+            Sought::Unsettled => (&self.memos.undisputed, 2),
+        };
+        let kept = cache.lock().clone();
+        let mut conflict_free = self.brought_up_to_date(kept, sought)?;
         let mut teams = teams_from(first)?;
         // Where the current range without conflicts began, and about how many teams it has.
         let mut range: Option<(Scope, usize)> = None;
@@ -92,7 +104,7 @@ impl Trust<'_> {
                 Visit::NoConflict => {
                     let (start, len) = range.get_or_insert_with(|| (team.clone(), 0));
                     *len += 1;
-                    if *len > WORTH_KEEPING {
+                    if *len > worth_keeping {
                         conflict_free.add(start, &team);
                     }
                 }
@@ -108,8 +120,12 @@ impl Trust<'_> {
         Ok(())
     }
 
-    fn cached_conflict_free(&self, cache: &Cache) -> Result<ConflictFreeRanges> {
-        let kept = cache.lock().clone().filter(|kept| kept.as_of.is_shortly_before(&self.view));
+    fn brought_up_to_date(
+        &self,
+        kept: Option<ConflictFreeRanges>,
+        sought: Sought,
+    ) -> Result<ConflictFreeRanges> {
+        let kept = kept.filter(|kept| kept.as_of.is_shortly_before(&self.view));
         let mut conflict_free = kept.unwrap_or_else(|| ConflictFreeRanges {
             as_of: LogPoint::of(&self.view),
             ranges: BTreeMap::new(),
@@ -118,11 +134,20 @@ impl Trust<'_> {
             let fact = record?.fact;
             if let Some(roster) = fact.as_roster() {
                 conflict_free.invalidate(&roster.team);
-            } else if let Some((team, ..)) = edited::parse(&fact) {
-                conflict_free.invalidate(&team);
+            } else if let Some(edit) = RosterEdit::parse(fact.body()) {
+                conflict_free.invalidate(&edit.team);
+            } else if let Some(key) = fact.revoked_key().filter(|_| sought == Sought::Unsettled)
+                && self.is_admins(&key)?
+            {
+                conflict_free.ranges.clear();
+                break;
             }
         }
         Ok(ConflictFreeRanges { as_of: LogPoint::of(&self.view), ..conflict_free })
+    }
+
+    fn is_admins(&self, key: &Key) -> Result<bool> {
+        Ok(self.all_grants(key)?.next().transpose()?.is_some_and(|highest| highest.role == Role::Admin))
     }
 }
 

@@ -3,7 +3,6 @@
 
 use itertools::Itertools;
 
-use super::edited::Edits;
 use super::signers::LiveSigners;
 use super::{Conflict, Document, Trust};
 use crate::fact::{Key, Scope};
@@ -15,30 +14,13 @@ impl Trust<'_> {
         &self,
         team: &Scope,
         latest: Option<Conflict>,
-        edits: &mut Edits,
     ) -> Result<Option<Conflict>> {
-        match (self.undone_removal(team, edits)?, latest) {
+        match (self.undone_edits(team)?, latest) {
             (None, Some(latest)) => {
                 Ok(self.maker_who_hides(&latest)?.map(|maker| Conflict { made_by: Some(maker), ..latest }))
             }
             (undone, _) => Ok(undone),
         }
-    }
-
-    /// Whether two keys have live rosters of the team, or one says that it edited another's. One key alone undoes no
-    /// removal unseen.
-    pub(super) fn has_had_several_signers(&self, team: &Scope, edits: &mut Edits) -> Result<bool> {
-        let (mut signers, mut first) = (LiveSigners::new(self, self.view.rosters(team)?), None);
-        while let Some(is_live) = signers.advance()? {
-            let signer = signers.chain().last().copied();
-            if is_live
-                && (*first.get_or_insert(signer) != signer
-                    || edits.of(self, signers.chain(), team)?.is_some())
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// A key that is behind two of the lists, while nobody outside its subtree has signed a higher version. A root

@@ -30,8 +30,8 @@ impl InForce {
     }
 }
 
-/// A version for which live rosters list different members. Among the unsettled conflicts, also one whose only list
-/// dropped members who were brought back.
+/// A version for which live rosters list different members. Among the unsettled conflicts, also the highest
+/// version of a team's edits that the roster in force has undone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
@@ -40,9 +40,12 @@ pub struct Conflict {
     pub version: u64,
     /// One fact for each list of members, up to eight.
     pub documents: Vec<Document>,
-    /// Only among the unsettled conflicts: the members whom one list dropped, and a higher version has put back.
+    /// Only among the unsettled conflicts: the members of the roster in force whom an edit had dropped.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub brought_back: Vec<Key>,
+    /// Only among the unsettled conflicts: the keys that an edit had added, and the roster in force lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<Key>,
     /// Only among the unsettled conflicts: the key whose subtree has signed two of the lists, and all higher versions.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub made_by: Option<Key>,
@@ -142,6 +145,13 @@ impl Trust<'_> {
             Ok(Document { id: fact.id(), signer: fact.author() })
         };
         let documents = listings.iter().map(document).collect::<Result<_>>()?;
-        Ok(Conflict { team: team.clone(), version, documents, brought_back: Vec::new(), made_by: None })
+        Ok(Conflict {
+            team: team.clone(),
+            version,
+            documents,
+            brought_back: Vec::new(),
+            left_out: Vec::new(),
+            made_by: None,
+        })
     }
 }

@@ -1,16 +1,11 @@
 //! The conflicts that still need an admin. A conflict is settled while a higher version is in force, unless
-//! that has only [overridden](super::overridden) it. An [undone](super::undone) removal counts as one.
+//! that has only [overridden](super::overridden) it. An [undone](super::undone) edit counts as one.
 
-use super::edited::Edits;
 use super::negative_cache::Visit;
 use super::window::MAX_WINDOW;
 use super::{Conflict, ConflictCursor, Trust};
 use crate::fact::Scope;
 use crate::store::Result;
-
-/// A page ends early after this many teams that have several signers or settled conflicts, since a thief can make any
-/// number of them. They are not cached, because any revocation may unsettle one.
-const MAX_SETTLED_TEAMS: usize = 4096;
 
 impl Trust<'_> {
     /// As [`Trust::conflicts`], without the settled ones, and with where the next page starts.
@@ -22,28 +17,20 @@ impl Trust<'_> {
     ) -> Result<(Vec<Conflict>, Option<ConflictCursor>)> {
         let first = only.max(from.map(|from| &from.team)).cloned().unwrap_or_default();
         let limit = limit.min(MAX_WINDOW - 1);
-        let (mut conflicts, mut next, mut settled_teams) = (Vec::new(), None, 0);
-        let mut edits = Edits::default();
+        let (mut conflicts, mut next) = (Vec::new(), None);
         self.visit_disputed(&first, |team| {
             if next.is_some() || only.is_some_and(|only| only != team) {
-                return Ok(Visit::Enough);
-            }
-            if settled_teams == MAX_SETTLED_TEAMS {
-                next = Some(ConflictCursor { team: team.clone(), version: u64::MAX });
                 return Ok(Visit::Enough);
             }
             let mut highest = Vec::new();
             self.add_conflicts(team, u64::MAX, 1, &mut highest)?;
             let highest = highest.pop();
-            if highest.is_none() && !self.has_had_several_signers(team, &mut edits)? {
-                return Ok(Visit::NoConflict);
-            }
             let top = from.filter(|from| from.team == *team).map_or(u64::MAX, |from| from.version);
-            if self.highest_version(team)? > highest.as_ref().map(|conflict| conflict.version) {
-                match self.overridden_conflict(team, highest, &mut edits)? {
-                    Some(conflict) if conflict.version <= top => conflicts.push(conflict),
-                    _ => settled_teams += 1,
-                }
+            if highest.is_none() || self.highest_version(team)? > highest.as_ref().map(|one| one.version) {
+                let Some(conflict) = self.overridden_conflict(team, highest)? else {
+                    return Ok(Visit::NoConflict);
+                };
+                conflicts.extend(Some(conflict).filter(|conflict| conflict.version <= top));
                 next = conflicts.get(limit).map(Conflict::cursor);
                 return Ok(Visit::MayBeInConflict);
             }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand, ValueEnum, ValueHint};
-use meetsync::fact::Scope;
+use meetsync::fact::{Basis, Scope};
 
 use super::{Carry, KeyName};
 
@@ -75,13 +75,25 @@ pub enum Handover {
     Accept(HandoverAccept),
     /// Step 3, on any device: who has yet to act, and does revoking the leaver cost nothing yet?
     Status { leaver: KeyName },
+    /// If the leaver was revoked before this device had followed: sign again what that has cut off
+    Recover(Plan),
+}
+
+#[derive(Subcommand)]
+pub enum Deputy {
+    /// Step 1, on each device directly below the coordinator: consent to the deputy who made this invitation
+    Consent(HandoverConsent),
+    /// Step 2, on the deputy's device: stand in for the keys that have consented, and copy the coordinator's rosters
+    Accept(HandoverAccept),
+    /// Step 3, on any device: would all that lies below the coordinator outlast her theft?
+    Status { coordinator: KeyName },
 }
 
 #[derive(Args)]
 pub struct HandoverConsent {
     #[arg(value_hint = ValueHint::FilePath)]
     pub invitation: String,
-    /// The sponsor who leaves, if this device has several
+    /// The sponsor who leaves or gets a deputy, if this device has several
     #[arg(long, value_name = "KEY")]
     pub from: Option<KeyName>,
     /// Consent although this device may have missed the successor's revocation
@@ -100,14 +112,24 @@ pub struct HandoverConsent {
 
 #[derive(Args)]
 pub struct HandoverAccept {
+    #[arg(value_name = "ADMIN")]
     pub leaver: KeyName,
+    #[command(flatten)]
+    pub plan: Plan,
+}
+
+#[derive(Args)]
+pub struct Plan {
     /// Leave this key out
     #[arg(long, value_name = "KEY")]
     pub except: Vec<KeyName>,
     /// Say what would be signed, but sign nothing
     #[arg(long)]
     pub dry_run: bool,
-    /// Do not ask first
+    /// Sign without asking, if the plan is still the one that --dry-run showed with this code
+    #[arg(long, value_name = "CODE", conflicts_with = "dry_run")]
+    pub seen: Option<Basis>,
+    /// Do not ask first. It refuses to sign what only a person can judge, such as a roster
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
     // script whose input has been checked. See journal/admin-tools.md.
     #[arg(long, short)]

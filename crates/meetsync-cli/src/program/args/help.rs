@@ -15,7 +15,7 @@ pub fn is_for_a_question() -> bool {
             (command, rest.subcommand_name()),
             ("check" | "explain" | "verify" | "authorized-keys", _)
                 | ("roster", Some("show"))
-                | ("handover", Some("status"))
+                | ("handover" | "deputy", Some("status"))
         )
     })
 }

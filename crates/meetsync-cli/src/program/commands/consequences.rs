@@ -33,6 +33,7 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
         } else if preview.surviving > 0
             && preview.falling == Falling::default()
             && (preview.demoted, preview.teams) == (0, 0)
+            && preview.not_copied.is_empty()
             && preview.stale.is_none()
         {
             lines.push(
@@ -40,6 +41,12 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
                     .into(),
             );
             lines.push(LET_IT_SPREAD.into());
+        } else if preview.surviving > 0 {
+            lines.push(
+                "If it is being handed over, what is listed above has NOT been copied yet. Unless it is stolen, see \
+                 `meetsync handover status KEY` first."
+                    .into(),
+            );
         }
         // Any other key revokes itself when its device moves.
         let mut enrollments = explanation.chains.iter().filter(|chain| chain.links.len() > 1);
@@ -130,6 +137,13 @@ pub fn effects(names: &KeyNames, preview: &Preview) -> Vec<String> {
         Some(more @ 1..) => lines.push(format!("Rosters change in {at_least}{}.", count(more, "more team"))),
         _ if preview.teams == 0 && preview.exact => lines.push("No roster changes.".into()),
         _ => {}
+    }
+    if !preview.not_copied.is_empty() {
+        let more = if preview.not_copied.len() > MAX_SHOWN { ", and more" } else { "" };
+        lines.push(format!(
+            "NOT COPIED by a handover, so lost with it: earlier rosters or edits of {}{more}. A removal there can be undone later.",
+            preview.not_copied.iter().take(MAX_SHOWN).join(", ")
+        ));
     }
     if !preview.exact {
         lines.push(format!("There are {} under it, too many to read now.", count(preview.facts, "fact")));

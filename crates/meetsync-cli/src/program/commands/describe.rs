@@ -123,12 +123,16 @@ pub fn conflicts(
             text +=
                 &format!("  signed by {} in the fact {}\n", names.full_label(&document.signer), document.id);
         }
-        if !conflict.brought_back.is_empty() {
+        if !(conflict.brought_back.is_empty() && conflict.left_out.is_empty()) {
+            for (did, keys) in [("dropped", &conflict.brought_back), ("added", &conflict.left_out)] {
+                if !keys.is_empty() {
+                    let keys = some(names, keys, usize::MAX);
+                    text += &format!("  An admin {did} {keys}, and a later version has UNDONE that.\n");
+                }
+            }
             text += &format!(
-                "  {} dropped {}, and a later version has UNDONE that.\n  `meetsync roster remove {team} KEY` \
-                 settles it. If the key does belong, add it again afterwards.\n",
-                if conflict.documents.len() > 1 { "One of them" } else { "It" },
-                some(names, &conflict.brought_back, usize::MAX)
+                "  For each key, `meetsync roster add {team} KEY` says that it belongs, and \
+                 `meetsync roster remove {team} KEY` that it does not.\n"
             );
         } else if let Some(maker) = &conflict.made_by {
             text += &format!(

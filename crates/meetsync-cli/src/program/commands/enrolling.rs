@@ -354,7 +354,14 @@ fn put_in_force(
         return Err(dispute.refusal());
     }
     let (basis, even_if_stale) = (Some(basis), args.even_if_stale);
-    let request = RosterRequest { team: team.clone(), basis, version: None, members, even_if_stale };
+    let request = RosterRequest {
+        team: team.clone(),
+        basis,
+        version: None,
+        members,
+        confirmed: Vec::new(),
+        even_if_stale,
+    };
     let roster = rosters::signed(context, &request)?;
     context.output.advise(&format!("Signed: {}", describe::body(&roster.body)));
     Ok(roster)

@@ -1,18 +1,20 @@
-//! When an admin leaves on good terms: its keys consent to a successor, who takes them over.
+//! When an admin leaves on good terms: its keys consent to a successor, who takes them over. Done beforehand, while
+//! she stays, the same steps give a coordinator a standing deputy.
 
 use itertools::Itertools;
-use meetsync::fact::{Key, Roster, Scope};
+use meetsync::fact::Key;
 use meetsync::ticket::{Invitation, Ticket};
-use meetsync::{HandedEnrollment, Standing, Takeover};
-use meetsync_admin::HandoverProgress;
+use meetsync::{Standing, Takeover};
 use meetsync_admin::bundle::{self, Bundle};
+use meetsync_admin::{HandoverNeeds, HandoverProgress};
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{ErrorCode, SuccessorConsentRequest};
 use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN, count};
+use super::handover_plan::{self, Copies};
 use super::{Context, KeyNames, consequences};
-use crate::args::{Handover, HandoverAccept, HandoverConsent, KeyName};
+use crate::args::{Deputy, Handover, HandoverAccept, HandoverConsent, KeyName, Plan};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 use crate::output::ProgressDisplay;
@@ -20,15 +22,54 @@ use crate::output::ProgressDisplay;
 const RESCUE_INSTEAD: &str =
     "revoke the leaver and give its devices fresh keys instead: `meetsync rescue` on each, in person";
 
-pub fn handover(context: &Context, step: &Handover) -> Result<Exit> {
-    match step {
-        Handover::Consent(args) => consent(context, args),
-        Handover::Accept(args) => accept(context, args),
-        Handover::Status { leaver } => status(context, leaver),
+/// It changes only what people are told.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Leaving,
+    Standing,
+}
+
+impl Occasion {
+    fn command(self) -> &'static str {
+        match self {
+            Self::Leaving => "meetsync handover",
+            Self::Standing => "meetsync deputy",
+        }
     }
 }
 
-fn consent(context: &Context, args: &HandoverConsent) -> Result<Exit> {
+pub fn handover(context: &Context, step: &Handover) -> Result<Exit> {
+    match step {
+        Handover::Consent(args) => consent(context, args, Occasion::Leaving),
+        Handover::Accept(args) => accept(context, args, Occasion::Leaving),
+        Handover::Status { leaver } => status(context, leaver, Occasion::Leaving),
+        Handover::Recover(args) => recover(context, args),
+    }
+}
+
+pub fn deputy(context: &Context, step: &Deputy) -> Result<Exit> {
+    match step {
+        Deputy::Consent(args) => consent(context, args, Occasion::Standing),
+        Deputy::Accept(args) => accept(context, args, Occasion::Standing),
+        Deputy::Status { coordinator } => status(context, coordinator, Occasion::Standing),
+    }
+}
+
+/// What `meetsync status` says of them.
+pub fn needs(names: &KeyNames, needs: &HandoverNeeds) -> impl Iterator<Item = String> {
+    let without_deputy = (!needs.without_deputy.is_empty()).then(|| {
+        format!(
+            "No standing deputy for all the admins below {}. If such a coordinator is stolen, those\n\
+             teams need a rescue in person. `meetsync deputy` prevents that.",
+            describe::some(names, &needs.without_deputy, usize::MAX)
+        )
+    });
+    let late = "Some of what this device has signed was cut off before it could follow a handover.\n\
+        `meetsync handover recover` shows that, and offers to sign it again.";
+    without_deputy.into_iter().chain(needs.has_late_copy.then(|| late.into()))
+}
+
+fn consent(context: &Context, args: &HandoverConsent, occasion: Occasion) -> Result<Exit> {
     let invitation = input::ticket::<Invitation>(&args.invitation)?;
     let (successor, mut client, names) = (invitation.sponsor, context.client()?, context.names());
     let leaver = choose_leaver(context, args.from.as_ref(), successor)?;
@@ -36,13 +77,18 @@ fn consent(context: &Context, args: &HandoverConsent) -> Result<Exit> {
     let asked = SuccessorConsentRequest { leaver, invitation, owner_agrees: args.yes, even_if_stale };
     let fact = match client.consent_to_successor(&asked) {
         Err(ClientError::Api(error)) if error.code == ErrorCode::AskOwner => {
-            context.output.confirm(&format!(
-                "Hand this device, and all the keys below it, over\n  from {}\n  to   {}\n\
-                 The successor, and every admin above it, will be able to revoke them for good. {}\nAgree to that?",
-                names.label(&leaver),
-                names.full_label(&successor),
-                what_the_leaver_keeps()
-            ))?;
+            let (old, new) = (names.label(&leaver), names.full_label(&successor));
+            context.output.confirm(&match occasion {
+                Occasion::Leaving => format!(
+                    "Hand this device, and all the keys below it, over\n  from {old}\n  to   {new}\n\
+                     The successor, and every admin above it, will be able to revoke them for good. {}\nAgree to that?",
+                    what_the_leaver_keeps()
+                ),
+                Occasion::Standing => format!(
+                    "Let this device, and all the keys below it, stand also\n  under {new}\n  as the deputy of {old}\n\
+                     The deputy, and every admin above it, will be able to revoke them, FOR EVER.\nAgree to that?"
+                ),
+            })?;
             client.consent_to_successor(&SuccessorConsentRequest { owner_agrees: true, ..asked })
         }
         fact => fact,
@@ -50,8 +96,9 @@ fn consent(context: &Context, args: &HandoverConsent) -> Result<Exit> {
     let fact = fact.map_err(|error| describe::offer_override(context, error))?;
     let ticket = Bundle { bytes: bundle::encode(&[fact.bytes]).map_err(Failure::System)? }.to_text();
     context.output.advise(&format!(
-        "The consent reaches the successor as devices meet. If that is too slow, give the text below to `meetsync import` there.\n\
-         Then it runs `meetsync handover accept {leaver:.16}`. Keep this device running: it does the rest by itself."
+        "The consent reaches that admin as devices meet. If that is too slow, give the text below to `meetsync import` there.\n\
+         Then it runs `{} accept {leaver:.16}`. Keep this device running: it does the rest by itself.",
+        occasion.command()
     ));
     let value = json!({ "leaver": leaver, "successor": successor, "consent": ticket });
     context.output.ticket(&value, &ticket, &args.carry)?;
@@ -98,37 +145,57 @@ fn what_the_leaver_keeps() -> String {
     )
 }
 
-fn accept(context: &Context, args: &HandoverAccept) -> Result<Exit> {
-    let (leaver, except) = (context.key(&args.leaver)?, context.keys(&args.except)?);
-    let (mut client, names) = (context.client()?, context.names());
+fn accept(context: &Context, args: &HandoverAccept, occasion: Occasion) -> Result<Exit> {
+    let (leaver, mut client, names) = (context.key(&args.leaver)?, context.client()?, context.names());
     require_trusted(&names.label(&leaver), client.explain(leaver, None)?.standing)?;
-    let mut plan = client.plan_takeover(leaver).map_err(say_who_may)?;
-    plan.leave_out(&except);
-    let listing = listing(&names, &plan);
-    if args.dry_run {
-        context.output.result(&plan, &format!("This would sign:{listing}"))?;
-        return Ok(Exit::Yes);
-    }
-    if args.yes {
-        refuse_unseen_raise(&names, &plan)?;
-        context.output.advise(&format!("Signing:{listing}"));
-    } else if !plan.is_empty() {
-        context.output.confirm(&format!(
-            "Take over from {}:{listing}\nAll of that outlasts the leaver, and vouches for these keys and all below them. Leave out any that you do \
-             not know, with --except.\nThis device will be able to revoke them. {}\nGo on?",
+    let plan = client.plan_takeover(leaver).map_err(say_who_may)?;
+    let question = |listing: &str| {
+        let (verb, caution) = match occasion {
+            Occasion::Leaving => ("Take over from", what_the_leaver_keeps()),
+            Occasion::Standing => ("Stand in for", "If her device may be stolen already, answer no.".into()),
+        };
+        format!(
+            "{verb} {}:{listing}\nAll of that outlasts that admin, and vouches for these keys and all below them. Leave out any that you do \
+             not know, with --except.\nThis device will be able to revoke them. {caution}\nGo on?",
             names.label(&leaver),
-            what_the_leaver_keeps()
-        ))?;
-    }
+        )
+    };
+    let Some(plan) = handover_plan::agreed(context, &args.plan, Copies::Anothers, plan, question)? else {
+        return Ok(Exit::Yes);
+    };
     let done = client.take_over(leaver, plan.keys, plan.basis)?;
-    let [keys, rosters] =
-        [(done.keys.len(), "key"), (done.teams.len(), "roster")].map(|(n, noun)| count(n as u64, noun));
-    context.output.result(&done, &format!("Took over {keys} and {rosters}."))?;
-    context.output.advise(&format!(
-        "The devices below follow by themselves as they meet. Do not revoke the leaver until\n\
-         `meetsync handover status {leaver:.16}` says that it costs nothing. Its key can revoke these keys for ever."
-    ));
+    context.output.result(&done, &format!("Took over {}.", keys_and_rosters(&done)))?;
+    context.output.advise(&match occasion {
+        Occasion::Leaving => format!(
+            "The devices below follow by themselves as they meet. Do not revoke the leaver until\n\
+             `meetsync handover status {leaver:.16}` says that it costs nothing. Its key can revoke these keys for ever."
+        ),
+        Occasion::Standing => format!(
+            "The devices below follow by themselves as they meet: see `meetsync deputy status {leaver:.16}`.\n\
+             Accept again whenever the coordinator has enrolled an admin or signed a roster."
+        ),
+    });
     Ok(Exit::Yes)
+}
+
+fn recover(context: &Context, args: &Plan) -> Result<Exit> {
+    let mut client = context.client()?;
+    let question = |listing: &str| {
+        format!(
+            "Sign again what was cut off:{listing}\nThese keys will be trusted again. First revoke any that was lost, \
+             stolen or rescued since, or leave it out with --except.\nGo on?"
+        )
+    };
+    let plan = client.plan_late_copy()?;
+    if let Some(plan) = handover_plan::agreed(context, args, Copies::OwnCutOff, plan, question)? {
+        let done = client.copy_late(plan.keys, plan.basis)?;
+        context.output.result(&done, &format!("Signed again for {}.", keys_and_rosters(&done)))?;
+    }
+    Ok(Exit::Yes)
+}
+
+fn keys_and_rosters(done: &Takeover) -> String {
+    format!("{} and {}", count(done.keys.len() as u64, "key"), count(done.teams.len() as u64, "roster"))
 }
 
 fn say_who_may(mut error: ClientError) -> ClientError {
@@ -141,91 +208,7 @@ fn say_who_may(mut error: ClientError) -> ClientError {
     error
 }
 
-/// The keys that the leaver has enrolled on terms that differ in more than the label.
-fn with_several_terms(plan: &Takeover) -> Vec<Key> {
-    let terms = plan.enrollments.iter().map(|one| (one.key, one.role, &one.scope, one.allowance_mb));
-    terms.unique().map(|(key, ..)| key).duplicates().collect()
-}
-
-/// Only a person can tell whether the leaver gave a key more or put it in a team, or its thief did.
-fn refuse_unseen_raise(names: &KeyNames, plan: &Takeover) -> Result<()> {
-    match &with_several_terms(plan)[..] {
-        [] if plan.widened.is_empty() => Ok(()),
-        [] => Err(Failure::Usage(format!(
-            "a roster of {} by the leaver's key lists a member whom another admin's last one lacks, or is in conflict. \
-             That may be honest, or its thief's work. Run this without --yes to look at it",
-            plan.widened.iter().take(MAX_SHOWN).join(", ")
-        ))),
-        keys => Err(Failure::Usage(format!(
-            "the leaver's key has given more than one role, scope or allowance to {}, as its thief might. Run this \
-             without --yes to look at them, or leave them out with --except",
-            describe::some(names, keys, MAX_SHOWN)
-        ))),
-    }
-}
-
-/// All that would be signed, with nothing cut short.
-fn listing(names: &KeyNames, plan: &Takeover) -> String {
-    names.look_up(&plan.keys);
-    let all = |keys: &[Key]| {
-        if keys.is_empty() { "nobody".into() } else { describe::some(names, keys, usize::MAX) }
-    };
-    let mut lines = Vec::new();
-    for HandedEnrollment { key, role, scope, guardians, label, allowance_mb } in &plan.enrollments {
-        let mut line = format!("{}: {}", role.in_words_of(scope), names.label(key));
-        line.extend(label.as_ref().map(|label| format!(", labelled {label}")));
-        line.extend((*allowance_mb > 0).then(|| format!(", with an allowance of {allowance_mb} MB")));
-        if guardians.quorum > 0 {
-            line += &format!(", revocable by {} of {}", guardians.quorum, all(&guardians.keys));
-        }
-        lines.push(line);
-    }
-    let mut above = None::<&Roster>;
-    for roster @ Roster { team, version, members } in &plan.rosters {
-        // A team's whole history would push the enrollments off the screen.
-        lines.push(match above.replace(roster).filter(|above| above.team == *team) {
-            Some(above) => {
-                let only_in = |one: &[Key], other: &[Key]| {
-                    all(&one.iter().copied().filter(|key| other.binary_search(key).is_err()).collect_vec())
-                };
-                let (with, without) = (only_in(members, &above.members), only_in(&above.members, members));
-                format!("  and version {version}: as the line above, with {with}, and without {without}")
-            }
-            None => format!("the roster of {team}, version {version}: {}", all(members)),
-        });
-    }
-    if !plan.notices.is_empty() {
-        lines.push(format!("notices of the revoked keys {}", all(&plan.notices)));
-    }
-    for key in with_several_terms(plan) {
-        lines.push(format!(
-            "LOOK: {} is listed more than once, and would get the most of each",
-            names.label(&key)
-        ));
-    }
-    for team in &plan.widened {
-        lines
-            .push(format!("LOOK: the roster of {team} lists someone whom another admin's last one does not, or has a version \
-             in conflict, which can put an earlier one in force: see `meetsync roster conflicts`"));
-    }
-    if lines.is_empty() {
-        lines.push("nothing".into());
-    }
-    lines.extend(left_out(&plan.cut_short));
-    lines.iter().map(|line| format!("\n  {line}")).join("")
-}
-
-fn left_out(teams: &[Scope]) -> Option<String> {
-    (!teams.is_empty()).then(|| {
-        format!(
-            "LEFT OUT: part of the leaver's history of {}. Late conflicts there can bring back a member who was \
-             removed, or that can lose its flag. Revoke a member who must never return.",
-            teams.iter().join(", ")
-        )
-    })
-}
-
-fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
+fn status(context: &Context, leaver: &KeyName, occasion: Occasion) -> Result<Exit> {
     let (leaver, mut client, names) = (context.key(leaver)?, context.client()?, context.names());
     let progress = {
         let _progress = ProgressDisplay::start("Reading all that lies below it");
@@ -236,12 +219,12 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
     if let Some(why) = preview.stale.clone().filter(|_| progress.looks_complete()) {
         return Err(meetsync::Error::Stale(why).into());
     }
-    let is_done = progress.is_complete();
+    let (is_done, command) = (progress.is_complete(), occasion.command());
 
     let mut lines = vec![format!("If {} were revoked now:", names.label(&leaver))];
     lines.extend(consequences::effects(&names, preview).iter().map(|line| format!("  {line}")));
     for (what, keys) in [
-        ("Yet to run `meetsync handover consent`, or to be accepted by the successor:", to_take_over),
+        (&*format!("Yet to run `{command} consent`, or to be accepted:"), to_take_over),
         (
             "Yet to meet a device that has heard of the handover, and then to pass on what they sign:",
             to_sign_again,
@@ -263,19 +246,16 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
             "An admin on an earlier release may not sign all its rosters again until it is upgraded.".into(),
         );
     }
-    if to_take_over.contains(&leaver) {
-        lines.push(
-            "The leaver's last roster of a team is not copied, and a late conflict could undo it. Run \
-             `meetsync handover accept` again, as an admin of all its teams."
-                .into(),
-        );
+    if !cut_short.is_empty() {
+        lines.push(format!(
+            "Its own rosters or edits of {} are not all copied, and a late conflict could undo them. Run \
+             `{command} accept` again, as an admin of all those teams.",
+            cut_short.iter().join(", ")
+        ));
     }
-    lines.extend(left_out(cut_short).filter(|_| is_done));
     lines.push(match (is_done, own_subkeys) {
-        (true, _) if !cut_short.is_empty() => {
-            "The handover is complete here: revoking it costs nothing but what is left out, and any subkeys of its own. \
-             `meetsync handover accept` copies all that it can."
-                .into()
+        (true, _) if occasion == Occasion::Standing => {
+            "The deputy stands in for everything, as far as this device has heard: the region outlasts this key.".into()
         }
         (true, 0) => "The handover is complete here: revoking it costs nothing.".into(),
         (true, _) => "The handover is complete here: revoking it costs nothing but its own subkeys.".into(),
@@ -286,7 +266,7 @@ fn status(context: &Context, leaver: &KeyName) -> Result<Exit> {
         ),
     });
     context.output.result(&progress, &lines.join("\n"))?;
-    if is_done {
+    if is_done && occasion == Occasion::Leaving {
         context.output.advise(consequences::LET_IT_SPREAD);
     }
     Ok(Exit::of(is_done))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use indicatif::HumanDuration;
 use meetsync::Standing;
+use meetsync_admin::HandoverNeeds;
 use meetsync_cli::api::{Answer, Coverage, Reach, Status, UnmetPeer, Verdict};
 use serde::Serialize;
 
@@ -37,6 +38,8 @@ struct FullStatus {
     revocations: Vec<Reach>,
     #[serde(flatten)]
     old_keys: OldKeys,
+    #[serde(flatten)]
+    handover: HandoverNeeds,
 }
 
 pub fn status(context: &Context) -> Result<Exit> {
@@ -47,14 +50,16 @@ pub fn status(context: &Context) -> Result<Exit> {
     let warnings: Vec<_> = warnings.collect::<Result<_>>()?;
     let (coverage, revocations) = (client.coverage()?, client.reach(None)?);
     let old_keys = OldKeys::of(context, status.device.key)?;
+    let handover = client.handover_needs()?;
     let notes = revocations
         .iter()
         .map(|reach| outlook::reach(&names, reach))
         .chain(warnings)
         .chain(old_keys.notes(&names))
+        .chain(super::handover::needs(&names, &handover))
         .collect();
     let text = status_text(&names, &status, &outlook::coverage(&names, &coverage), notes);
-    context.output.result(&FullStatus { status, coverage, revocations, old_keys }, &text)?;
+    context.output.result(&FullStatus { status, coverage, revocations, old_keys, handover }, &text)?;
     Ok(Exit::Yes)
 }
 
@@ -133,7 +138,7 @@ fn status_text(
     }));
     lines.extend(notes);
     lines.push(describe::conflicts(names, conflicts, None, true, |_| false));
-    if !conflicts.conflicts.is_empty() {
+    if conflicts.conflicts.iter().any(|one| one.brought_back.is_empty() && one.left_out.is_empty()) {
         lines.push(
             "An admin settles a conflict with `meetsync roster sign`, which shows how the lists differ."
                 .into(),

@@ -69,15 +69,16 @@ pub fn sign(
     members: Vec<Key>,
     signing: RosterSigning,
 ) -> Result<Exit> {
-    change(context, team, version, signing, |_| Ok(members.clone()))
+    change(context, team, version, signing, &[], |_| Ok(members.clone()))
 }
 
-/// Signs the list that `edit` makes of the team as it is.
+/// Signs the list that `edit` makes of the team as it is. The admin has decided about the keys that she has `named`.
 fn change(
     context: &Context,
     team: &Scope,
     version: Option<u64>,
     RosterSigning { even_if_stale, yes }: RosterSigning,
+    named: &[Key],
     edit: impl Fn(&TeamView) -> Result<Vec<Key>>,
 ) -> Result<Exit> {
     if version == Some(u64::MAX) && !yes {
@@ -87,13 +88,22 @@ fn change(
         // Read first, so that whatever comes while the admin is asked makes it differ.
         let view = context.client()?.team(team)?;
         let (members, dispute) = (edit(&view)?, Dispute::of(context, team)?);
+        let mut confirmed = named.to_vec();
         if let Some(dispute) = &dispute {
             *was_shown = true;
             dispute.confirm(context, &members, yes)?;
+            // With `--yes` nobody has seen what is undone, so that stays flagged.
+            confirmed.extend(dispute.keys().filter(|_| !yes));
         }
         let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
-        let request =
-            RosterRequest { team: team.clone(), basis: Some(view.basis), version, members, even_if_stale };
+        let request = RosterRequest {
+            team: team.clone(),
+            basis: Some(view.basis),
+            version,
+            members,
+            confirmed,
+            even_if_stale,
+        };
         Ok(SignedRoster { roster: signed(context, &request)?, brought_back })
     })?;
     let FactView { body, id, .. } = &signed.roster;
@@ -122,7 +132,7 @@ pub fn has_changed(failure: &Failure) -> bool {
 
 pub fn add(context: &Context, args: &RosterChangeArgs, new_team: bool) -> Result<Exit> {
     let keys = context.keys(&args.keys)?;
-    let exit = change(context, &args.team, None, args.signing, |view| {
+    let exit = change(context, &args.team, None, args.signing, &keys, |view| {
         if view.roster.is_none() && view.conflicts.is_empty() && !new_team {
             return Err(no_such_team(&args.team));
         }
@@ -142,9 +152,10 @@ pub fn remove(
     RosterChangeArgs { team, keys, signing }: &RosterChangeArgs,
 ) -> Result<Exit> {
     let keys = context.keys(keys)?;
-    change(context, team, None, *signing, |view| {
+    change(context, team, None, *signing, &keys, |view| {
         let mut members = members(view.roster.clone());
-        if let Some(stranger) = keys.iter().find(|key| !members.contains(key)) {
+        let left_out = first_unsettled(context, team)?.map(|flag| flag.left_out).unwrap_or_default();
+        if let Some(stranger) = keys.iter().find(|key| !members.contains(key) && !left_out.contains(key)) {
             let stranger = context.names().label(stranger);
             return Err(Failure::Usage(format!(
                 "{stranger} is not in that roster; see `meetsync roster show {team}`"
@@ -179,6 +190,11 @@ pub fn conflicts(context: &Context, query: &ConflictsQuery) -> Result<Exit> {
     Ok(Exit::Yes)
 }
 
+fn first_unsettled(context: &Context, team: &Scope) -> Result<Option<Conflict>> {
+    let query = ConflictsQuery { team: Some(team.clone()), unsettled: true, from: None, limit: Some(1) };
+    Ok(context.client()?.conflicts(&query)?.conflicts.pop())
+}
+
 /// A conflict below the version in force is settled, unless `status` would still show it.
 fn describe_conflicts(
     context: &Context,
@@ -188,8 +204,7 @@ fn describe_conflicts(
 ) -> Result<String> {
     let mut teams = HashMap::new();
     for team in page.conflicts.iter().map(|conflict| &conflict.team).dedup() {
-        let query = ConflictsQuery { team: Some(team.clone()), unsettled: true, from: None, limit: Some(1) };
-        let open = context.client()?.conflicts(&query)?.conflicts.pop().map(|conflict| conflict.version);
+        let open = first_unsettled(context, team)?.map(|conflict| conflict.version);
         teams.insert(team, (in_force(context, team)?.map(|roster| roster.version), open));
     }
     let is_settled = |conflict: &Conflict| {

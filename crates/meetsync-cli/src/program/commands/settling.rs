@@ -78,6 +78,12 @@ impl Dispute {
         dropped.copied().sorted().dedup().collect()
     }
 
+    /// The keys that are on one of the lists, but not on all.
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        let listed = self.lists.iter().flat_map(|list| &list.members).unique();
+        listed.filter(|key| !self.lists.iter().all(|list| list.members.contains(key))).copied()
+    }
+
     /// Shows what a roster of `members` would do to it, and asks unless told `yes`.
     pub fn confirm(&self, context: &Context, members: &[Key], yes: bool) -> Result<()> {
         let account = self.account(&context.names(), members);

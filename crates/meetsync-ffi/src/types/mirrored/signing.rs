@@ -5,8 +5,8 @@ use meetsync::fact::{
 };
 use meetsync::ticket::Cosigned;
 use meetsync::{
-    ConsentRefusal, EarlierKey, EarlierKeys, HandedEnrollment, InForce, LaterKeys, MovePlan, MoveRisk,
-    ReplacedKey, ReplacedKeys, RevocationPlan, RosterToEdit, Standing, Takeover,
+    ConsentRefusal, EarlierKey, EarlierKeys, HandedEdit, HandedEnrollment, InForce, LaterKeys, MovePlan,
+    MoveRisk, ReplacedKey, ReplacedKeys, RevocationPlan, RosterToEdit, Standing, Takeover,
 };
 
 #[uniffi::remote(Enum)]
@@ -47,7 +47,7 @@ struct RosterToEdit {
     basis: Basis,
 }
 
-/// What a successor signs to take a leaver's keys over.
+/// What a successor signs to take a leaver's keys over, or a device in a late copy.
 #[uniffi::remote(Record)]
 pub struct Takeover {
     pub keys: Vec<Key>,
@@ -55,9 +55,13 @@ pub struct Takeover {
     /// A key that has several gets the most that any of them gives.
     pub enrollments: Vec<HandedEnrollment>,
     pub rosters: Vec<Roster>,
+    /// Whom those rosters are said to have added and dropped.
+    pub edits: Vec<HandedEdit>,
+    /// The highest of those rosters in each team, with only the members whom an edit has dropped since, if there are any.
+    pub dropped_since: Vec<Roster>,
     /// The teams in which such a roster is in conflict, or lists a key that another admin's last one lacks, as a thief's may.
     pub widened: Vec<Scope>,
-    /// The teams of which some of the leaver's rosters or words on edits are left out, as too many or too high.
+    /// The teams whose rosters by the leaver are left to another successor, since they lie outside this one's scope.
     pub cut_short: Vec<Scope>,
     /// The revoked keys of which it signs notices.
     pub notices: Vec<Key>,
@@ -72,6 +76,14 @@ struct HandedEnrollment {
     guardians: Guardians,
     label: Option<Label>,
     allowance_mb: u32,
+}
+
+#[uniffi::remote(Record)]
+struct HandedEdit {
+    team: Scope,
+    version: u64,
+    added: Vec<Key>,
+    dropped: Vec<Key>,
 }
 
 #[uniffi::remote(Record)]

@@ -33,8 +33,10 @@ struct Conflict {
     version: u64,
     /// One fact for each list of members, up to eight.
     documents: Vec<Document>,
-    /// Only among the unsettled conflicts: the members whom one list dropped, and a higher version has put back.
+    /// Only among the unsettled conflicts: the members of the roster in force whom an edit had dropped.
     brought_back: Vec<Key>,
+    /// Only among the unsettled conflicts: the keys that an edit had added, and the roster in force lacks.
+    left_out: Vec<Key>,
     /// Only among the unsettled conflicts: the key whose subtree has signed two of the lists, and all higher versions.
     made_by: Option<Key>,
 }

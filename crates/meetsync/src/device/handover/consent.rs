@@ -5,12 +5,11 @@
 //! it.
 
 use crate::fact::{Body, Consent, Fact, Key, Signature};
-use crate::store::address::notices_and_unknown;
 use crate::store::{Result, Subtree};
 use crate::trust::Trust;
 
 const KIND: u8 = 5;
-/// An honest key's notices and consents are far fewer.
+/// An honest key's consents are far fewer.
 const MAX_READ: usize = 4096;
 
 pub fn body(successor: Key, consent: &Consent) -> Body {
@@ -32,8 +31,8 @@ fn parse(fact: &Fact) -> Option<(Key, Signature)> {
 /// cut off. It names the guardians of the enrollment under which it was published, so a handover cannot shed them.
 pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Consent>> {
     let view = trust.view();
-    for at in view.positions_ever_in(&notices_and_unknown(signer), MAX_READ)? {
-        let fact = view.read(at)?.fact;
+    for found in view.facts_of_kind(signer, KIND)?.take(MAX_READ) {
+        let (_, fact) = found?;
         let Some((_, signature)) = parse(&fact).filter(|(named, _)| *named == successor) else { continue };
         let Some(link) = view.link_above(&fact)? else { continue };
         let consent =
@@ -47,11 +46,12 @@ pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Co
 /// Whether [`find`] would find a new consent under that chain, and finds no other. Otherwise a key store whose
 /// signatures are random could be made to publish one again and again.
 pub fn is_missing(trust: &Trust, signer: &Subtree, successor: Key) -> Result<bool> {
-    let items = trust.view().items(&notices_and_unknown(signer), MAX_READ)?;
-    for item in &items {
-        if parse(&trust.view().read(item.at)?.fact).is_some_and(|(named, _)| named == successor) {
+    let mut read = 0;
+    for found in trust.view().facts_of_kind(signer, KIND)?.take(MAX_READ) {
+        if parse(&found?.1).is_some_and(|(named, _)| named == successor) {
             return Ok(false);
         }
+        read += 1;
     }
-    Ok(items.len() < MAX_READ)
+    Ok(read < MAX_READ)
 }

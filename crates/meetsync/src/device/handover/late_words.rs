@@ -9,8 +9,8 @@ use super::chains::Chains;
 use crate::device::{Device, Error, earlier_keys};
 use crate::fact::{Fact, Key, Role};
 use crate::store::Subtree;
-use crate::store::address::notices_and_unknown;
 use crate::trust::Trust;
+use crate::trust::earlier_keys::Word;
 
 impl Device {
     /// The keys that were taken over from `leaver` without its word on the keys that their devices had before.
@@ -47,13 +47,11 @@ impl Device {
 
 /// The first word on each key to have come under any of `chains`, which is the one that is copied.
 fn first_words(trust: &Trust, chains: &[Subtree]) -> Result<HashMap<Key, Fact>, Error> {
-    let (mut positions, mut words) = (Vec::new(), HashMap::new());
-    for chain in chains {
-        positions
-            .extend(trust.view().items(&notices_and_unknown(chain), usize::MAX)?.iter().map(|item| item.at));
+    let (mut found, mut words) = (Vec::new(), HashMap::new());
+    for (chain, kind) in chains.iter().cartesian_product(Word::KINDS) {
+        trust.view().facts_of_kind(chain, kind)?.process_results(|facts| found.extend(facts))?;
     }
-    for at in positions.into_iter().sorted() {
-        let fact = trust.view().read(at)?.fact;
+    for (_, fact) in found.into_iter().sorted_by_key(|(at, _)| *at) {
         if let Some(key) = earlier_keys::new_key_in(fact.body()) {
             words.entry(key).or_insert(fact);
         }

@@ -7,28 +7,30 @@
 mod chains;
 mod consent;
 mod facts_to_copy;
-mod given_up;
-mod late_copy;
+mod following;
 mod late_words;
 mod plan;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
 
 use super::answers::AnswerContext;
-use super::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale, earlier_keys};
+use super::{CallerError, ConsentRefusal, Device, Error, WhenStale, earlier_keys};
 use crate::fact::limits::MAX_CHAIN;
-use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Scope};
+use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Roster, RosterEdit, Scope};
+use crate::ingest::AllowanceUse;
 use crate::ticket::Invitation;
-use crate::trust::{Grant, Standing, Trust, readmission};
+use crate::trust::{Grant, Trust};
 use chains::Chains;
 pub(super) use consent::is_consent;
 use facts_to_copy::{Draft, FactsToCopy};
-pub(super) use given_up::GivenUp;
-pub use plan::{HandedEnrollment, Takeover};
+pub use plan::{HandedEdit, HandedEnrollment, Takeover};
 
 const FACTS_PER_COMMIT: usize = 1024;
+/// A leaver may have signed this many notices, further enrollments of a key and further lists of a version. Nobody would
+/// read more, and a stolen leaver could have its flood copied, and so outlast it.
+const MAX_UNUSUAL: usize = 4096;
 
 impl Device {
     /// Consents to the admin who signed `invitation` as the successor of this key's sponsor `leaver`, under the rules
@@ -67,10 +69,11 @@ impl Device {
         Ok(facts.swap_remove(0))
     }
 
-    /// What [`Device::take_over`] would sign for all the keys that have consented. It is refused when stale.
+    /// What [`Device::take_over`] would sign: the enrollments of the keys that have consented, and every roster and edit
+    /// of the leaver's in this admin's scope. If it cannot sign them all, or is stale, it refuses.
     pub fn plan_takeover(&self, leaver: &Key) -> Result<Takeover, Error> {
         let (drafts, cut_short) = self.draft_takeover(leaver)?;
-        self.describe_takeover(leaver, &drafts, cut_short)
+        self.describe(leaver, &drafts, cut_short)
     }
 
     /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan
@@ -80,8 +83,19 @@ impl Device {
     /// This vouches for all that lies below those keys, and the leaver can still revoke them for ever. If people
     /// do not trust the leaver, revoke it and rescue its keys instead.
     pub fn take_over(&self, leaver: &Key, keys: &[Key], basis: Basis) -> Result<Takeover, Error> {
+        self.sign_plan(leaver, keys, basis, || self.draft_takeover(leaver))
+    }
+
+    /// Signs what `draft` gives of the facts of `author`, as [`Device::take_over`] says.
+    fn sign_plan(
+        &self,
+        author: &Key,
+        keys: &[Key],
+        basis: Basis,
+        draft: impl Fn() -> Result<(Vec<Draft>, Vec<Scope>), Error>,
+    ) -> Result<Takeover, Error> {
         let as_planned = || {
-            let (drafts, cut_short) = self.draft_takeover(leaver)?;
+            let (drafts, cut_short) = draft()?;
             let is_same = Takeover::of(&drafts).basis == basis;
             if is_same { Ok((drafts, cut_short)) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
         };
@@ -92,106 +106,24 @@ impl Device {
             Body::Enrollment(one) => !left_out.contains(&one.key),
             body => earlier_keys::new_key_in(body).is_none_or(|key| !left_out.contains(&key)),
         });
-        let takeover = self.describe_takeover(leaver, &drafts, cut_short)?;
+        let takeover = self.describe(author, &drafts, cut_short)?;
         let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
         // A key store can take any time, and meetings go on meanwhile.
         as_planned()?;
         for facts in facts.chunks(FACTS_PER_COMMIT) {
             self.keep_if(facts, |trust| {
-                let enrolled = facts.iter().filter_map(Fact::as_enrollment).map(|one| one.key);
-                for key in [*leaver, self.key()].into_iter().chain(enrolled) {
-                    if !trust.looks_trusted(&key)? {
-                        return Err(CallerError::TakeoverChanged.into());
-                    }
+                let mut stands = trust.looks_trusted(author)?;
+                for fact in facts {
+                    stands &= trust.is_live(&trust.view().chain_of(fact)?)?;
+                    stands &= !fact.as_enrollment().map_or(Ok(false), |one| trust.is_revoked(&one.key))?;
                 }
-                Ok(())
+                if stands { Ok(()) } else { Err(CallerError::TakeoverChanged.into()) }
             })?;
         }
         Ok(takeover)
     }
 
-    /// Signs this device's live enrollments and rosters under each chain that a handover has given it, and
-    /// says how many that were. Call it after the store has changed: see [`Device::on_change`].
-    ///
-    /// That includes what the leaver's revocation has cut off, if it came first, unless this store was
-    /// converted or provisioned, and has not been fresh without that revocation since.
-    ///
-    /// With one chain it costs one look-up. What the device would not answer for yet waits for a later call.
-    pub fn follow_handovers(&self) -> Result<usize, Error> {
-        let own = self.key();
-        let first_look = self.trust()?;
-        let Some(given_up) = self.leavers_given_up()? else { return Ok(0) };
-        if Chains::of(&first_look, &own)?.handed(&first_look)?.is_empty() {
-            return Ok(0);
-        }
-        let Some(context) = unless_stale(self.answer_context())? else { return Ok(0) };
-        let trust = &context.trust;
-        let (chains, mut signed) = (Chains::of(trust, &own)?, 0);
-        for grants in chains.handed(trust)? {
-            self.renew_consent(trust, &chains, &grants)?;
-            let mut cut_off = chains.cut_off_before(trust, &grants[0])?;
-            cut_off.retain(|grant| !given_up.iter().any(|leaver| grant.chain.contains(leaver)));
-            let to_copy = FactsToCopy::own(trust, &own, &chains.live.concat(), &cut_off)?;
-            let (mut drafts, mut moved) = (Vec::new(), HashSet::new());
-            for (body, date) in to_copy.bodies() {
-                let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
-                if let Body::Enrollment(one) = &body
-                    && let Some(word) = to_copy.word_on_move(trust, one.key, grant, &to_copy)
-                    && moved.insert(one.key)
-                    && may_follow_with(&context, grant, &word.body)?
-                {
-                    drafts.push(word);
-                }
-                if !to_copy.has(trust, grant, &body)? && may_follow_with(&context, grant, &body)? {
-                    drafts.push(Draft { via: grant.id, date, body });
-                }
-            }
-            signed += drafts.len();
-            self.sign_drafts(drafts)?;
-        }
-        Ok(signed)
-    }
-
-    /// A new roster of this device's under its other chains, if it has been handed over. A later call of
-    /// [`Device::follow_handovers`] may come after the leaver's revocation, which would then undo a removal.
-    pub(super) fn copies_of_roster(&self, roster: &Fact, via: &Grant) -> Result<Vec<Fact>, Error> {
-        let trust = self.trust()?;
-        let (chains, body) = (Chains::of(&trust, &via.key)?, roster.body());
-        if chains.handed(&trust)?.is_empty() {
-            return Ok(Vec::new());
-        }
-        let others = chains.live.iter().filter(|grants| grants[0].chain != via.chain);
-        others
-            .filter_map(|grants| grants.iter().find(|grant| permits(grant, body)))
-            .map(|grant| self.sign_draft(Draft { via: grant.id, date: roster.date(), body: body.clone() }))
-            .collect()
-    }
-
-    /// Whether a handover has given `key` a chain without `leaver`, so that it signs its facts again by itself.
-    #[doc(hidden)]
-    pub fn is_handed_over(&self, key: &Key, leaver: &Key) -> Result<bool, Error> {
-        let trust = self.trust()?;
-        Ok(Chains::of(&trust, key)?.handed(&trust)?.iter().any(|grants| !grants[0].chain.contains(leaver)))
-    }
-
-    /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,
-    /// and is then lost in a wipe.
-    fn renew_consent(&self, trust: &Trust, chains: &Chains, grants: &[Grant]) -> Result<(), Error> {
-        if let Some(&successor) = grants[0].chain.last()
-            && consent::is_missing(trust, &grants[0].subtree(), successor)?
-            && let Some(consent) = chains.consent_to(trust, successor)?
-            && let Some(grant) = grants.iter().find(|grant| grant.guardians == consent.guardians)
-        {
-            self.sign_drafts(vec![Draft {
-                via: grant.id,
-                date: 0,
-                body: consent::body(successor, &consent),
-            }])?;
-        }
-        Ok(())
-    }
-
-    /// Also names the teams whose history is cut short.
+    /// Also names the teams of the leaver's that lie outside this admin's scope.
     fn draft_takeover(&self, leaver: &Key) -> Result<(Vec<Draft>, Vec<Scope>), Error> {
         let context = self.answer_context()?;
         let (trust, own) = (&context.trust, self.key());
@@ -201,13 +133,15 @@ impl Device {
             return Err(Error::Caller(CallerError::NotEntitled));
         }
         let leavers_grants = trust.live_grants(leaver)?;
-        let (mut theirs, ours) = (
-            FactsToCopy::of_leaver(trust, leaver, &leavers_grants)?,
-            FactsToCopy::own(trust, &own, &grants, &[])?,
-        );
-        theirs.fit_to(trust, leaver, &ours, &own, self.highest_to_follow())?;
+        let (theirs, ours) =
+            (FactsToCopy::of(trust, leaver, &leavers_grants)?, FactsToCopy::of(trust, &own, &grants)?);
+        if theirs.unusual > MAX_UNUSUAL {
+            return Err(CallerError::TooMuchToTakeOver.into());
+        }
         let (mut drafts, mut keys_with_news, mut moved) = (Vec::new(), HashSet::new(), HashSet::new());
-        for (mut body, date) in theirs.bodies() {
+        let mut out_of_scope = BTreeSet::new();
+        for original in theirs.bodies(trust) {
+            let (mut body, date) = original?;
             if let Body::Enrollment(enrollment) = &mut body {
                 // A subkey acts as its sponsor, so a copy would let it into every team that lists this device.
                 if enrollment.role == Role::Subkey {
@@ -221,7 +155,19 @@ impl Device {
                     _ => continue,
                 }
             }
-            let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
+            let version = team_and_version(&body);
+            let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else {
+                out_of_scope.extend(version.map(|(team, _)| team));
+                continue;
+            };
+            if let Some((team, version)) = version.filter(|(_, version)| *version > self.highest_to_follow())
+            {
+                // With two lists of the leaver's own it can never be in force, so nothing is lost with it.
+                if theirs.rosters[&team].iter().filter(|one| one.version == version).count() > 1 {
+                    continue;
+                }
+                return Err(CallerError::TooHighToTakeOver(team).into());
+            }
             let is_held = ours.has(trust, grant, &body)?;
             let is_new = !is_held && is_sure_of(&context, grant, &body)?;
             match &body {
@@ -245,33 +191,47 @@ impl Device {
         drafts.retain(
             |draft| !matches!(&draft.body, Body::Enrollment(one) if !keys_with_news.contains(&one.key)),
         );
-        Ok((drafts, Vec::from_iter(theirs.cut_short)))
+        grants.iter().try_for_each(|grant| self.require_room(trust, grant, &drafts))?;
+        Ok((drafts, Vec::from_iter(out_of_scope)))
     }
 
-    fn describe_takeover(
-        &self,
-        leaver: &Key,
-        drafts: &[Draft],
-        cut_short: Vec<Scope>,
-    ) -> Result<Takeover, Error> {
-        let (trust, mut plan) = (self.trust()?, Takeover { cut_short, ..Takeover::of(drafts) });
-        for roster in &plan.rosters {
-            // A conflict takes a list out of force, now or after a later one, and so can undo the removal in it.
-            if plan.widened.last() != Some(&roster.team)
-                && (trust.is_in_conflict(&roster.team, roster.version)?
-                    || trust.adds_to_anothers_roster(roster, leaver)?)
-            {
-                plan.widened.push(roster.team.clone());
+    /// A device stores whatever it signs, but its peers take only what the allowances above it let through.
+    fn require_room(&self, trust: &Trust, grant: &Grant, drafts: &[Draft]) -> Result<(), Error> {
+        let needs: u64 = drafts.iter().filter(|draft| draft.via == grant.id).map(Draft::cost_at_most).sum();
+        let chain = grant.subtree();
+        for depth in (2..=chain.len()).filter(|_| needs > 0) {
+            let level = self.0.settings.allowances.level(trust.view(), &chain.up_to(depth))?;
+            let after = AllowanceUse { used: level.used + needs, ..level };
+            if after.is_nearly_full() {
+                let needs_mb = (2 * after.used).div_ceil(1_000_000);
+                return Err(CallerError::NoRoomToTakeOver { key: chain[depth - 1], needs_mb }.into());
             }
         }
-        Ok(plan)
+        Ok(())
     }
 
-    fn sign_drafts(&self, drafts: Vec<Draft>) -> Result<(), Error> {
-        for drafts in &drafts.into_iter().chunks(FACTS_PER_COMMIT) {
-            self.keep_all(&drafts.map(|draft| self.sign_draft(draft)).collect::<Result<Vec<_>, _>>()?)?;
+    /// What a person is shown of `drafts`, which are copies of the facts of `author`.
+    fn describe(&self, author: &Key, drafts: &[Draft], cut_short: Vec<Scope>) -> Result<Takeover, Error> {
+        let (trust, mut plan) = (self.trust()?, Takeover { cut_short, ..Takeover::of(drafts) });
+        for rosters in plan.rosters.chunk_by(|one, next| one.team == next.team) {
+            let (latest, team) = (&rosters[0], &rosters[0].team);
+            for roster in rosters {
+                // A conflict takes a list out of force, now or after a later one, and so can undo the removal in it.
+                if trust.is_in_conflict(team, roster.version)?
+                    || trust.adds_to_anothers_roster(roster, author)?
+                {
+                    plan.widened.push(team.clone());
+                    break;
+                }
+            }
+            let mut keys = Vec::new();
+            for key in &latest.members {
+                keys.extend(trust.was_dropped_since(team, key, latest.version)?.then_some(*key));
+            }
+            plan.dropped_since
+                .extend((!keys.is_empty()).then(|| Roster::new(team.clone(), latest.version, keys)));
         }
-        Ok(())
+        Ok(plan)
     }
 
     fn sign_draft(&self, Draft { via, date, body }: Draft) -> Result<Fact, Error> {
@@ -297,9 +257,15 @@ fn grant_to_hand_over(trust: &Trust, key: &Key, leaver: &Key, successor: &Key) -
 fn permits(grant: &Grant, body: &Body) -> bool {
     match body {
         Body::Enrollment(Enrollment { key, role, scope, .. }) => may_enroll(grant, key, *role, scope),
-        Body::Roster(roster) => grant.may_sign_roster(&roster.team),
-        Body::Notice(_) => true,
-        _ => readmission::team_of_word(body).is_some_and(|team| grant.may_sign_roster(&team)),
+        _ => team_and_version(body).is_none_or(|(team, _)| grant.may_sign_roster(&team)),
+    }
+}
+
+/// Of a roster, or of an edit.
+fn team_and_version(body: &Body) -> Option<(Scope, u64)> {
+    match body {
+        Body::Roster(roster) => Some((roster.team.clone(), roster.version)),
+        _ => RosterEdit::parse(body).map(|edit| (edit.team, edit.version)),
     }
 }
 
@@ -309,34 +275,14 @@ fn may_enroll(grant: &Grant, key: &Key, role: Role, scope: &Scope) -> bool {
 
 /// Whether the device would sign this by hand, and would answer that the key which it enrolls is trusted.
 fn is_sure_of(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<bool, Error> {
+    require_for(context, grant, body)?;
     match body {
-        Body::Enrollment(enrollment) => {
-            context.require(grant, None)?;
-            Ok(context.verdict(&enrollment.key, None)?.value)
-        }
-        Body::Roster(roster) => context.require(grant, Some(&roster.team)).map(|()| true),
-        _ => context.require(grant, None).map(|()| true),
+        Body::Enrollment(enrollment) => Ok(context.verdict(&enrollment.key, None)?.value),
+        _ => Ok(true),
     }
 }
 
-/// The same for this device's own facts. A key that it has just enrolled does not wait for a meeting, which may bring
-/// the leaver's revocation and cut that key off. The copy gives no yes before such a meeting either. Nor
-/// does that of a key which is cut off already, and of whose revocation no witness would have told.
-fn may_follow_with(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<bool, Error> {
-    if let Body::Enrollment(one) = body
-        && context.trust.standing(&one.key)? == Standing::CutOff
-    {
-        return Ok(unless_stale(context.require(grant, None))?.is_some());
-    }
-    match (is_sure_of(context, grant, body), body) {
-        (Err(Error::Stale(Staleness::EnrolledSince { key })), Body::Enrollment(one)) => Ok(key == one.key),
-        (is_sure, _) => Ok(unless_stale(is_sure)? == Some(true)),
-    }
-}
-
-fn unless_stale<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    match result {
-        Err(Error::Stale(_)) => Ok(None),
-        result => result.map(Some),
-    }
+/// Refuses as stale unless the device would sign this by hand.
+fn require_for(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<(), Error> {
+    context.require(grant, if let Body::Roster(roster) = body { Some(&roster.team) } else { None })
 }

@@ -4,24 +4,28 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::facts_to_copy::Draft;
-use crate::fact::{Basis, Body, Enrollment, Guardians, Key, Label, Role, Roster, Scope};
+use crate::fact::{Basis, Body, Change, Enrollment, Guardians, Key, Label, Role, Roster, RosterEdit, Scope};
 
-/// All that a successor signs to take keys over. It outlasts the leaver's revocation, so show it to a person.
+/// All that a successor signs to take keys over, or a device in a late copy. It outlasts the leaver's revocation, so show it to a person.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub struct Takeover {
     /// The keys that it enrolls. Those that it has taken over before are left out, unless they have new terms.
     pub keys: Vec<Key>,
-    /// The teams whose current rosters it signs as the leaver did.
+    /// The teams whose rosters it signs as the leaver did.
     pub teams: Vec<Scope>,
     /// Each enrollment, by key. A key that has several gets the most that any of them gives.
     pub enrollments: Vec<HandedEnrollment>,
-    /// Each roster, by team.
+    /// Each roster, by team, highest version first.
     pub rosters: Vec<Roster>,
+    /// Whom those rosters are said to have added and dropped.
+    pub edits: Vec<HandedEdit>,
+    /// The highest of those rosters in each team, with only the members whom an edit has dropped since, if there are any.
+    pub dropped_since: Vec<Roster>,
     /// The teams in which such a roster is in conflict, or lists a key that another admin's last one lacks, as a thief's may.
     pub widened: Vec<Scope>,
-    /// The teams of which some of the leaver's rosters or words on edits are left out, as too many or too high.
+    /// The teams whose rosters by the leaver are left to another successor, since they lie outside this one's scope.
     #[serde(default)]
     pub cut_short: Vec<Scope>,
     /// The revoked keys of which it signs notices, so that their revocations go on spreading.
@@ -49,9 +53,37 @@ pub struct HandedEnrollment {
     pub allowance_mb: u32,
 }
 
+/// What an admin has said of one of her rosters. It changes no verdict, but can raise or clear a flag.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct HandedEdit {
+    /// The roster's team.
+    pub team: Scope,
+    /// The roster's version.
+    pub version: u64,
+    /// The keys that it added, or put in the place of their devices' earlier ones.
+    pub added: Vec<Key>,
+    /// The keys that it dropped or replaced.
+    pub dropped: Vec<Key>,
+}
+
+impl HandedEdit {
+    fn of(RosterEdit { team, version, changes }: RosterEdit) -> Self {
+        let added = changes.iter().filter(|(_, change)| *change != Change::Dropped).map(|(key, _)| *key);
+        let dropped = changes.iter().filter_map(|(key, change)| match change {
+            Change::Dropped => Some(*key),
+            Change::Added => None,
+            Change::Replaces(earlier) => Some(*earlier),
+        });
+        Self { team, version, added: added.dedup().collect(), dropped: dropped.collect() }
+    }
+}
+
 impl Takeover {
     pub(super) fn of(drafts: &[Draft]) -> Self {
         let (mut enrollments, mut rosters, mut notices) = (Vec::new(), Vec::new(), Vec::new());
+        let mut edits = Vec::new();
         for draft in drafts {
             match draft.body.clone() {
                 Body::Enrollment(Enrollment {
@@ -65,13 +97,14 @@ impl Takeover {
                 }) => enrollments.push(HandedEnrollment { key, role, scope, guardians, label, allowance_mb }),
                 Body::Roster(roster) => rosters.push(roster),
                 Body::Notice(notice) => notices.extend(notice.revocation.revoked_key()),
-                _ => {}
+                other => edits.extend(RosterEdit::parse(&other).map(HandedEdit::of)),
             }
         }
         let keys = enrollments.iter().map(|one| one.key).dedup().collect();
         let teams = rosters.iter().map(|one| one.team.clone()).dedup().collect();
-        let basis = Basis::of(&(&enrollments, &rosters, &notices));
-        Self { keys, teams, enrollments, rosters, widened: Vec::new(), cut_short: Vec::new(), notices, basis }
+        let basis = Basis::of(&(&enrollments, &rosters, &edits, &notices));
+        let (dropped_since, widened, cut_short) = Default::default();
+        Self { keys, teams, enrollments, rosters, edits, dropped_since, widened, cut_short, notices, basis }
     }
 
     /// Leaves keys out of what is shown. The basis stays that of the whole plan.
@@ -82,7 +115,10 @@ impl Takeover {
 
     /// Whether there is nothing to sign.
     pub fn is_empty(&self) -> bool {
-        self.enrollments.is_empty() && self.rosters.is_empty() && self.notices.is_empty()
+        self.enrollments.is_empty()
+            && self.rosters.is_empty()
+            && self.edits.is_empty()
+            && self.notices.is_empty()
     }
 }
 

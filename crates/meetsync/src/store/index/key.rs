@@ -140,6 +140,7 @@ fields! {
     /// An item's address, or a bound of a span.
     ItemAddress(address: &'a [u8]) => address;
     StateAndCost((state, cost): (ItemState, u16)) => &[state as u8], &cost.to_be_bytes();
+    FactKind(kind: u8) => &[kind];
     TermKind(kind: u8) => &[kind];
     TermFigure(figure: u32) => &figure.to_be_bytes();
     /// Bytes that only their reader interprets.

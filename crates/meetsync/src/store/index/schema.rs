@@ -70,6 +70,11 @@ keyspaces! {
     /// A copy of each card in the log, by its position, which the entry has in place of a record's. Only a repair
     /// reads them.
     SpareCards, spare_cards(Ascending, Payload);
+    /// Notices and facts of unknown kinds, by author and kind.
+    Kinds, kinds(Chain, FactKind);
+    /// What the edits of a team's roster say of each key. It has the edit's version and its `via`, and the payload is
+    /// [`Mentioned`](crate::store::Mentioned).
+    RosterEdits, roster_edits(Team, WholeKey, Descending, LongIdPrefix, Payload);
 }
 
 impl Keyspace {

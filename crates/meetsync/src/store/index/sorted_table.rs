@@ -5,8 +5,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use strum::{EnumCount, IntoEnumIterator};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
@@ -32,12 +30,33 @@ const END: &[u8] = &[u8::MAX];
 const MAX_ENTRIES_WITHOUT_TOTALS: u64 = 256;
 const TOTALS_LEAF_BYTES: usize = 2048;
 
-#[derive(Clone, Serialize, Deserialize)]
+/// How many keyspaces format 14 has. A footer lists the later ones last, so that its tables can still be read.
+const FIRST_KEYSPACES: usize = Keyspace::Kinds as usize;
+
+type LaterLayouts = [Option<Layout>; Keyspace::COUNT - FIRST_KEYSPACES];
+
+#[derive(Clone)]
 struct Footer {
     keyspaces: [Option<Layout>; Keyspace::COUNT],
     totals: [Root; 3],
     usage: BlockHandle,
     fingerprint: u64,
+}
+
+impl Footer {
+    fn to_bytes(&self) -> postcard::Result<Vec<u8>> {
+        let first: [_; FIRST_KEYSPACES] = std::array::from_fn(|index| self.keyspaces[index]);
+        let later: LaterLayouts = std::array::from_fn(|index| self.keyspaces[FIRST_KEYSPACES + index]);
+        postcard::to_stdvec(&(first, self.totals, self.usage, self.fingerprint, later))
+    }
+
+    fn parse(bytes: &[u8]) -> postcard::Result<Self> {
+        let ((first, totals, usage, fingerprint), rest): (([_; FIRST_KEYSPACES], _, _, _), _) =
+            postcard::take_from_bytes(bytes)?;
+        let later: LaterLayouts = if rest.is_empty() { [None; _] } else { postcard::from_bytes(rest)? };
+        let all = [&first[..], &later].concat();
+        Ok(Self { keyspaces: std::array::from_fn(|index| all[index]), totals, usage, fingerprint })
+    }
 }
 
 pub struct SortedTable {
@@ -59,8 +78,7 @@ impl SortedTable {
         let card_file = unless_damaged(files::open(disk, &CARD_FILES.name(number)))?;
         let source = BlockSource::new(file.clone(), salt(number), context.clone()).beside(card_file.clone());
         let cards = card_file.map(|cards| BlockSource::new(cards, !salt(number), context).beside(Some(file)));
-        let footer: Footer =
-            postcard::from_bytes(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
+        let footer = Footer::parse(&source.footer()?).map_err(|_| damaged("an index has no footer"))?;
         Ok(Self::new(number, bytes, source, cards, footer))
     }
 
@@ -297,7 +315,7 @@ impl SortedTableWriter {
         let usage = sink.push(&postcard::to_stdvec(&usage).map_err(std::io::Error::other)?)?;
         let totals = [a.finish(&mut sink)?, b.finish(&mut sink)?, c.finish(&mut sink)?];
         let footer = Footer { keyspaces, totals, usage, fingerprint };
-        sink.finish(&postcard::to_stdvec(&footer).map_err(std::io::Error::other)?)?;
+        sink.finish(&footer.to_bytes().map_err(std::io::Error::other)?)?;
         Ok(fingerprint)
     }
 

@@ -30,6 +30,7 @@ pub fn parse(format: u32, bytes: &[u8]) -> postcard::Result<(Header, Indexing)> 
                 watched,
                 awaits_conversion,
                 has_unconverted_records,
+                lacks_kinds: true,
                 ..to_convert
             }
         }

@@ -4,11 +4,13 @@
 //! | --- | --- | --- |
 //! | 12 to 14 | The manifest gets today's format, so that no earlier release opens the store | first of all |
 //! | 12, 13 | The index and the log are made anew ([`conversion`]) | at the start |
+//! | 14 | The index gets the entries by kind ([`backfill`]) | at the start |
 //! | 12 to 14 | Each fact's validity is checked again ([`recheck`]) | in maintenance |
 //!
 //! Every step can be repeated. To extend the present format before it is released, change today's types, see that
 //! [`manifests`] still reads the earlier layouts, and freeze its fixture again (`tests/library/frozen/stores.rs`).
 
+mod backfill;
 mod conversion;
 pub(super) mod manifests;
 mod recheck;
@@ -20,7 +22,7 @@ use super::manifest::Manifest;
 use super::{Store, files};
 
 /// The files in the store's folder that only earlier releases have a use for.
-const OBSOLETE: &[&str] = &["dropped-keys", "retiring"];
+const OBSOLETE: &[&str] = &["dropped-keys", "given-up", "retiring", "signed-past-a-fall"];
 
 impl Store {
     /// Gives the manifest today's format, if it has an earlier one. A disk that takes nothing must not keep the device

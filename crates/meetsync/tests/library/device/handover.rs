@@ -78,6 +78,15 @@ fn meet_and_follow(dialer: &Phone, listener: &Phone) {
     listener.follow_handovers().unwrap();
 }
 
+/// A person looks at the late copy, and agrees to all of it.
+pub(super) fn copy_late(phone: &Phone) -> Takeover {
+    let plan = phone.plan_late_copy().unwrap();
+    assert_eq!(phone.has_late_copy().unwrap(), !plan.is_empty());
+    assert_eq!(phone.copy_late(&plan.keys, plan.basis).unwrap(), plan);
+    assert!(!phone.has_late_copy().unwrap());
+    plan
+}
+
 fn is_enrolled_below(phone: &Phone, key: Key, above: Key) -> bool {
     phone.trust().unwrap().grants(&key).unwrap().iter().any(|grant| grant.chain.contains(&above))
 }
@@ -155,9 +164,9 @@ fn a_device_that_hears_of_the_revocation_first_still_gets_its_new_chain() {
         meet(phone, peer);
         assert!(phone.is_allowed(&tablet.key(), &scope(TEAM)).unwrap());
     }
-    // It signs again what was cut off, and says no yes for that before a witness could tell of its revocation.
-    assert_eq!(tablet.standing(key("app")), Standing::CutOff);
-    assert_eq!((tablet.follow_handovers().unwrap(), tablet.standing(key("app"))), (1, Standing::Trusted));
+    // It signs again what was cut off only when asked, and says no yes for that before a witness could tell of its revocation.
+    assert_eq!((tablet.follow_handovers().unwrap(), tablet.standing(key("app"))), (0, Standing::CutOff));
+    assert_eq!((copy_late(&tablet).keys, tablet.standing(key("app"))), (vec![key("app")], Standing::Trusted));
     assert!(matches!(tablet.is_trusted(&key("app")), Err(Error::Stale(_))));
     let app = region.tablet.enroll("app", Role::Subkey, TEAM);
     meet(&tablet, &admin.holding(&[region.root.revoke(&app)]));
@@ -379,19 +388,28 @@ fn the_plan_lists_every_fact_that_is_signed() {
     let mut region = Region::new();
     let raised = region.leaver.amend_on(7, &region.admin, |terms| terms.allowance_mb = 900);
     let notice = region.leaver.notice(&region.leaver.revoke(&region.stolen));
-    let endless = region.leaver.roster("n/endless", u64::MAX - 1, &[&region.admin]);
-    region.facts.extend([raised.enrollment(), notice, endless]);
+    let endless = |members| region.leaver.roster("n/endless", u64::MAX - 1, members);
+    let (endless, withdrawal) = (endless(&[&region.admin]), endless(&[]));
+    let [edit, stray] = [7, 8].map(|version| region.leaver.edit("n/office", version, &[key("admin")], &[]));
+    region.facts.extend([raised.enrollment(), notice, endless, edit, stray]);
     let (successor, admin) = (region.phone(&region.successor), region.phone(&region.admin));
     region.consent(&admin).unwrap();
     meet(&admin, &successor);
+    let refused = successor.plan_takeover(&key("leaver"));
+    assert!(matches!(refused, Err(Error::Caller(CallerError::TooHighToTakeOver(_)))), "{refused:?}");
+    meet(&admin.holding(&[withdrawal]), &successor);
     let (plan, before) = (successor.plan_takeover(&key("leaver")).unwrap(), held(&successor).len());
+    assert_eq!(
+        Vec::from_iter(plan.edits.iter().map(|one| (one.version, &one.added[..]))),
+        [(7, &[key("admin")][..])]
+    );
     let allowances = plan.enrollments.iter().map(|one| one.allowance_mb);
     assert_eq!((allowances.max(), &plan.notices[..]), (Some(900), &[key("stolen")][..]));
     assert_eq!(plan.rosters, [Roster::new(scope("n/office"), 7, [key("admin")])]);
     assert_eq!(successor.take_over(&key("leaver"), &plan.keys, plan.basis).unwrap(), plan);
     assert_eq!(
         held(&successor).len() - before,
-        plan.enrollments.len() + plan.rosters.len() + plan.notices.len()
+        plan.enrollments.len() + plan.rosters.len() + plan.edits.len() + plan.notices.len()
     );
 }
 
@@ -622,7 +640,7 @@ fn a_roster_under_any_number_of_chains_is_copied_only_so_often_and_makes_no_conf
     admin.add(&(0..100).flat_map(under_puppet).collect::<Vec<_>>());
     let before = held(&admin).len();
     admin.sign_roster(team.clone(), None, vec![key("admin"), key("tablet")], WhenStale::SignAnyway).unwrap();
-    assert_eq!(held(&admin).len() - before, 16);
+    assert_eq!(held(&admin).len() - before, 2 * 16, "the roster and its edit");
     for revocations in [vec![], vec![region.root.revoke(&region.leaver)]] {
         give(&successor, &revocations);
         meet_and_follow(&admin, &successor);
@@ -634,6 +652,16 @@ fn a_roster_under_any_number_of_chains_is_copied_only_so_often_and_makes_no_conf
 
 /// The admin has been taken over, but hears of that and of the leaver's revocation at one time.
 fn hears_of_the_revocation_first(region: &Region, meanwhile: impl Fn(&Phone)) -> (Phone, Phone) {
+    let (successor, admin) = does_not_follow(region, meanwhile);
+    copy_late(&admin);
+    for _ in 0..2 {
+        meet_and_follow(&admin, &successor);
+    }
+    (successor, admin)
+}
+
+/// The same, until a person is asked.
+fn does_not_follow(region: &Region, meanwhile: impl Fn(&Phone)) -> (Phone, Phone) {
     let (successor, admin) = (region.phone(&region.successor), region.phone(&region.admin));
     region.consent(&admin).unwrap();
     meet(&admin, &successor);
@@ -643,6 +671,7 @@ fn hears_of_the_revocation_first(region: &Region, meanwhile: impl Fn(&Phone)) ->
     for _ in 0..3 {
         meet_and_follow(&admin, &successor);
     }
+    assert!(!successor.is_trusted(&key("tablet")).unwrap(), "it was signed again unasked");
     (successor, admin)
 }
 
@@ -665,14 +694,49 @@ fn what_a_device_signed_before_it_heard_of_its_new_chain_outlasts_the_leaver() {
 }
 
 #[test]
-fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
+fn a_late_copy_shows_a_removal_that_was_cut_off_with_it_and_can_leave_that_key_out() {
     let (region, team) = (Region::new(), scope(TEAM));
-    let removal = [region.leaver.roster(TEAM, 3, &[&region.admin, &region.tablet])];
-    let (successor, admin) = hears_of_the_revocation_first(&region, |admin| drop(admin.add(&removal)));
+    let removal = [
+        region.leaver.edit(TEAM, 3, &[], &[key("stolen")]),
+        region.leaver.roster(TEAM, 3, &[&region.admin, &region.tablet]),
+    ];
+    let (successor, admin) = does_not_follow(&region, |admin| drop(admin.add(&removal)));
+    let plan = admin.plan_late_copy().unwrap();
+    assert_eq!(plan.dropped_since, [Roster::new(team.clone(), 2, [key("stolen")])]);
+    let unseen = admin.copy_late(&plan.keys, Takeover::default().basis);
+    assert!(matches!(unseen, Err(Error::Caller(CallerError::TakeoverChanged))));
+    admin.copy_late(&[key("tablet")], plan.basis).unwrap();
+    for _ in 0..2 {
+        meet_and_follow(&admin, &successor);
+    }
     for phone in [&admin, &successor] {
-        assert!(phone.is_trusted(&key("tablet")).unwrap());
+        assert!(phone.is_allowed(&key("tablet"), &team).unwrap());
         assert!(!phone.is_allowed(&key("stolen"), &team).unwrap(), "the removal is undone");
     }
+}
+
+/// She is stale, so she follows with nothing before the next meeting brings the leaver's revocation.
+#[test]
+fn a_key_that_a_stale_admin_enrolls_after_a_handover_needs_no_late_copy() {
+    let region = Region::new();
+    let (successor, admin) = region.taken_over();
+    admin.follow_handovers().unwrap();
+    let admin = admin.restart();
+    let consent = Consent::sign(&secret("new"), admin.network(), admin.key(), Guardians::default()).unwrap();
+    admin.enroll(consent, Role::Device, None, WhenStale::SignAnyway).unwrap();
+    give(&successor, &[region.root.revoke(&region.leaver)]);
+    meet_and_follow(&admin, &successor);
+    meet_and_follow(&admin, &successor);
+    assert!(successor.is_trusted(&key("new")).unwrap() && !admin.has_late_copy().unwrap());
+}
+
+/// A coordinator of a hundred teams signs that many edits in a year or two.
+#[test]
+fn a_consent_is_found_among_thousands_of_edits() {
+    let mut region = Region::new();
+    let edits = (0..20_000).map(|version| region.admin.edit(TEAM, 100 + version, &[key("tablet")], &[]));
+    region.facts.extend(Vec::from_iter(edits));
+    both_follow(&region);
 }
 
 #[test]

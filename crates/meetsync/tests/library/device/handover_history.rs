@@ -1,14 +1,15 @@
 //! After a handover, a team's earlier rosters must still decide a conflict, and show whom an edit dropped.
 
-use meetsync::WhenStale;
 use meetsync::fact::{Body, Fact, Guardians, Key, RescueProof, Role};
 use meetsync::ticket::Invitation;
 use meetsync::trust::Conflict;
+use meetsync::{Allowances, CallerError, Error, Settings, WhenStale};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, key, roots, scope};
 
-use crate::support::Phone;
+use super::handover::copy_late;
+use crate::support::{Phone, settings};
 
 const TEAM: &str = "n/t";
 
@@ -39,6 +40,19 @@ impl Fleet {
         (first..).zip(lists).map(|(version, list)| signer.roster(TEAM, version, &members(list))).collect()
     }
 
+    /// The same with their edits, the first of which is made from the list `before`.
+    fn edits(&self, signer: &Member, first: u64, before: &str, lists: &[&str]) -> Vec<Fact> {
+        let only_in = |one: &str, other: &str| {
+            Vec::from_iter(
+                one.chars().filter(|letter| !other.contains(*letter)).map(|letter| key(&letter.to_string())),
+            )
+        };
+        let steps = (first..).zip(std::iter::once(&before).chain(lists).zip(lists));
+        let edits = steps
+            .map(|(version, (old, new))| signer.edit(TEAM, version, &only_in(new, old), &only_in(old, new)));
+        edits.chain(self.rosters(signer, first, lists)).collect()
+    }
+
     fn phone(&self, owner: &Member, facts: &[Fact]) -> Phone {
         let all = [&self.successor, &self.alma, &self.sam].into_iter().chain(&self.members);
         Phone::caught_up(owner).holding(&Vec::from_iter(all.flat_map(|one| one.chain.clone()))).holding(facts)
@@ -46,6 +60,15 @@ impl Fleet {
 
     /// A device that joins after the leaver's revocation, and so holds only the copies of what was `known`.
     fn newcomer(&self, known: &[Fact], is_revoked_first: bool) -> Phone {
+        self.newcomer_after(known, is_revoked_first, |alma| drop(is_revoked_first.then(|| copy_late(alma))))
+    }
+
+    /// The same if the revocation comes first, and nobody runs a late copy.
+    fn newcomer_unasked(&self, known: &[Fact]) -> Phone {
+        self.newcomer_after(known, true, |_| {})
+    }
+
+    fn newcomer_after(&self, known: &[Fact], is_revoked_first: bool, person: impl Fn(&Phone)) -> Phone {
         let (successor, alma) = (self.phone(&self.successor, known), self.phone(&self.alma, known));
         let invitation =
             Invitation::new(&self.root.charter, &self.successor.secret, Guardians::default()).unwrap();
@@ -62,6 +85,7 @@ impl Fleet {
             }
             meet(&alma, &successor);
             alma.follow_handovers().unwrap();
+            person(&alma);
             meet(&alma, &successor);
         }
         assert_eq!(alma.follow_handovers().unwrap(), 0);
@@ -100,16 +124,19 @@ fn a_late_conflict_leaves_the_previous_version_in_force() {
     }
 }
 
+/// The removal in version 2 falls with its own admin, as it would have with no handover.
 #[test]
-fn a_late_copy_goes_no_lower_than_a_removal_that_fell_with_the_leaver() {
+fn a_late_copy_leaves_in_force_what_a_handover_in_time_would_have() {
     let fleet = Fleet::new();
     let mut known = [fleet.rosters(&fleet.alma, 1, &["ab"]), fleet.rosters(&fleet.alma, 3, &["bc"])].concat();
     let cut_off = fleet.root.enroll("fallen", Role::Admin, "n");
     known.extend([cut_off.enrollment(), fleet.root.revoke(&cut_off)]);
     known.extend(fleet.rosters(&cut_off, 2, &["b"]));
-    let newcomer = fleet.newcomer(&known, true);
-    newcomer.add(&fleet.rosters(&fleet.sam, 3, &["bd"]));
-    assert_eq!(version_in_force(&newcomer), None);
+    let rival = fleet.rosters(&fleet.sam, 3, &["bd"]);
+    let devices =
+        [fleet.phone(&fleet.root, &known), fleet.newcomer(&known, false), fleet.newcomer(&known, true)];
+    assert_eq!(devices.map(|device| version_in_force(&device.holding(&rival))), [Some(1); 3]);
+    assert_eq!(version_in_force(&fleet.newcomer_unasked(&known)), None);
 }
 
 #[test]
@@ -125,37 +152,44 @@ fn a_late_copy_that_keeps_a_removal_below_one_gap_skips_nothing_above_it() {
 }
 
 #[test]
-fn a_late_copy_keeps_a_removal_below_a_live_version_and_nothing_between_that_and_a_gap() {
+fn a_late_copy_keeps_a_removal_below_a_live_version_and_all_above_it() {
     let fleet = Fleet::new();
     let own =
         [(2, "b"), (4, "bc"), (6, "b")].map(|(version, list)| fleet.rosters(&fleet.alma, version, &[list]));
     let sams = [(1, "ab"), (3, "b")].map(|(version, list)| fleet.rosters(&fleet.sam, version, &[list]));
-    let newcomer = fleet.newcomer(&[sams.concat(), own.concat()].concat(), true);
-    for (rival, left_in_force) in [(6, 3), (3, 2)] {
+    let known = [sams.concat(), own.concat()].concat();
+    assert_eq!(version_in_force(&fleet.newcomer_unasked(&known)), Some(3));
+    let newcomer = fleet.newcomer(&known, true);
+    for (rival, left_in_force) in [(6, 4), (4, 3), (3, 2)] {
         newcomer.add(&fleet.rosters(&fleet.sam, rival, &["d"]));
         assert_eq!(version_in_force(&newcomer), Some(left_in_force));
     }
 }
 
 /// Alma drops `a` below a gap, and has dropped `c` by version 6, which then comes into conflict.
-fn members_after_a_conflict_above_a_gap(lists: &[&str]) -> Vec<Key> {
+fn members_after_a_conflict_above_a_gap(lists: &[&str], is_late: bool) -> Vec<Key> {
     let fleet = Fleet::new();
     let own = [fleet.rosters(&fleet.alma, 2, lists), fleet.rosters(&fleet.alma, 6, &["b"])];
-    let newcomer = fleet.newcomer(&[fleet.rosters(&fleet.sam, 1, &["ab"]), own.concat()].concat(), true);
+    let newcomer = fleet.newcomer(&[fleet.rosters(&fleet.sam, 1, &["ab"]), own.concat()].concat(), is_late);
     newcomer.add(&fleet.rosters(&fleet.sam, 6, &["d"]));
     newcomer.trust().unwrap().apparent_roster(&scope(TEAM)).unwrap().unwrap().members
 }
 
 #[test]
-fn a_late_copy_keeps_a_removal_without_the_additions_that_were_dropped_in_a_gap() {
-    assert_eq!(members_after_a_conflict_above_a_gap(&["b", "bc", "bcd"]), [key("b")]);
-    assert!(!members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"]).contains(&key("a")));
+fn a_late_copy_keeps_a_removal_below_a_gap_as_one_in_time_does() {
+    for lists in [["b", "bc", "bcd"], ["ab", "abc", "bc"]] {
+        let [late, in_time] =
+            [true, false].map(|is_late| members_after_a_conflict_above_a_gap(&lists, is_late));
+        assert!(!late.contains(&key("a")));
+        assert_eq!(late, in_time);
+    }
 }
 
+/// The removal of `c` lay in the gap, and fell with the admin who signed it.
 #[test]
 #[should_panic(expected = "dropped in the gap")] // Known issue: bug 719.
 fn a_late_copy_keeps_both_removals_if_hers_came_after_the_addition() {
-    let members = members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"]);
+    let members = members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"], true);
     assert!(!members.contains(&key("a")), "her own removal is lost");
     assert!(!members.contains(&key("c")), "a member who was dropped in the gap is back");
 }
@@ -165,7 +199,7 @@ fn a_removal_that_is_undone_later_is_flagged_and_a_new_member_is_not() {
     let fleet = Fleet::new();
     for (signer, is_revoked_first) in fleet.cases() {
         for lists in [&["ab", "b"][..], &["ab", "b", "bd"]] {
-            let newcomer = fleet.newcomer(&fleet.rosters(signer, 1, lists), is_revoked_first);
+            let newcomer = fleet.newcomer(&fleet.edits(signer, 1, "", lists), is_revoked_first);
             newcomer.add(&fleet.rosters(&fleet.sam, 2, &["abc", "abcd", "acd"]));
             assert_eq!(brought_back(&newcomer), [key("a")], "{lists:?}");
         }
@@ -177,7 +211,8 @@ fn a_flag_stays_up_when_the_successor_is_the_other_admin() {
     let fleet = Fleet::new();
     for (remover, other) in [(&fleet.leaver, &fleet.successor), (&fleet.successor, &fleet.leaver)] {
         let known =
-            [fleet.rosters(remover, 1, &["ab", "b"]), fleet.rosters(other, 2, &["abc", "abcd"])].concat();
+            [fleet.edits(remover, 1, "", &["ab", "b"]), fleet.edits(other, 2, "ab", &["abc", "abcd"])]
+                .concat();
         assert_eq!(brought_back(&fleet.newcomer(&known, false)), [key("a")]);
     }
 }
@@ -192,14 +227,13 @@ fn a_settled_conflict_with_the_successor_is_not_flagged_as_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "flagged by the handover")] // Known issue: bug 716.
 fn a_member_whom_the_successor_dropped_and_put_back_himself_is_not_flagged() {
     let fleet = Fleet::new();
-    let bytes = [TEAM.as_bytes(), &[0], &2u64.to_be_bytes(), &key("a").0].concat();
-    let mut known =
-        [fleet.rosters(&fleet.leaver, 1, &["ab", "abc"]), fleet.rosters(&fleet.successor, 2, &["b", "abd"])]
-            .concat();
-    known.push(fleet.successor.sign(Body::Unknown { kind: 7, bytes }));
+    let known = [
+        fleet.edits(&fleet.leaver, 1, "", &["ab", "abc"]),
+        fleet.edits(&fleet.successor, 2, "ab", &["b", "abd"]),
+    ]
+    .concat();
     assert_eq!(brought_back(&fleet.phone(&fleet.root, &known)), []);
     assert_eq!(brought_back(&fleet.newcomer(&known, false)), [], "flagged by the handover");
 }
@@ -208,7 +242,8 @@ fn a_member_whom_the_successor_dropped_and_put_back_himself_is_not_flagged() {
 fn a_member_who_was_put_back_knowingly_is_not_flagged() {
     let fleet = Fleet::new();
     for (signer, is_revoked_first) in fleet.cases() {
-        let (editor, team) = (fleet.phone(signer, &fleet.rosters(&fleet.sam, 1, &["ab", "b"])), scope(TEAM));
+        let (editor, team) =
+            (fleet.phone(signer, &fleet.edits(&fleet.sam, 1, "", &["ab", "b"])), scope(TEAM));
         let basis = editor.roster_to_edit(&team).unwrap().basis;
         editor.edit_roster(team, basis, None, vec![key("a"), key("b")], WhenStale::SignAnyway).unwrap();
         let known = editor.arrivals(0, usize::MAX).unwrap().facts;
@@ -217,20 +252,32 @@ fn a_member_who_was_put_back_knowingly_is_not_flagged() {
 }
 
 #[test]
-fn a_thiefs_word_clears_no_flag_on_the_successors_roster() {
+fn a_thiefs_edit_clears_no_flag_on_the_successors_roster_unless_the_plan_shows_it() {
     let fleet = Fleet::new();
-    let bytes = [TEAM.as_bytes(), &[0], &2u64.to_be_bytes(), &key("a").0].concat();
-    let word = fleet.leaver.sign(Body::Unknown { kind: 6, bytes });
     let slip = fleet.rosters(&fleet.successor, 3, &["abc"]);
     for (thiefs_version, has_slipped) in
         [(None, false), (Some(u64::MAX), false), (None, true), (Some(3), true), (Some(4), true)]
     {
-        let mut known = [fleet.rosters(&fleet.sam, 1, &["ab", "b"]), vec![word.clone()]].concat();
+        let edit = fleet.leaver.edit(TEAM, 3, &[key("a")], &[]);
+        let mut known = [fleet.edits(&fleet.sam, 1, "", &["ab", "b"]), vec![edit]].concat();
         let listed = Vec::from_iter(&fleet.members[..3]);
         known.extend(thiefs_version.map(|version| fleet.leaver.roster(TEAM, version, &listed)));
         known.extend(slip.iter().filter(|_| has_slipped).cloned());
-        let newcomer = fleet.newcomer(&known, false).holding(&slip);
-        assert_eq!(brought_back(&newcomer), [key("a")], "{thiefs_version:?} {has_slipped}");
+        let successor = fleet.phone(&fleet.successor, &known);
+        meet(&fleet.phone(&fleet.root, &[]), &successor);
+        match (thiefs_version, successor.plan_takeover(&fleet.leaver.key())) {
+            (Some(u64::MAX), plan) => {
+                assert!(matches!(plan, Err(Error::Caller(CallerError::TooHighToTakeOver(_)))))
+            }
+            (Some(3), plan) => {
+                let plan = plan.unwrap();
+                assert_eq!((plan.edits[0].version, &plan.edits[0].added[..]), (3, &[key("a")][..]));
+            }
+            _ => {
+                let newcomer = fleet.newcomer(&known, false).holding(&slip);
+                assert_eq!(brought_back(&newcomer), [key("a")], "{thiefs_version:?} {has_slipped}");
+            }
+        }
     }
 }
 
@@ -267,15 +314,37 @@ fn a_word_on_a_move_that_comes_after_the_accept_is_waited_for_and_copied_if_it_i
 }
 
 #[test]
-fn a_long_history_is_cut_short_and_leaves_room_for_other_teams() {
+fn a_long_history_is_copied_whole_or_refused_until_the_allowance_takes_it() {
     let fleet = Fleet::new();
     let mut known = fleet.rosters(&fleet.leaver, 1, &["a"; 4200]);
     known.extend([1, 2].map(|version| fleet.leaver.roster("n/u", version, &[])));
+    let allowances = Allowances { region_bytes: 1_000_000, ..Allowances::default() };
+    let successor = Phone::with(&fleet.successor, Settings { allowances, ..settings() });
+    let (successor, root) =
+        (successor.holding(&fleet.leaver.chain).holding(&known), fleet.phone(&fleet.root, &[]));
+    meet(&root, &successor);
+    let refused = successor.plan_takeover(&fleet.leaver.key());
+    let Err(Error::Caller(CallerError::NoRoomToTakeOver { key, needs_mb })) = refused else {
+        panic!("{refused:?}")
+    };
+    root.raise_allowance(&key, needs_mb.try_into().unwrap(), WhenStale::SignAnyway).unwrap();
+    meet(&root, &successor);
+    assert_eq!(successor.plan_takeover(&fleet.leaver.key()).unwrap().rosters.len(), 4202);
+}
+
+#[test]
+fn revoking_a_leaver_first_says_which_rosters_and_edits_have_no_copy() {
+    let fleet = Fleet::new();
+    let (leaver, team) = (fleet.leaver.key(), scope(TEAM));
+    let known =
+        [fleet.rosters(&fleet.leaver, 1, &["ab", "b"]), fleet.rosters(&fleet.sam, 3, &["bc"])].concat();
     let successor = fleet.phone(&fleet.successor, &known);
-    meet(&fleet.phone(&fleet.root, &[]), &successor);
-    let plan = successor.plan_takeover(&fleet.leaver.key()).unwrap();
-    assert_eq!(plan.cut_short, [scope(TEAM)]);
-    let rosters = plan.rosters;
-    assert_eq!((rosters.len(), rosters[0].version), (2 + 4096, 4200));
-    assert_eq!(rosters.iter().filter(|one| one.team == scope("n/u")).count(), 2);
+    for news in [vec![], vec![fleet.leaver.edit(TEAM, 2, &[], &[key("a")])]] {
+        meet(&fleet.phone(&fleet.root, &news), &successor);
+        assert_eq!(successor.preview(&leaver).unwrap().not_copied, std::slice::from_ref(&team));
+        assert!(successor.handover_progress(&leaver).unwrap().to_take_over.contains(&leaver));
+        let plan = successor.plan_takeover(&leaver).unwrap();
+        successor.take_over(&leaver, &plan.keys, plan.basis).unwrap();
+        assert_eq!(successor.preview(&leaver).unwrap().not_copied, []);
+    }
 }

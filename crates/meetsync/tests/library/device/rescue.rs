@@ -55,7 +55,9 @@ fn the_rescue_of_a_teammate_drops_nobody_but_a_removal_does() {
     let people = [&stolen, &ana, &ben].map(|member| member.enrollment());
     let before = [root.roster("n", 1, &[&ben]), stolen.roster("n", 2, &[&ana, &ben]), root.revoke(&stolen)];
     let phone = Phone::of(&standby).holding(&people).holding(&before);
-    let phone = phone.holding(&[standby.roster("n", 2, &[&ben]), standby.roster("n", 3, &[])]);
+    for members in [vec![ben.key(), key("a teammate's")], vec![key("a teammate's")]] {
+        phone.sign_roster(scope("n"), None, members, WhenStale::SignAnyway).unwrap();
+    }
     let has_place = |old| phone.successor_roster(scope("n"), old, key("fresh")).unwrap().was_listed;
     assert_eq!([ana.key(), ben.key()].map(has_place), [true, false]);
 }
@@ -86,9 +88,9 @@ fn nor_does_a_backup_from_between_the_listing_and_that_removal() {
     assert!(successor.was_dropped && !successor.was_listed, "he is offered his place");
 }
 
-/// The roster is the same in both stores, and comes in the same order: it puts another key in the place of Ben's.
+/// The rosters put another key in the place of Ben's. Without their edits, as from an earlier release, they may be a removal.
 #[test]
-fn only_the_store_that_signed_a_roster_after_the_fall_takes_it_for_a_rescue() {
+fn only_its_edit_shows_that_a_roster_after_the_fall_was_a_rescue() {
     let [root, ..] = roots();
     let [stolen, standby] = ["stolen", "standby"].map(|name| root.enroll(name, Role::Admin, "n"));
     let [ana, ben] = ["ana", "ben"].map(|name| stolen.enroll(name, Role::Device, "n"));
@@ -99,7 +101,8 @@ fn only_the_store_that_signed_a_roster_after_the_fall_takes_it_for_a_rescue() {
         .map(|members| phone.sign_roster(scope("n"), None, members, WhenStale::SignAnyway).unwrap());
     let has_place =
         |phone: Phone| phone.successor_roster(scope("n"), ben.key(), key("fresh")).unwrap().was_listed;
-    assert_eq!([phone.restart(), backup.holding(&signed)].map(has_place), [true, false]);
+    let restored = Phone::of(&standby).holding(&phone.arrivals(0, usize::MAX).unwrap().facts);
+    assert_eq!([phone.restart(), restored, backup.holding(&signed)].map(has_place), [true, true, false]);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use crate::support::Phone;
 
 struct Edit {
     made_from: FactId,
+    version: u64,
     /// The one member that it adds or drops.
     member: Key,
     is_removal: bool,
@@ -55,7 +56,8 @@ fn story(seed: u64, is_apart: bool) -> bool {
         new.extend(members.iter().map(|one| one.key()).filter(|one| old.lists(one) != (*one == member)));
         if let Ok(fact) = phone.edit_roster(team.clone(), read.basis, None, new, SignAnyway) {
             let (is_removal, is_live) = (old.lists(&member), place > 0 || !revokes_alma);
-            edits.insert(fact.id(), Edit { made_from: old.id, member, is_removal, is_live });
+            let version = fact.as_roster().unwrap().version;
+            edits.insert(fact.id(), Edit { made_from: old.id, version, member, is_removal, is_live });
         }
     }
     if revokes_alma {
@@ -74,6 +76,16 @@ fn story(seed: u64, is_apart: bool) -> bool {
         edit.is_removal && edit.is_live && !touched.contains(&edit.member) && !was_added_again(edit.member)
     });
     assert!(!is_undone || !flagged.is_empty(), "seed {seed}: undone in silence");
+    // Exactly those members are flagged whose highest live edits the roster in force contradicts.
+    for member in members.iter().map(|one| one.key()).filter(|_| !read.is_in_conflict) {
+        let naming = Vec::from_iter(edits.values().filter(|edit| edit.member == member && edit.is_live));
+        let highest = naming.iter().map(|edit| edit.version).max();
+        let is_contradicted = naming
+            .iter()
+            .any(|edit| Some(edit.version) == highest && edit.is_removal == in_force.lists(&member));
+        let mut named = flagged.iter().flat_map(|flag| flag.brought_back.iter().chain(&flag.left_out));
+        assert_eq!(named.any(|key| *key == member), is_contradicted, "seed {seed}");
+    }
     assert!(is_apart || flagged.is_empty(), "seed {seed}: {flagged:?}");
     is_undone
 }

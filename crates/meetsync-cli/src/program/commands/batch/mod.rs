@@ -95,7 +95,8 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
     for (done, NextRoster { team, basis, members, .. }) in plan.rosters.iter().enumerate() {
         progress.set(done as u64, plan.rosters.len() as u64);
         let (team, basis, members) = (team.clone(), Some(*basis), members.clone());
-        let request = RosterRequest { team, basis, version: None, members, even_if_stale };
+        let request =
+            RosterRequest { team, basis, version: None, members, confirmed: Vec::new(), even_if_stale };
         rosters::signed(context, &request)?;
     }
     drop(progress);

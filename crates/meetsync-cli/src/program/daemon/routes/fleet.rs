@@ -4,10 +4,10 @@ use axum::extract::State;
 use meetsync::fact::Fact;
 use meetsync::ticket::{Invitation, Ticket};
 use meetsync::{Takeover, Terms};
-use meetsync_admin::{DeviceExt, HandoverProgress};
+use meetsync_admin::{DeviceExt, HandoverNeeds, HandoverProgress};
 use meetsync_cli::api::{
-    BatchEnrolled, BatchRequest, EnrollRequest, FactView, KeyQuery, MAX_FACTS, SuccessorConsentRequest,
-    TakeoverRequest,
+    BatchEnrolled, BatchRequest, EnrollRequest, FactView, KeyQuery, LateCopyRequest, MAX_FACTS,
+    SuccessorConsentRequest, TakeoverRequest,
 };
 
 use super::Shared;
@@ -87,4 +87,28 @@ pub async fn take_over(
 )]
 pub async fn handover_progress(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.handover_progress(&key)?)).await
+}
+
+/// What this device had signed under a leaver who was revoked before it had followed the handover. Refused when stale.
+#[utoipa::path(get, path = "/v1/handover/late-copy", responses((status = OK, body = Takeover)))]
+pub async fn plan_late_copy(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(node.device.plan_late_copy()?)).await
+}
+
+/// Signs the late copy that has this basis, for these of its keys, or else nothing. Refused when stale.
+#[utoipa::path(
+    post, path = "/v1/handover/late-copy", request_body = LateCopyRequest,
+    responses((status = OK, body = Takeover))
+)]
+pub async fn copy_late(
+    State(node): Shared,
+    Json(LateCopyRequest { keys, basis }): Json<LateCopyRequest>,
+) -> Reply {
+    answer(node, move |node| Ok(node.device.copy_late(&keys, basis)?)).await
+}
+
+/// Which coordinators have no standing deputy, and whether this device has a late copy to make.
+#[utoipa::path(get, path = "/v1/handover/needs", responses((status = OK, body = HandoverNeeds)))]
+pub async fn handover_needs(State(node): Shared) -> Reply {
+    answer(node, |node| Ok(node.device.handover_needs()?)).await
 }

@@ -107,6 +107,8 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(fleet::consent_to_successor))
         .routes(routes!(fleet::plan_takeover, fleet::take_over))
         .routes(routes!(fleet::handover_progress))
+        .routes(routes!(fleet::plan_late_copy, fleet::copy_late))
+        .routes(routes!(fleet::handover_needs))
         .routes(routes!(listing::summaries))
         .routes(routes!(lists::devices))
         .routes(routes!(lists::teams))

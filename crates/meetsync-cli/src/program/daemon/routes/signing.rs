@@ -73,11 +73,18 @@ pub async fn raise_allowance(State(node): Shared, Json(request): Json<AllowanceR
     responses((status = OK, body = FactView))
 )]
 pub async fn roster(State(node): Shared, Json(request): Json<RosterRequest>) -> Reply {
-    let RosterRequest { team, basis, version, members, even_if_stale } = request;
+    let RosterRequest { team, basis, version, members, confirmed, even_if_stale } = request;
+    if basis.is_none() && !confirmed.is_empty() {
+        return Err(
+            bad_request("body", "to confirm keys, give the basis of the roster that was shown").into()
+        );
+    }
     answer(node, move |node| {
         let (device, when_stale) = (&node.device, when_stale(even_if_stale));
         Ok(FactView::from(match basis {
-            Some(basis) => device.edit_roster(team, basis, version, members, when_stale)?,
+            Some(basis) => {
+                device.edit_roster_confirming(team, basis, version, members, &confirmed, when_stale)?
+            }
             None => device.sign_roster(team, version, members, when_stale)?,
         }))
     })

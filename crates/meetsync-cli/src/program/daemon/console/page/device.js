@@ -113,19 +113,18 @@ export const conflictRow = ({ team, version, documents }) =>
   row(
     [teamLink(team), `, version ${version}`],
     [
-      documents.length > 1 ? "Different lists signed by " : "A later version has undone a removal by ",
+      documents.length > 1 ? "Different lists signed by " : "A later version has undone an edit by ",
       keyLinks([...new Set(documents.map(({ signer }) => signer))]),
     ],
     badge("warn", "Conflict"),
   );
 
-// A page can end early, with nothing on it but a way to go on.
-const noConflicts = (more) => (more ? "None was found so far." : "No rosters are in conflict.");
+const NO_CONFLICTS = "No rosters are in conflict.";
 
 function conflicts({ conflicts, more_conflicts }) {
   return card(
     "Roster conflicts",
-    rows(conflicts.map(conflictRow), noConflicts(more_conflicts)),
+    rows(conflicts.map(conflictRow), NO_CONFLICTS),
     more_conflicts && el("a", { href: "#/conflicts/" }, "All conflicts"),
   );
 }
@@ -135,7 +134,7 @@ export async function allConflicts(from) {
   return el(
     "section.card",
     el("h1", "Roster conflicts"),
-    rows(page.conflicts.map(conflictRow), noConflicts(page.more_conflicts)),
+    rows(page.conflicts.map(conflictRow), NO_CONFLICTS),
     page.more_conflicts && el("a", { href: `#/conflicts/${page.more_conflicts}` }, "Next page"),
   );
 }

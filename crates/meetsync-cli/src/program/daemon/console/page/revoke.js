@@ -164,13 +164,13 @@ function warnings({ key, standing, facts, exact, stale, demoted }, status, self)
   ];
 }
 
-function consequences({ falling, surviving, teams, rosters, exact }) {
+function consequences({ falling, surviving, teams, rosters, not_copied, exact }) {
   const { admins, devices, subkeys } = falling;
   const keys = falling.keys.slice(0, KEYS_SHOWN);
   const total = admins + devices + subkeys;
   const atLeast = exact ? "" : "At least ";
   const andMore = (all, listed) => all > listed && ` and ${number(all - listed)} more`;
-  if (exact && !total && !teams && !surviving) return el("p", "No other device is affected.");
+  if (exact && !total && !teams && !surviving && !not_copied.length) return el("p", "No other device is affected.");
   const folded = (open, title, ...content) => el("details.consequence", { open }, el("summary", title), content);
   return [
     total > 0 &&
@@ -183,6 +183,13 @@ function consequences({ falling, surviving, teams, rosters, exact }) {
         admins + devices > keys.length && el("p.quiet", "…", andMore(admins + devices, keys.length)),
       ),
     surviving > 0 && el("p.quiet", `${count(surviving, "key")} below it would stay trusted through another sponsor.`),
+    not_copied.length > 0 &&
+      folded(
+        false,
+        `No handover has copied all its rosters of ${count(not_copied.length, "team")}`,
+        el("p.quiet", "A removal there can be undone later. If it only leaves, finish the handover first."),
+        el("p", not_copied.slice(0, KEYS_SHOWN).join(", "), andMore(not_copied.length, KEYS_SHOWN)),
+      ),
     teams > 0 &&
       folded(
         // An older roster can let in someone who was taken off. That must be seen.

@@ -11,19 +11,21 @@ const unsettled = ({ roster, conflicts }) =>
 
 export const isInConflict = (view) => unsettled(view).length > 0;
 
+// The keys whose removal or addition a later version has undone.
+const undoneKeys = (open) => [...(open?.brought_back ?? []), ...(open?.left_out ?? [])];
+
+const undone = (title, keys) =>
+  keys && [banner("warn", title, "Edit the roster to say who belongs. Either answer clears this."), keyList(keys)];
+
 // A conflict that a later version has passed over, and that still needs an admin.
-export const overridden = ({ version, brought_back }) =>
-  brought_back
-    ? el(
-        "div",
-        banner("warn", "A removal was undone", "Take these off again. If one does belong, add it back afterwards."),
-        keyList(brought_back),
-      )
-    : banner(
+export const overridden = ({ version, brought_back, left_out, made_by }) =>
+  made_by
+    ? banner(
         "warn",
         `One key signed two lists as version ${version}, or had admins below it do so`,
-        "A thief would do that. If it is not stolen, have an admin who is not below it sign the next roster.",
-      );
+        "A thief would do that. If it is not stolen, have an admin who is not below it sign the roster, even unchanged.",
+      )
+    : el("div", undone("A removal was undone", brought_back), undone("An addition was undone", left_out));
 
 export const editRoster = (team) =>
   step(`Who is in ${team}?`, async () => {
@@ -33,17 +35,19 @@ export const editRoster = (team) =>
     const lists = await Promise.all(documents.map(async ({ id }) => (await get(`facts/${id}`)).body.members));
     const enrolled = (await devicesOf(team)).filter(({ standing }) => standing === "trusted").map(({ key }) => key);
     const [open] = (await get("conflicts", { team, unsettled: true, limit: 1 })).conflicts;
-    const boxes = new Map();
+    const [boxes, flagged] = [new Map(), undoneKeys(open)];
+    const disputed = lists.flat().filter((key) => !lists.every((list) => list.includes(key)));
+    const toDecide = [...new Set([...flagged, ...disputed])];
     const line = ({ key, standing }) => {
       // Whoever one of the admins left out stays out, unless this one decides otherwise.
-      const isAgreed = lists.length ? lists.every((list) => list.includes(key)) : inForce.includes(key);
-      const isDisputed = !isAgreed && lists.some((list) => list.includes(key));
-      const note = isDisputed && el("small", inForce.includes(key) ? "One admin took it off" : "One admin added it");
+      const isAgreed = !toDecide.includes(key) && (lists[0] ?? inForce).includes(key);
+      const note =
+        toDecide.includes(key) && el("small", inForce.includes(key) ? "One admin took it off" : "One admin added it");
       const box = checkbox([who(key), note], { checked: isAgreed });
       boxes.set(key, box.control);
       return el("li", box, standing !== "trusted" && standingBadge(standing));
     };
-    const list = el("ul.rows", byLabel(await summaries([...new Set([inForce, lists, enrolled].flat(2))])).map(line));
+    const list = el("ul.rows", byLabel(await summaries([...new Set([inForce, lists, flagged, enrolled].flat(2))])).map(line));
     const add = async (device) => {
       if (!boxes.has(device.key)) list.append(...(await nameKeys([line(device)])));
       boxes.get(device.key).checked = true;
@@ -52,6 +56,7 @@ export const editRoster = (team) =>
       askToSign(
         view,
         [...boxes].filter(([, box]) => box.checked).map(([key]) => key),
+        open && toDecide,
       );
     return [
       open && !lists.length && overridden(open),
@@ -95,18 +100,21 @@ function finder(add) {
   return [field, found];
 }
 
-const askToSign = (view, members) =>
+// `confirmed` is given only if the team is flagged: the keys about which the admin was asked to decide.
+const askToSign = (view, members, confirmed) =>
   step(`Change the roster of ${view.team}?`, async () => {
     const before = view.roster?.members ?? [];
     const [added, removed] = [
       members.filter((key) => !before.includes(key)),
       before.filter((key) => !members.includes(key)),
     ];
-    if (!added.length && !removed.length && !isInConflict(view))
-      return [el("p", "Nothing would change."), actions(cancel("Close"))];
+    const isUnchanged = !added.length && !removed.length;
+    if (isUnchanged && !confirmed) return [el("p", "Nothing would change."), actions(cancel("Close"))];
+    const unchanged = (confirmed ?? []).filter((key) => !added.includes(key) && !removed.includes(key));
+    const [kept, keptOut] = [true, false].map((isIn) => unchanged.filter((key) => members.includes(key) === isIn));
     async function work({ even_if_stale }) {
       // With the basis, the device refuses if another admin's work would be undone unseen.
-      await post("rosters", { team: view.team, basis: view.basis, members, even_if_stale }).catch((error) => {
+      await post("rosters", { team: view.team, basis: view.basis, members, confirmed, even_if_stale }).catch((error) => {
         if (error.code !== "changed") throw error;
         throw new Error("another admin has changed the roster meanwhile. Cancel, and edit it again");
       });
@@ -115,6 +123,9 @@ const askToSign = (view, members) =>
     return [
       added.length > 0 && [el("h3", "Let in"), keyList(added)],
       removed.length > 0 && [el("h3", "Taken off"), keyList(removed)],
+      kept.length > 0 && [el("h3", "Stays on"), keyList(kept)],
+      keptOut.length > 0 && [el("h3", "Stays off"), keyList(keptOut)],
+      isUnchanged && el("p", "The list stays as it is. Signing it confirms that."),
       el("p", `The team will have ${count(members.length, "member")}.`),
       (await summaries(removed)).some(({ standing }) => standing === "trusted") &&
         banner(

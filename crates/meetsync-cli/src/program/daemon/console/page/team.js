@@ -36,8 +36,8 @@ export async function teamView(team, status) {
     el("h1", `Team ${team}`),
     knowledge(view),
     columns(await memberCards(view, own), [
-      // A removal can be undone although no two lists share a version.
-      open[0]?.documents.length === 1 && el("section.card", overridden(open[0])),
+      // An edit can be undone although no two lists share a version.
+      open[0]?.documents.length < 2 && el("section.card", overridden(open[0])),
       disputes,
       signer?.chains[0] && card("Signed by the last key of this chain", drawChain(signer.chains[0])),
     ]),

@@ -1,0 +1,154 @@
+//! Shows the plan of a takeover or a late copy, and gets a person's word for it.
+
+use std::collections::HashMap;
+
+use itertools::Itertools;
+use meetsync::fact::{Key, Roster};
+use meetsync::{HandedEnrollment, Takeover};
+
+use super::describe::{self, MAX_SHOWN};
+use super::{Context, KeyNames};
+use crate::args::Plan;
+use crate::failure::{Failure, Result};
+
+const LOOK_FIRST: &str =
+    "Run this without --yes, or look at it with --dry-run and give the code that it prints to --seen";
+
+/// Whose facts a plan copies.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Copies {
+    Anothers,
+    OwnCutOff,
+}
+
+/// Returns what is to be signed, or `None` for a dry run. A person is asked with `question`, which gets the listing.
+pub fn agreed(
+    context: &Context,
+    args: &Plan,
+    copies: Copies,
+    mut plan: Takeover,
+    question: impl FnOnce(&str) -> String,
+) -> Result<Option<Takeover>> {
+    let names = context.names();
+    plan.leave_out(&context.keys(&args.except)?);
+    let listing = listing(&names, &plan);
+    if args.dry_run {
+        let text =
+            format!("This would sign:{listing}\nTo sign just that, run it again with --seen {}", plan.basis);
+        return context.output.result(&plan, &text).map(|()| None);
+    }
+    if let Some(basis) = args.seen {
+        // The device refuses if the plan is another by now.
+        plan.basis = basis;
+    } else if args.yes {
+        refuse_unseen(&names, &plan, copies)?;
+        context.output.advise(&format!("Signing:{listing}"));
+    } else if !plan.is_empty() {
+        context.output.confirm(&question(&listing))?;
+    }
+    Ok(Some(plan))
+}
+
+/// The keys that the leaver has enrolled on terms that differ in more than the label.
+fn with_several_terms(plan: &Takeover) -> Vec<Key> {
+    let terms = plan.enrollments.iter().map(|one| (one.key, one.role, &one.scope, one.allowance_mb));
+    terms.unique().map(|(key, ..)| key).duplicates().collect()
+}
+
+/// Only a person can tell whether the leaver gave a key more or put it in a team, or its thief did.
+fn refuse_unseen(names: &KeyNames, plan: &Takeover, copies: Copies) -> Result<()> {
+    let raised = with_several_terms(plan);
+    let why = if copies == Copies::OwnCutOff && !plan.is_empty() {
+        "--yes signs nothing again that is cut off, since those keys may have been stolen since".into()
+    } else if !(plan.rosters.is_empty() && plan.edits.is_empty()) {
+        let teams = plan.teams.iter().chain(plan.edits.iter().map(|edit| &edit.team)).unique();
+        format!("--yes signs no roster unseen, and the plan has some of {}", teams.take(MAX_SHOWN).join(", "))
+    } else if !raised.is_empty() {
+        format!(
+            "the leaver's key has given more than one role, scope or allowance to {}, as its thief might; --except \
+             leaves a key out",
+            describe::some(names, &raised, MAX_SHOWN)
+        )
+    } else {
+        return Ok(());
+    };
+    Err(Failure::Usage(format!("{why}. {LOOK_FIRST}")))
+}
+
+/// All that would be signed. The history comes first, so that a long one does not push the rest off the screen.
+fn listing(names: &KeyNames, plan: &Takeover) -> String {
+    names.look_up(&plan.keys);
+    let all = |keys: &[Key]| {
+        if keys.is_empty() { "nobody".into() } else { describe::some(names, keys, usize::MAX) }
+    };
+    let (mut lines, mut latest) = (Vec::new(), Vec::new());
+    let mut edits: HashMap<_, Vec<_>> =
+        plan.edits.iter().into_group_map_by(|edit| (&edit.team, edit.version));
+    let mut said_of = |team, version| {
+        let said = edits.remove(&(team, version)).into_iter().flatten();
+        said.map(|edit| format!(" (said to add {}, and to drop {})", all(&edit.added), all(&edit.dropped)))
+            .join("")
+    };
+    let mut above = None::<&Roster>;
+    for roster @ Roster { team, version, members } in &plan.rosters {
+        let said = said_of(team, *version);
+        match above.replace(roster).filter(|above| above.team == *team) {
+            Some(above) => {
+                let only_in = |one: &Roster, other: &Roster| {
+                    all(&one.members.iter().copied().filter(|key| !other.lists(key)).collect_vec())
+                };
+                let (with, without) = (only_in(roster, above), only_in(above, roster));
+                lines.push(format!(
+                    "earlier, version {version} of {team}: as version {}, with {with}, and without {without}{said}",
+                    above.version
+                ));
+            }
+            None => latest.push(format!("the roster of {team}, version {version}: {}{said}", all(members))),
+        }
+    }
+    for (team, version) in plan.edits.iter().map(|edit| (&edit.team, edit.version)) {
+        let said = Some(said_of(team, version)).filter(|said| !said.is_empty());
+        latest.extend(said.map(|said| {
+            format!("an edit of {team}, version {version}, whose roster is copied already{said}")
+        }));
+    }
+    for HandedEnrollment { key, role, scope, guardians, label, allowance_mb } in &plan.enrollments {
+        let mut line = format!("{}: {}", role.in_words_of(scope), names.label(key));
+        line.extend(label.as_ref().map(|label| format!(", labelled {label}")));
+        line.extend((*allowance_mb > 0).then(|| format!(", with an allowance of {allowance_mb} MB")));
+        if guardians.quorum > 0 {
+            line += &format!(", revocable by {} of {}", guardians.quorum, all(&guardians.keys));
+        }
+        lines.push(line);
+    }
+    lines.extend(latest);
+    if !plan.notices.is_empty() {
+        lines.push(format!("notices of the revoked keys {}", all(&plan.notices)));
+    }
+    for key in with_several_terms(plan) {
+        lines.push(format!(
+            "LOOK: {} is listed more than once, and would get the most of each",
+            names.label(&key)
+        ));
+    }
+    for team in &plan.widened {
+        lines.push(format!("LOOK: the roster of {team} lists someone whom another admin's last one does not, or has a version \
+             in conflict, which can put an earlier one in force: see `meetsync roster conflicts`"));
+    }
+    for Roster { team, members, .. } in &plan.dropped_since {
+        lines.push(format!(
+            "LOOK: the roster of {team} lists {}, whom an admin has DROPPED since. If that comes into force, take them off again",
+            all(members)
+        ));
+    }
+    if lines.is_empty() {
+        lines.push("nothing".into());
+    }
+    if !plan.cut_short.is_empty() {
+        lines.push(format!(
+            "LEFT to an admin whose scope holds them: the rosters of {}",
+            plan.cut_short.iter().join(", ")
+        ));
+    }
+    lines.iter().map(|line| format!("\n  {line}")).join("")
+}

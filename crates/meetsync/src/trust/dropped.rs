@@ -1,0 +1,52 @@
+//! Whether a device was taken off a team's roster, for a tool that would otherwise put it back unasked.
+//!
+//! A removal counts here even if it is cut off, since its admin may have been honest at the time. Devices may differ in
+//! those, so this only decides when a person is asked.
+
+use std::collections::HashSet;
+
+use super::Trust;
+use crate::fact::{Key, Scope};
+use crate::store::{Listing, Mentioned, Result};
+
+/// A thief can sign any number. Past this many, the device counts as dropped, so that the admin decides.
+const MAX_ROSTERS_READ: usize = 16_384;
+
+impl Trust<'_> {
+    /// Whether the device that has had these `keys` was dropped, and no live edit has added it since.
+    pub fn was_dropped(&self, team: &Scope, keys: &[Key]) -> Result<bool> {
+        let (mut dropped, mut added, mut edited) = (None, None, HashSet::new());
+        for mention in self.view.mentions(team, None)? {
+            let mention = mention?;
+            edited.insert((mention.via, mention.version));
+            match Some(mention.what).filter(|_| keys.contains(&mention.key)) {
+                Some(Mentioned::Dropped) => dropped = dropped.max(Some(mention.version)),
+                Some(Mentioned::Added) if self.live_chain_of(&mention)?.is_some() => {
+                    added = added.max(Some(mention.version));
+                }
+                _ => {}
+            }
+        }
+        // An earlier release signs no edit. Its roster counts as dropping whomever it lacks and one before has listed.
+        let (mut first_listed, mut last_lacking, mut read) = (None::<u64>, None, 0);
+        let mut rosters = self.view.rosters(team)?;
+        while rosters.next_chain()?.is_some() {
+            while let Some(Listing { version, at, .. }) = rosters.next_listing()? {
+                read += 1;
+                if read > MAX_ROSTERS_READ {
+                    return Ok(true);
+                }
+                let (roster, fact) = self.view.roster_at(at)?;
+                let via = fact.via().and_then(|via| via.0.first_chunk().copied()).unwrap_or_default();
+                if keys.iter().any(|key| roster.lists(key)) {
+                    first_listed = Some(first_listed.map_or(version, |first| first.min(version)));
+                } else if !edited.contains(&(via, version)) {
+                    last_lacking = last_lacking.max(Some(version));
+                }
+            }
+        }
+        let dropped =
+            dropped.max(last_lacking.filter(|_| first_listed.is_some() && first_listed <= last_lacking));
+        Ok(dropped.is_some() && dropped >= added)
+    }
+}
