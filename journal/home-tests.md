@@ -43,6 +43,8 @@ All of these passed with the spare, and none was found by the home's own tests.
 | refusal | `no_yes_rests_on_a_key_whose_revocation_did_not_fit` | A doubted key was awaited too, for a period after its revocation had come |
 | status | `a_bad_sector_in_either_file_costs_nothing_that_waits_there` | A device with an unreadable file said for good that it waited for the disk |
 
+A hand-played call once began with a message that ends a meeting with a device under repair. The tests of junk during a repair then sent nothing. That showed only because their carrier is played by hand too.
+
 A wrong guess: one cap for both kinds of record would do. The names then overflow at 250 or 500, so the stories of 100 and 300 keys test something else than they did.
 
 ## The tests in `thieves/`
@@ -139,12 +141,12 @@ The scene that they share is `tablet.rs`. A test whose room is not named runs in
 | `revoking_that_thief_is_a_cure` | `kept::junk_in_repair` | all three rooms |
 | `a_crowd_stops_no_other_answer_and_its_refusals_end_when_it_comes_again` | `doubted::answers` | usual and small room; the last key gets a no in the usual room, and the old refusal in the small one |
 | `a_power_loss_at_any_write_brings_back_no_key_that_had_been_kept` | `doubted::answers` | the small room; every crash of one folder with every crash of the other |
-| `beyond_its_share_of_keys_a_thief_silences_its_own_subtree_until_the_operator_speaks` | `doubted::answers::a_thief_silences_other_keys_only_beyond_the_room_for_names_and_until_the_operator_speaks` | all three rooms; the thief's own key is no longer refused. **In the tiny room the alarm also stops the teammate's answer, which the mark did not** |
+| `beyond_its_share_of_keys_a_thief_silences_its_own_subtree_until_the_operator_speaks` | `doubted::answers::a_thief_silences_other_keys_only_beyond_the_room_for_names_and_until_the_operator_speaks` | all three rooms; the thief's own key is no longer refused. **In the tiny room the alarm also stops the teammate's answer, which the mark did not**, and it needs a meeting after the operator's word |
 | `it_is_no_witness_for_a_marked_key_under_another_sponsor_nor_does_a_compaction_clear_that_key` | `doubted::answers::it_is_no_witness_for_a_doubted_key_under_another_sponsor_nor_does_a_compaction_clear_that_key` | usual and small room; a no in the usual room, and the old refusal in the small one |
 | `a_device_whose_own_revocation_may_be_under_the_mark_answers_nothing` | `doubted::answers::a_device_whose_own_revocation_came_behind_a_crowd_answers_nothing` | all three rooms; where it has the revocation or the name, the refusal says that it is excluded |
 | `declaring_it_current_does_not_end_the_mark` | `doubted::answers::declaring_it_current_frees_no_key` | all three rooms |
 | `a_key_under_the_mark_is_no_witness` | `doubted::answers::a_key_in_a_crowd_is_no_witness` | all three rooms |
-| `a_key_under_the_mark_gets_no_meeting` | `doubted::answers::a_key_in_a_crowd_gets_no_meeting` | all three rooms |
+| `a_key_under_the_mark_gets_no_meeting` | `doubted::answers::a_key_in_a_crowd_gets_no_meeting` | all three rooms. Under the alarm the meeting is cut in place of refused, since it swaps revocations with anybody. New: no other fact crosses, and it is no witness |
 | `control_a_bare_key_that_was_passed_over_gets_no_yes_under_another_sponsor` | `doubted::answers::control_a_key_that_was_passed_over_gets_no_yes_under_another_sponsor` | in all three rooms |
 | `nor_does_one_that_was_passed_over_under_the_mark` | `doubted::answers::nor_does_one_of_a_hundred` | passes in the usual and the small room; the tiny one keeps the mark of bug 3, as `nor_does_one_that_was_passed_over_beyond_the_room_for_names` |
 | `control_bare_keys_outlast_a_quiet_minute_and_a_restart` | `doubted::answers::control_names_outlast_a_quiet_minute_and_a_restart` | the small room |
@@ -203,6 +205,8 @@ The scene that they share is `tablet.rs`. A test whose room is not named runs in
 | `…a_compaction_does_not_make_a_device_forget…` | | once the read-only disk works, the last answer is a no |
 | `…the_operators_declined_revocation_is_remembered…` | | from a name alone it cannot be stored later, and still gets no yes |
 | `…no_meeting_through_a_puppet…` | | with a name alone the puppet is refused, and shown nothing |
+| `…neither_the_key_of_a_declined_revocation…` | | with a read-only disk an honest peer's meeting is cut, since the revocation is not stored |
+| `…a_handshake_does_not_go_through_every_enrollment…` | | with a full disk, maintenance runs first. Before it, a meeting's start reads 3,961 times, and 9 after it. A sound disk gives the same figures |
 | `…falls_with_the_declined_revocation_of_the_second` | | with a full disk the refusal is `WitnessUntrusted` |
 | `comeback/declined.rs`, both | the same | acknowledged with room in the home, and not without |
 | `datagrams::a_revocation_that_the_disk_cannot_hold_is_not_acknowledged_and_ends_the_yes` | `a_full_disk_ends_the_yes_and_acknowledges_a_revocation_only_if_its_home_has_room` | the same two cases |

@@ -379,6 +379,10 @@ fn a_handshake_does_not_go_through_every_enrollment_of_the_declined_keys() {
             let (victim, disk, _) = up_to_date(trouble, &net, &history);
             let revocations: Vec<Fact> = keys.iter().map(|key| net.revoke(&sponsors[0], key)).collect();
             disk.hand_in_meanwhile(&victim, &revocations);
+            // These are in force, and leave the marking to maintenance, as they do on any disk.
+            if trouble == Trouble::FullDisk {
+                maintain(&victim);
+            }
             work_of(|| drop(tell(thief, &victim, vec![])))
         });
         assert!(many < 2 * few, "{few} reads, and {many} with eight times the enrollments");
