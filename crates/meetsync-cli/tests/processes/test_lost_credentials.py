@@ -51,6 +51,12 @@ class JoinWithoutCredentials(ProcessTest):
         self.root.ok("enroll", request, "--yes", "--even-if-stale")
         self.assertIn(old, self.root.ok("revoke", tablet.key, "--yes")["not_revoked"])
 
+    def test_a_revoked_one_that_has_only_its_key_gets_a_new_one_from_the_same_sponsor(self):
+        tablet = self.root.sponsor("tablet")
+        self.root.ok("revoke", old := tablet.key, "--yes")
+        self.lose_all_but_the_key(tablet)
+        self.assertNotEqual(tablet.ok("join", self.root.ok("invite")["invitation"], "--yes", "--give-up-key")["key"], old)
+
     def test_after_the_cure_the_request_names_the_earlier_key(self):
         tablet = self.root.sponsor("tablet")
         old = tablet.key

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{CallerError, Device, Error, Terms, WhenStale};
 use crate::fact::{Consent, Fact, Key, KeyUse, Scope};
 use crate::ticket::WholeRequest;
-use crate::trust::{Standing, Trust};
+use crate::trust::{Grant, Standing, Trust};
 
 /// What a sponsor must know of a request before it enrolls the key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,14 +136,15 @@ fn last_known_as(trust: &Trust, whole: &WholeRequest) -> Result<(Option<Key>, bo
         since.push(step.proof.old);
         // A newcomer's first request may have been granted, and then it is no rescue: it has never worked under that key.
         let has_been_used = steps[since.len() - 1..].iter().any(|step| step.used_as != KeyUse::Unused);
-        if has_been_used && trust.best_grant(&step.proof.old)?.is_some() {
+        // The thief of an earlier key can enroll a later one below it, to hide behind that.
+        let is_independent = |grant: Grant| steps.iter().all(|other| !grant.chain.contains(&other.proof.old));
+        if has_been_used && trust.best_grant(&step.proof.old)?.is_some_and(is_independent) {
             return Ok((Some(step.proof.old), true, since));
         }
     }
-    let used = steps.iter().find(|step| step.used_as != KeyUse::Unused).map(|step| step.proof.old);
-    let through = steps.iter().position(|step| Some(step.proof.old) == used).map_or(steps.len(), |at| at + 1);
-    since.truncate(through);
-    Ok((used, used.is_some(), since))
+    let used = steps.iter().position(|step| step.used_as != KeyUse::Unused);
+    since.truncate(used.map_or(steps.len(), |at| at + 1));
+    Ok((used.map(|at| steps[at].proof.old), used.is_some(), since))
 }
 
 /// The teams whose rosters in force list each of `keys`.

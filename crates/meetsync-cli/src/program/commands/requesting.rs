@@ -103,7 +103,8 @@ fn first_request(
     let is_fresh = folder.is_fresh();
     let credentials = Credentials { charter: charter.clone(), chain: Vec::new(), members_secret: None };
     let made = match last {
-        Some(last) if last.request.consent == own.request.consent => shown_again(last, args),
+        // Any other key may have been in use, and revoked since.
+        Some(last) if is_fresh && last.request.consent == own.request.consent => shown_again(last, args),
         // `meetsync key` may have made it, so that others could name it as a guardian.
         None if is_fresh && folder.credentials()?.is_none() => folder.write_request(&own).map(|()| own)?,
         last => {

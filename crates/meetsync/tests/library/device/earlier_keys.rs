@@ -168,6 +168,18 @@ fn a_request_is_judged_by_the_last_key_in_use_however_many_have_come_to_nothing_
 }
 
 #[test]
+fn the_thief_of_a_revoked_key_does_not_hide_it_behind_one_that_it_has_made_up() {
+    let [root, ..] = roots();
+    let stolen = root.enroll("stolen", Role::Admin, "n");
+    let (puppet, new) =
+        (stolen.enroll("puppet", Role::Device, "n"), Member::without_chain("new", &root.charter));
+    let phone =
+        Phone::caught_up(&root).holding(&[stolen.enrollment(), puppet.enrollment(), root.revoke(&stolen)]);
+    let review = phone.review_requests(&[request(&root, &[&stolen, &puppet, &new], KeyUse::Member)]).unwrap();
+    assert_eq!(review[0].revoked, Some(stolen.key()));
+}
+
+#[test]
 fn a_sponsor_can_name_as_an_earlier_key_only_one_that_has_signed_for_the_new() {
     let [root, ..] = roots();
     let sponsor = root.enroll("sponsor", Role::Admin, "n");
