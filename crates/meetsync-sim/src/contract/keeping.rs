@@ -73,14 +73,16 @@ impl Record {
             "has lost {first:?}"
         );
         let harm = std::mem::take(&mut self.unlisted_harm);
+        let has_lost_only_revocations = !self.is_behind
+            && lost.clone().filter(|fact| is_accepted(fact)).all(|fact| fact.as_revocation().is_some());
         if lost.any(is_accepted) {
             self.lose_past();
         }
         // An old file and other harm can add up to a store as it once was.
         let is_put_back = harm.contains(&Harm::OldDisk) || (harm.contains(&Harm::OldFile) && self.harms > 1);
-        // So does an old copy of the only file that had a fact.
+        // So can the loss of revocations that a full disk had room for in one place alone.
         let is_put_back = is_put_back
-            || (self.unmended.iter().flatten().contains(&Harm::OldFile) && self.has_had_disk_trouble);
+            || (has_lost_only_revocations && self.has_had_disk_trouble && self.may_have_lost_every_copy());
         if self.is_behind && self.excuse(Limit::C, is_put_back, &harm) {
             self.is_behind = false;
         }

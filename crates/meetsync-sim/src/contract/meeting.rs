@@ -29,6 +29,10 @@ pub(super) struct Met {
     pub may_count: Cell<bool>,
     /// The device has reported the meeting as complete, and its peer as a witness.
     pub is_whole: Cell<bool>,
+    /// The device has reported that it was refused.
+    is_refused: Cell<bool>,
+    /// The peer's disk has been full or has failed, so it may know of revocations that it could not store.
+    has_peer_had_trouble: Cell<bool>,
     /// The device's own counts at the start.
     pub upsets: u64,
     losses: u64,
@@ -57,6 +61,8 @@ impl Encounter {
                 is_cramped: record.is_cramped() || peer.is_cramped(),
                 may_count: false.into(),
                 is_whole: false.into(),
+                is_refused: false.into(),
+                has_peer_had_trouble: peer.has_had_disk_trouble.into(),
                 upsets: record.upsets,
                 losses: record.losses,
             })
@@ -76,7 +82,14 @@ impl Encounter {
     pub fn called(&self, side: usize, record: &mut Record, new: &[Fact], report: &Report) -> Kept {
         self.0[1 - side].peer_holds.replace(record.held.clone());
         let met = &self.0[side];
-        met.is_whole.set(met.is_honest && report.outcome == Outcome::Complete && report.witnessed);
+        self.0[1 - side].has_peer_had_trouble.set(record.has_had_disk_trouble);
+        met.is_refused.set(report.outcome == Outcome::Refused);
+        met.is_whole.set(
+            met.is_honest
+                && report.outcome == Outcome::Complete
+                && report.witnessed
+                && !met.has_peer_had_trouble.get(),
+        );
         // After damage, facts may come back from its own disk at any time.
         let is_from_peer = |fact: &&Fact| record.harms == 0 && !record.pending_before.contains(&fact.id());
         new.iter()
@@ -154,7 +167,10 @@ impl Encounter {
             return Ok(());
         }
         let was_upset = (0..2).any(|side| records[side].upsets != self.0[side].upsets);
-        if was_upset {
+        // A revocation that has found no room still keeps its key from being met.
+        let is_doubted =
+            self.0.iter().any(|met| met.is_refused.get()) && records.iter().any(|it| it.has_had_disk_trouble);
+        if was_upset || is_doubted {
             // Or else one side has stopped or rewritten its store, and the meeting has not run to its end.
             record.excuse(Limit::A, records.iter().any(|it| it.has_had_disk_trouble), &"a meeting");
             return Ok(());

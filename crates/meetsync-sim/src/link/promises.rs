@@ -92,7 +92,9 @@ impl Link {
             let full = with_crowds(full.clone(), node.observer.caps.left_out);
             node.observer.told_revoked.extend(full.into_iter().map(|subtree| (subtree, None)));
         }
-        let is_whole = end.report.outcome == Outcome::Complete && end.report.witnessed;
+        let is_whole = end.report.outcome == Outcome::Complete
+            && end.report.witnessed
+            && end.traffic.unvouched.is_empty();
         self.contact(index).is_whole.set(is_whole && self.is_truthful());
         self.contact(1 - index).full_at_peer.replace(full);
         self.contact(1 - index).peer_holds.replace(node.observer.model.clone());

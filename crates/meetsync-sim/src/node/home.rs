@@ -107,11 +107,15 @@ impl Node {
         );
         let mut lost = &at_home(before) - &at_home(&sound);
         if !lost.is_empty() && (self.harms, corruption) != (1, Corruption::FlippedBit) {
-            for record in Log::of(&now[0], Some(registry)).records() {
-                lost.remove(&record.fact.id());
+            // After a failed write, a record in the log may be part of a commit that was never made.
+            if self.disk.errors() == 0 {
+                Log::of(&now[0], Some(registry))
+                    .records()
+                    .iter()
+                    .for_each(|it| _ = lost.remove(&it.fact.id()));
             }
             self.observer.lost_at_home.extend(lost);
-            self.observer.was_home_put_back |=
+            self.observer.may_have_old_home |=
                 matches!(corruption, Corruption::OldFile | Corruption::OldDisk);
         }
     }
