@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use itertools::Itertools;
 use meetsync::Intake;
 use meetsync::fact::Fact;
 

@@ -6,6 +6,7 @@ mod datagram;
 mod decoders;
 mod fixture;
 mod format_12;
+mod home;
 mod meeting;
 mod request;
 mod second_copy;
@@ -22,7 +23,7 @@ pub struct Target {
     pub seeds: fn() -> Vec<Vec<u8>>,
 }
 
-pub static TARGETS: [Target; 17] = [
+pub static TARGETS: [Target; 18] = [
     Target { name: "fact", run: decoders::fact, seeds: decoders::fact_seeds },
     Target { name: "signed", run: signed::add, seeds: signed::seeds },
     Target { name: "bundle", run: decoders::bundle, seeds: decoders::bundle_seeds },
@@ -47,6 +48,7 @@ pub static TARGETS: [Target; 17] = [
     Target { name: "store", run: store::open, seeds: store::seeds },
     Target { name: "snapshot", run: store::provision_from_outside, seeds: store::seeds },
     Target { name: "conversion", run: store::convert, seeds: store::seeds },
+    Target { name: "home", run: home::replay, seeds: home::seeds },
     Target { name: "second-copy", run: second_copy::restore, seeds: second_copy::seeds },
 ];
 

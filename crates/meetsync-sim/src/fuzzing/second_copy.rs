@@ -36,7 +36,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     copy.image().into_values().chain([file::encode(revocations)]).collect()
 }
 
-fn open(store: Image, copy: &FaultyDisk) -> Device {
+pub fn open(store: Image, copy: &FaultyDisk) -> Device {
     let platform = fixture::platform(&FaultyDisk::holding(store), &VirtualClock::default());
     let platform = Platform { second_disk: Some(Arc::new(copy.clone())), ..platform };
     let device = Device::open(platform, GENESIS.member(OWNER).identity(), fixture::settings());
@@ -45,7 +45,7 @@ fn open(store: Image, copy: &FaultyDisk) -> Device {
     device
 }
 
-fn revoked(device: &Device) -> Vec<bool> {
+pub fn revoked(device: &Device) -> Vec<bool> {
     let trust = device.trust().expect("the store is sound");
     GENESIS
         .members

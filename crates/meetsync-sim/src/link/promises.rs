@@ -10,7 +10,7 @@ use meetsync_testkit::Model;
 
 use super::{Link, wire};
 use crate::checks::Items;
-use crate::checks::{Checked, Item, ORPHANS_BY_ONE_SIGNER, Question, Says, ensure, with_crowds};
+use crate::checks::{Checked, Item, ORPHANS_BY_ONE_SIGNER, Question, Says, ensure};
 use crate::node::Node;
 use crate::world::genesis::GENESIS;
 
@@ -88,10 +88,6 @@ impl Link {
         let has_new_outcome =
             (before.outcome, &before.unsettled) != (end.report.outcome, &end.report.unsettled);
         let full = node.observer.full_since(end.at_start.calls);
-        if end.traffic.is_unaccounted {
-            let full = with_crowds(full.clone(), node.observer.caps.left_out);
-            node.observer.told_revoked.extend(full.into_iter().map(|subtree| (subtree, None)));
-        }
         let is_whole = end.report.outcome == Outcome::Complete
             && end.report.witnessed
             && end.traffic.unvouched.is_empty();

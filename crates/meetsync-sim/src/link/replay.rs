@@ -23,6 +23,7 @@ impl Recording {
         let node = &mut nodes[self.node];
         node.event("replayed meeting", "");
         node.offer(self.announced.iter().copied());
+        node.observer.offered = node.revocations_of(&self.announced);
         if node.fault_count().is_none() {
             node.may_keep_revocations(&self.announced);
         }

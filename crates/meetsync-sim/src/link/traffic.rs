@@ -28,9 +28,6 @@ pub struct Traffic {
     /// What its peer has said that it only repeats.
     pub hearsay: Option<Hearsay>,
     pub is_refused: bool,
-    has_had_account: bool,
-    /// A liar may have got a subtree left out before its first account of revoked keys, if any, and so passes for an earlier release.
-    pub is_unaccounted: bool,
     /// The first bytes of the keys that it has been asked about, or sent enrollments of.
     asked: BTreeSet<[u8; 8]>,
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
@@ -89,17 +86,7 @@ impl Link {
             let is_narrow = subtrees.0.iter().all(|subtree| subtree.len() > 1);
             observer.may_doubt_hearsay |= is_narrow && observer.catch_up == CatchUp::Not;
         }
-        let may_leave_out = matches!(
-            message,
-            Message::Facts(_)
-                | Message::Piece { .. }
-                | Message::Ack { .. }
-                | Message::KnownFull(_)
-                | Message::LeftOut(Omission::Full, _)
-        );
-        end.traffic.is_unaccounted |= is_from_liar && may_leave_out && !end.traffic.has_had_account;
         if let Message::RevokedIn(RevokedIn { named, unnamed }) = message {
-            end.traffic.has_had_account = true;
             let told = &mut nodes[end.node].observer.told_revoked;
             told.extend(unnamed.0.iter().map(|subtree| (subtree.to_vec(), None)));
             for (subtree, keys) in &named.0 {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use meetsync::Device;
-use meetsync::fact::{FactId, Key};
+use meetsync::fact::{Fact, FactId, Key};
 use meetsync::platform::Disk;
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::Image;
@@ -44,6 +44,10 @@ impl Node {
     pub fn may_keep_revocations(&mut self, keys: &[Key]) {
         self.observer.may_be_at_home.extend(keys);
         self.may_doubt(keys);
+    }
+
+    pub fn revocations_of(&self, keys: &[Key]) -> Vec<Fact> {
+        self.env.registry.revocations_of(&keys.iter().copied().collect())
     }
 
     pub(super) fn may_doubt(&mut self, keys: &[Key]) {

@@ -1,4 +1,5 @@
 use meetsync::fact;
+use meetsync_sim::contract::{ANSWERED, Limit};
 use meetsync_sim::fleet::Damage;
 use meetsync_sim::link::liar::Lie;
 use meetsync_sim::world::genesis::GENESIS;
@@ -45,7 +46,12 @@ fn no_promise_is_broken_in_500_seeds() {
     for (seed, run) in runs.iter().enumerate() {
         assert_eq!(run.verdict, Ok(()), "replay it with: cargo run -p meetsync-sim -- --seed {seed}");
     }
-    for what in MUST_BE_REACHED.into_iter().chain(Lie::ALL.map(Lie::name)) {
+    for what in MUST_BE_REACHED
+        .into_iter()
+        .chain(Lie::ALL.map(Lie::name))
+        .chain(Limit::ALL.map(Limit::name))
+        .chain([ANSWERED])
+    {
         assert!(runs.iter().any(|run| run.counts.contains_key(what)), "no seed reached: {what}");
     }
 }
@@ -58,6 +64,26 @@ fn nor_in_the_same_seeds_with_wider_damage() {
         let replay = format!("cargo run -p meetsync-sim -- --seed {seed} --wide-damage");
         assert_eq!(run_with(seed, Damage::Widened, false).verdict, Ok(()), "replay it with: {replay}");
     });
+}
+
+#[test]
+fn nor_in_300_seeds_whose_faults_aim_at_the_home() {
+    let runs: Vec<_> = (0..300).into_par_iter().map(|seed| run_with(seed, Damage::AtHome, false)).collect();
+    for (seed, run) in runs.iter().enumerate() {
+        assert_eq!(
+            run.verdict,
+            Ok(()),
+            "replay it with: cargo run -p meetsync-sim -- --seed {seed} --at-home"
+        );
+    }
+    for what in [
+        "revocation declined",
+        "refused: revocation declined",
+        "revocations handed in again",
+        "declared handed in again",
+    ] {
+        assert!(runs.iter().any(|run| run.counts.contains_key(what)), "no seed reached: {what}");
+    }
 }
 
 /// In the first two a chain releases many pending facts. In the third a failing disk declines a repeated revocation.

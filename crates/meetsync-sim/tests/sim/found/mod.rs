@@ -7,6 +7,7 @@ mod limits;
 mod meetings;
 mod once_seeds;
 mod remnants;
+mod unstored;
 
 use std::io::ErrorKind;
 use std::time::Duration;
