@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key, Role};
-use meetsync::{Outcome, Report};
+use meetsync::{Fault, Outcome, Report};
 use meetsync_testkit::Model;
 
 use super::{Difference, FLOOD, Kept, Limit, Record, differences, live_chains, promise};
@@ -29,8 +29,9 @@ pub(super) struct Met {
     pub may_count: Cell<bool>,
     /// The device has reported the meeting as complete, and its peer as a witness.
     pub is_whole: Cell<bool>,
-    /// The device has reported that it was refused.
+    /// The device has reported a refusal, or a fault of its disk.
     is_refused: Cell<bool>,
+    blames_disk: Cell<bool>,
     /// The peer's disk has been full or has failed, so it may know of revocations that it could not store.
     has_peer_had_trouble: Cell<bool>,
     /// The device's own counts at the start.
@@ -62,6 +63,7 @@ impl Encounter {
                 may_count: false.into(),
                 is_whole: false.into(),
                 is_refused: false.into(),
+                blames_disk: false.into(),
                 has_peer_had_trouble: peer.has_had_disk_trouble.into(),
                 upsets: record.upsets,
                 losses: record.losses,
@@ -83,6 +85,7 @@ impl Encounter {
         self.0[1 - side].peer_holds.replace(record.held.clone());
         let met = &self.0[side];
         self.0[1 - side].has_peer_had_trouble.set(record.has_had_disk_trouble);
+        met.blames_disk.set(report.fault == Some(Fault::Disk));
         met.is_refused.set(report.outcome == Outcome::Refused);
         met.is_whole.set(
             met.is_honest
@@ -174,6 +177,15 @@ impl Encounter {
             // Or else one side has stopped or rewritten its store, and the meeting has not run to its end.
             record.excuse(Limit::A, records.iter().any(|it| it.has_had_disk_trouble), &"a meeting");
             return Ok(());
+        }
+        // One that has dropped revocations, or lost them with every copy, knows too little to take part.
+        for (record, _) in records.iter().zip(&self.0).filter(|(_, met)| met.blames_disk.get()) {
+            let what = &"it blames its disk";
+            if record.excuse(Limit::C, record.may_have_lost_past, what)
+                || record.excuse(Limit::A, record.has_had_disk_trouble, what)
+            {
+                return Ok(());
+            }
         }
         promise!(
             record,

@@ -94,6 +94,8 @@ pub struct Record {
     pub(super) is_behind: bool,
     /// Either disk has been empty or harmed.
     pub(super) may_have_lost_past: bool,
+    /// It has said that it has not caught up, and that could be true.
+    pub(super) has_doubted_its_past: bool,
     /// To a device, a boot looks like an image that was put back.
     pub(super) has_booted: bool,
     pub(super) disks: DiskState,
@@ -134,6 +136,7 @@ impl Record {
             may_be_compacted: false,
             is_behind: true,
             may_have_lost_past: true,
+            has_doubted_its_past: false,
             has_booted: false,
             disks: DiskState::default(),
             has_had_disk_trouble: false,

@@ -34,6 +34,7 @@ impl Record {
             _ => ("refused: disk", self.has_had_disk_trouble || self.may_have_lost_past, None),
         };
         self.recorder.count(what);
+        self.has_doubted_its_past |= matches!(error, Error::Stale(Staleness::NotCaughtUp));
         self.last_refusal = Some((limit, format!("{question:?}: {error:?}")));
         promise!(
             self,
@@ -130,17 +131,18 @@ impl Record {
 
     /// Whether it has been a witness from the beginning.
     pub fn has_whole_past(&self) -> bool {
-        !self.may_have_lost_past
+        !self.may_have_lost_past && !self.has_doubted_its_past
     }
 
     /// It has just refused a question, although the faults have ended and it has met all trusted devices again and again.
     pub fn refused_at_rest(&self, has_peer_with_whole_past: bool) -> Kept {
         let Some((limit, refusal)) = &self.last_refusal else { return Ok(()) };
+        let doubts_its_past = *limit == Some(Limit::C);
         let is_excused = self.excuse(
             Limit::C,
-            !has_peer_with_whole_past || (*limit == Some(Limit::C) && self.may_have_lost_past),
+            !has_peer_with_whole_past || (doubts_its_past && self.may_have_lost_past),
             refusal,
-        );
+        ) || self.excuse(Limit::A, doubts_its_past && self.has_had_disk_trouble, refusal);
         promise!(self, DevicesConverge, is_excused, "does not answer again: {refusal}");
         Ok(())
     }

@@ -210,7 +210,8 @@ impl Link {
             | Message::Revocation(_) => node.observer.check_shown(&stored()),
             Message::Bye | Message::ShowChain => node.observer.check_shown(&facts),
             Message::Latest(_) => self.check_admission(nodes, index, &known).and_then(|()| {
-                let is_asked = |key: &Key| end.traffic.is_asked(key);
+                // After a failed read it may not know that its store has what its home has.
+                let is_asked = |key: &Key| end.traffic.is_asked(key) || node.disk.failed_reads() > 0;
                 node.observer.check_sent(&stored(), &known, &end.traffic.offered, is_asked)
             }),
             Message::Orphans(_) => self.check_admission(nodes, index, &known).and_then(|()| {

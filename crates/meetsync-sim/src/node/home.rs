@@ -57,7 +57,7 @@ impl Node {
         self.observer.may_have_alarm |= names * NAME_BYTES_AT_MOST > room;
     }
 
-    fn has_small_home(&self) -> bool {
+    pub(super) fn has_small_home(&self) -> bool {
         self.settings.caps.home_bytes < SMALL_HOME_BYTES
     }
 

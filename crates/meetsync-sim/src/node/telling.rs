@@ -37,7 +37,10 @@ impl Node {
 
     pub(super) fn tell_of_disks(&mut self) {
         let counts = self.disks().map(FaultyDisk::fault_count).sum::<Option<u64>>();
-        let failures = self.disks().map(FaultyDisk::failures).sum();
+        // A device runs on to the end of the call that it dies in. To its other disk that is as if one had failed, and a
+        // small home keeps a trace of it.
+        self.deaths += u64::from(self.halted().is_some() && self.has_small_home());
+        let failures = self.disks().map(FaultyDisk::failures).sum::<u64>() + self.deaths;
         self.record.disks_are(DiskState {
             is_short_of_room: counts.is_none(),
             failures,
