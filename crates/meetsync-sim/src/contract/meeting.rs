@@ -171,11 +171,15 @@ impl Encounter {
         }
         let was_upset = (0..2).any(|side| records[side].upsets != self.0[side].upsets);
         // A revocation that has found no room still keeps its key from being met.
-        let is_doubted =
-            self.0.iter().any(|met| met.is_refused.get()) && records.iter().any(|it| it.has_had_disk_trouble);
+        let is_doubted = self.0.iter().any(|met| met.is_refused.get())
+            && records.iter().any(|it| it.has_had_disk_trouble || it.may_have_lost_past);
         if was_upset || is_doubted {
             // Or else one side has stopped or rewritten its store, and the meeting has not run to its end.
-            record.excuse(Limit::A, records.iter().any(|it| it.has_had_disk_trouble), &"a meeting");
+            record.excuse(
+                Limit::A,
+                is_doubted || records.iter().any(|it| it.has_had_disk_trouble),
+                &"a meeting",
+            );
             return Ok(());
         }
         // One that has dropped revocations, or lost them with every copy, knows too little to take part.

@@ -31,7 +31,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let seeds = origins.map(|origin| {
         let sized = |bytes| postcard::to_stdvec(bytes).expect("a vector takes any size");
         let records = revocations().map(|fact| [origin, &sized(fact.bytes())].concat());
-        file::encode(&Vec::from_iter([PLAIN_LABEL.to_vec()].into_iter().chain(records)))
+        file::encode([PLAIN_LABEL.to_vec()].into_iter().chain(records))
     });
     let found = revoked(&open(Image::new(), &holding(&seeds[0])));
     assert!(found.contains(&true), "the fuzzer would never see a revocation");
