@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use super::appender::Appender;
+use super::bad_sectors::BadSectors;
 use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::{HEAD, Head};
 use super::health::Health;
@@ -29,6 +30,8 @@ impl Store {
         options: StoreOptions,
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<Self> {
+        let bad_sectors = BadSectors::on(disk);
+        let disk: Arc<dyn Disk> = Arc::new(bad_sectors.clone());
         let health = Arc::<Health>::default();
         let empty = Manifest::empty(network, options.new_id);
         let read = Manifest::read_with_format(&*disk);
@@ -60,6 +63,7 @@ impl Store {
         let store = Self {
             current: View::empty(network, &options, no_log, health.clone()).into(),
             disk,
+            bad_sectors,
             options,
             manifest_cache: ManifestCache::of(&manifest).into(),
             exclusive_job: Default::default(),
@@ -74,9 +78,10 @@ impl Store {
         let packing =
             Progress::read(&*store.disk, &manifest).filter(|it| matches!(it.stage, Stage::Packing(_)));
         let started = store
-            .index_afresh(&mut manifest, progress)
+            .check_sectors(&manifest)
+            .and_then(|()| store.index_afresh(&mut manifest, progress))
             .and_then(|()| store.start(&mut manifest, &health, packing.as_ref()));
-        if let Some((view, appender)) = unless_damaged(health.watch(started))? {
+        if let Some((view, appender)) = unless_damaged(health.watch(store.blame_bad_sector(started)))? {
             damage_note::keep(&store.disk, &manifest, &health);
             if !store.is_low_on_space() {
                 // The next start tries again.
@@ -85,7 +90,7 @@ impl Store {
             (*store.current.write(), *store.appender.lock()) = (view, Some(appender));
         }
         *store.manifest.lock() = manifest;
-        store.recheck_if_suspect()?;
+        unless_damaged(health.watch(store.blame_bad_sector(store.recheck_if_suspect())))?;
         store.pack_log(packing, progress);
         store.keep_reserve();
         Ok(store)
@@ -96,6 +101,26 @@ impl Store {
         let left =
             [SEGMENTS.name(0), HEAD.into(), files::temporary_name(HEAD), files::temporary_name(MANIFEST)];
         Ok(disk.list()?.iter().all(|name| left.contains(name)) && !has_facts_from(disk, 0, &[])?)
+    }
+
+    fn check_sectors(&self, manifest: &Manifest) -> Result<()> {
+        // No commit may go to a stand-in. A repair closes that segment.
+        if self.bad_sectors.has_one_aside_in(manifest.segment) {
+            return Err(damaged("a sector of the log stays unreadable"));
+        }
+        self.check_sectors_aside()
+    }
+
+    /// A bad sector must not keep the device from starting, and from taking revocations. The repair waits for it.
+    fn blame_bad_sector<T>(&self, result: Result<T>) -> Result<T> {
+        match result {
+            Err(StoreError::Io(error))
+                if self.bad_sectors.probe_suspects() || self.bad_sectors.has_suspect() =>
+            {
+                Err(damaged(error.to_string()))
+            }
+            result => result,
+        }
     }
 
     fn start(

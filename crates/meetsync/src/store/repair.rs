@@ -3,7 +3,8 @@
 //! It first [restores](super::restoring) what it can. No other byte of a segment changes, since a snapshot may share the
 //! file. If any acknowledged fact is gone, the store no longer counts as caught up, so the device answers nothing
 //! until a complete meeting has brought the fact back. A failed read aborts the repair, which is tried again
-//! later: only bytes that were read and found wrong are given up. It notes its [progress](super::progress) as it
+//! later: only bytes that were read and found wrong, or [set aside](super::bad_sectors), are given up.
+//! It notes its [progress](super::progress) as it
 //! goes.
 
 use std::sync::Arc;
@@ -32,7 +33,9 @@ impl Store {
             Err(error @ StoreError::Damaged(_)) => Progress::remove(&*self.disk).and(Err(error)),
             result => result,
         };
-        unless_damaged(attempt())?.map_or_else(attempt, Ok)
+        unless_damaged(attempt())
+            .and_then(|done| done.map_or_else(attempt, Ok))
+            .inspect_err(|_| _ = self.bad_sectors.probe_suspects())
     }
 
     fn go_on_repairing(&self) -> Result<()> {
@@ -51,6 +54,7 @@ impl Store {
         // Restoring takes long, and a restart must not forget the damage meanwhile.
         manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
         damage_note::remove(disk)?;
+        self.bad_sectors.take_back()?;
         let is_restored = self.restore(&manifest)?;
         let head = unless_damaged(Head::read(disk))?;
         // A head that is older than the manifest cannot say how much of the log was acknowledged.

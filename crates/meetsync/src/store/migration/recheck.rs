@@ -5,7 +5,7 @@
 //! stays, so a store that may be affected shows that at the start, and is checked before it answers. Any other goes on
 //! answering while maintenance checks it.
 
-use crate::store::error::{Result, damaged, unless_damaged};
+use crate::store::error::{Result, damaged};
 use crate::store::log::{Position, Record};
 use crate::store::view::View;
 use crate::store::{ManifestCache, Store};
@@ -20,16 +20,13 @@ impl Store {
 
     pub(in crate::store) fn recheck_if_suspect(&self) -> Result<()> {
         let Some(view) = self.unchecked_from().and(self.view().ok()) else { return Ok(()) };
-        let recheck = || {
-            if view.overdue()?.iter().any(|fact| fact.as_enrollment().is_some()) {
-                tracing::info!("checking the store's facts, since it has held an invalid enrollment");
-                while self.unchecked_from().is_some() {
-                    self.recheck_some()?;
-                }
+        if view.overdue()?.iter().any(|fact| fact.as_enrollment().is_some()) {
+            tracing::info!("checking the store's facts, since it has held an invalid enrollment");
+            while self.unchecked_from().is_some() {
+                self.recheck_some()?;
             }
-            Ok(())
-        };
-        unless_damaged(recheck()).map(drop)
+        }
+        Ok(())
     }
 
     pub(in crate::store) fn recheck_some(&self) -> Result<()> {

@@ -215,7 +215,6 @@ fn an_index_with_a_bad_sector_is_made_again_and_that_costs_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for a person")] // Known issue: bug 90.
 fn a_repair_gets_past_a_bad_sector_in_the_log() {
     let (root, facts, store) = sound_store(3);
     let (segment, offset) = tamper::locate(&*store, facts.last().unwrap());
