@@ -11,7 +11,7 @@ use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, Verified};
 use crate::ingest::Ledger;
 use crate::ingest::commit_builder::FactSource;
-use crate::store::{HomeRecord, NAMES, Name, Origin, REVOCATIONS, Result, StoreError, View};
+use crate::store::{HomeRecord, Loss, NAMES, Name, Origin, REVOCATIONS, Result, StoreError, View};
 use crate::trust::validity;
 
 /// A full home merges its records of names if that frees this part of its room.
@@ -110,18 +110,24 @@ impl Ledger {
     }
 
     /// Takes what an earlier release had set aside, whatever the room: `records`, the `names` of the keys whose revocations
-    /// it had dropped, and whether it had dropped others. They are durable in both folders if it succeeds.
-    #[doc(hidden)]
-    pub fn take_over(&self, records: Vec<HomeRecord>, names: &[Name], is_alarm: bool) -> Result<()> {
+    /// it had dropped, and the `loss` of others. They are durable in both folders if it succeeds.
+    pub(in crate::ingest) fn take_over(
+        &self,
+        records: Vec<HomeRecord>,
+        names: &[Name],
+        loss: Loss,
+    ) -> Result<()> {
         let mut state = self.home.state.lock();
-        self.read_home(&mut state)?;
+        _ = self.read_home(&mut state);
         let State { copies, contents, .. } = &mut *state;
         let (before, new) = (contents.counts(), names.iter().copied().filter(|it| !self.home.is_doubted(it)));
         records.iter().cloned().chain(records_of(&new.collect_vec(), true)).for_each(|it| contents.push(it));
         copies.note_added(before, contents);
-        copies.label.loss.is_alarm |= is_alarm;
+        copies.label.loss.is_alarm |= loss.is_alarm;
+        copies.label.loss.is_new |= loss.is_new;
+        copies.label.loss.is_uncopied |= loss.is_uncopied;
         self.home.doubt(names.iter().copied());
-        let needs_home = is_alarm || !names.is_empty() || records.iter().any(HomeRecord::is_unjudged);
+        let needs_home = loss.is_alarm || !names.is_empty() || records.iter().any(HomeRecord::is_unjudged);
         self.home.fall_ill(&mut state, records);
         let is_saved = self.save_home(&mut state, false) == state.copies.len();
         drop(state);

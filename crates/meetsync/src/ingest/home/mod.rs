@@ -110,6 +110,7 @@ impl Ledger {
 
     /// Fails unless the device is well.
     pub(crate) fn check_home(&self, view: &View) -> Result<()> {
+        self.check_migrated()?;
         let applied_in = Generation::try_from(self.home.applied_in.load(Ordering::Acquire));
         let why = "the store has yet to take some revocations that this device holds";
         match applied_in {

@@ -5,6 +5,7 @@
 //! `cargo test -p meetsync --test library -- --ignored freeze_facts`. The protocol is in `wire`.
 
 mod conversion;
+mod migration;
 mod obsolete;
 mod planned_flip;
 pub mod stores;

@@ -98,7 +98,7 @@ impl Fixture {
 
     /// The facts whose records a repair cannot find after `spoil`. All others must be back in force with those.
     fn lost_to(&self, spoil: impl FnOnce(&dyn Disk)) -> Vec<Fact> {
-        let disk = copy_of(&*self.phone.disk);
+        let disk = tamper::without_home(&*self.phone.disk);
         spoil(&*disk);
         let phone = self.mended(disk);
         let lost = lacking(&phone, &self.facts);

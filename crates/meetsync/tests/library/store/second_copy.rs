@@ -93,7 +93,7 @@ fn a_thief_cannot_undo_its_revocation_after_damage_a_wipe_or_an_old_copy_of_the_
     let (segment, offset) = tamper::locate(&*hit, &fixture.revocation);
     tamper::spoil_byte(&*hit, &segment, offset + 150);
     for store in [hit, empty(), tamper::disk_with(fixture.store_before.clone())] {
-        let unguarded = Phone::on(tamper::copy_of(&*store), &fixture.owner, settings());
+        let unguarded = Phone::on(tamper::without_home(&*store), &fixture.owner, settings());
         assert!(fixture.thief_gets_back_in(&unguarded), "the fault is too mild to test anything");
         let phone = fixture.open(store, tamper::disk_with(fixture.copy.clone()));
         assert!(!fixture.thief_gets_back_in(&phone));
@@ -140,7 +140,7 @@ fn a_copy_that_is_lost_or_damaged_is_made_again_from_the_store() {
 }
 
 #[test]
-fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowledged() {
+fn a_revocation_is_durable_on_the_second_disk_before_it_is_in_force_or_acknowledged() {
     let fixture = Fixture::new();
     let (copy, other) = (
         FaultyDisk::holding(fixture.copy.clone()).recording_crashes(),
@@ -154,10 +154,11 @@ fn a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowle
     copy.crashes();
     let told = seen.clone();
     phone.on_change(move || {
-        told.lock().get_or_insert((device.trust().unwrap().standing(&key).unwrap(), disk.crashes().len()));
+        told.lock().get_or_insert((device.trust().unwrap().standing(&key).unwrap(), disk.durable()));
     });
     let phone = phone.holding(&[roots()[0].revoke(&other)]);
-    assert_eq!(*seen.lock(), Some((Standing::Revoked, 0)));
+    let (standing, durable_then) = seen.lock().clone().unwrap();
+    assert_eq!([standing, fixture.open(empty(), durable_then).standing(other.key())], [Standing::Revoked; 2]);
     assert_eq!(fixture.open(empty(), copy.durable()).standing(other.key()), Standing::Revoked);
 
     // After a crash in between, the next start finishes the job.
@@ -239,7 +240,7 @@ fn revoked_devices(sponsor: &Member, count: usize) -> (Vec<Member>, Vec<Fact>) {
     (devices, facts)
 }
 
-/// The files of the copy itself. The spare lies beside them, and never changes its size.
+/// The files of the copy itself. The home lies beside them, and never changes its size.
 fn files_of(disk: &dyn Disk) -> impl Iterator<Item = (String, Vec<u8>)> + use<> {
     tamper::contents(disk).into_iter().filter(|(name, _)| !name.starts_with("home-"))
 }
@@ -253,15 +254,14 @@ fn size(disk: &dyn Disk) -> u64 {
 }
 
 #[test]
-fn junk_revocations_neither_grow_the_copy_nor_push_real_ones_out() {
-    const MAX_BYTES: u64 = 100_000;
+fn junk_revocations_push_no_real_ones_out_and_take_only_their_own_room() {
     let [root, ..] = roots();
     let region = root.enroll("region", Role::Admin, "n");
     let [admin, thief] = ["admin", "thief"].map(|name| region.enroll(name, Role::Admin, "n"));
     let [teammate, deep] =
         [(&thief, "teammate"), (&admin, "deep")].map(|(by, name)| by.enroll(name, Role::Admin, "n"));
-    let (copy, settings) = (empty(), Settings { max_second_copy_bytes: MAX_BYTES, ..Settings::default() });
-    let phone = Phone::with_copy(empty(), copy.clone(), &root, settings.clone());
+    let copy = empty();
+    let phone = Phone::with_copy(empty(), copy.clone(), &root, Settings::default());
     let ((mut real, early), (late_devices, late)) = (revoked_devices(&admin, 20), revoked_devices(&deep, 20));
     let mut phone = phone.holding(&[&deep.chain[..], &teammate.chain, &early].concat());
     let own_junk = revoked_devices(&thief, 1200).1;
@@ -271,38 +271,36 @@ fn junk_revocations_neither_grow_the_copy_nor_push_real_ones_out() {
         if n == 20 {
             phone = phone.holding(&[&late[..], &[region.revoke(&teammate)]].concat());
         }
-        assert!(size(&*copy) < MAX_BYTES * 3 / 2, "it is over by more than one commit");
     }
     real.extend(late_devices.into_iter().chain([teammate]));
-    let wiped = Phone::with_copy(empty(), copy, &root, settings);
+    let wiped = Phone::with_copy(empty(), tamper::copy_of(&*copy), &root, Settings::default());
     assert!(real.iter().all(|member| wiped.standing(member.key()) == Standing::Revoked));
+    phone.tidy();
+    let held = phone.arrivals(0, usize::MAX).unwrap().facts;
+    let bytes: usize = held.iter().filter_map(Fact::revocation).map(|it| it.bytes().len()).sum();
+    assert!(size(&*copy) < bytes as u64 * 11 / 10, "it has more than each revocation once");
 }
 
 #[test]
-fn maintenance_cuts_the_copy_and_keeps_what_arrives_meanwhile() {
-    const MAX_BYTES: u64 = 100_000;
+fn maintenance_keeps_what_arrives_while_it_fills_the_copy() {
     let [root, ..] = roots();
     let [admin, thief] = ["admin", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));
-    let (copy, settings) = (empty(), Settings { max_second_copy_bytes: MAX_BYTES, ..Settings::default() });
-    let phone = Phone::with_copy(empty(), copy.clone(), &root, settings.clone());
+    let copy = empty();
+    let phone = Phone::with_copy(empty(), copy.clone(), &root, Settings::default());
     let phone = phone.holding(&[admin.enrollment(), thief.enrollment()]);
     let ((real, facts), junk) = (revoked_devices(&admin, 60), revoked_devices(&thief, 1500).1);
-    let (mut facts, mut junk) = (facts.chunks(2), junk.chunks(20));
-    for _ in 0..6 {
+    for (facts, junk) in facts.chunks(20).zip(junk.chunks(500)) {
         phone.tidy();
-        while size(&*copy) < MAX_BYTES {
-            phone.add(junk.next().unwrap());
-        }
-        phone.add(junk.next().unwrap());
-        assert!(size(&*copy) > MAX_BYTES && phone.needs_maintenance(), "a commit has waited for the cut");
+        junk.chunks(20).for_each(|some| drop(phone.add(some)));
+        assert!(phone.needs_maintenance(), "a commit has waited for the copy");
         std::thread::scope(|scope| {
             scope.spawn(|| phone.tidy());
-            facts.by_ref().take(10).for_each(|pair| drop(phone.add(pair)));
+            facts.chunks(2).for_each(|pair| drop(phone.add(pair)));
         });
-        assert!(size(&*copy) < MAX_BYTES);
     }
-    let wiped = Phone::with_copy(empty(), copy, &root, settings);
-    assert!(real.iter().all(|member| wiped.standing(member.key()) == Standing::Revoked));
+    assert!(survive_a_wipe(&*copy, &real));
+    phone.tidy();
+    assert!(survive_a_wipe(&*tamper::without_home(&*copy), &real));
 }
 
 #[test]
@@ -367,14 +365,17 @@ fn a_flipped_bit_anywhere_in_the_copy_is_mended_after_a_restart_or_within_an_hou
         let phone = Phone::with_copy(tamper::copy_of(&*phone.disk), copy.clone(), &root, settings());
         maintain_if_asked(&phone);
         tamper::flip_bit(&*copy, &name, offset);
-        harmful += usize::from(!survive_a_wipe(&*copy, &devices));
+        harmful += usize::from(!survive_a_wipe(&*tamper::without_home(&*copy), &devices));
         let damaged = tamper::contents(&*copy);
 
         phone.wait(if restarts { Duration::ZERO } else { HOUR });
         let phone = if restarts { phone.restart() } else { phone };
         maintain_if_asked(&phone);
         assert!(tamper::contents(&*copy) != damaged, "the bit at {offset} went unseen");
-        assert!(survive_a_wipe(&*copy, &devices), "the bit at {offset} was not mended");
+        assert!(
+            survive_a_wipe(&*tamper::without_home(&*copy), &devices),
+            "the bit at {offset} was not mended"
+        );
         assert!(phone.status().unwrap().caught_up);
     }
     assert!(harmful > sound.len(), "the fault is too mild to test anything");

@@ -83,3 +83,8 @@ pub fn forged(fact: &Fact) -> Vec<u8> {
     bytes[fact.bytes().len() - 10] ^= 1;
     bytes
 }
+
+/// A copy with no trace of a home, which would give back the latest revocations whatever became of the other files.
+pub fn without_home(disk: &dyn Disk) -> Arc<dyn Disk> {
+    disk_with(contents(disk).into_iter().filter(|(name, _)| !name.starts_with("home-")).collect())
+}

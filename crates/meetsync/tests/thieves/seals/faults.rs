@@ -128,17 +128,16 @@ fn a_second_copy_that_missed_a_revocation_does_not_let_the_thief_confirm_a_wiped
 }
 
 #[test]
-fn nor_does_one_that_was_trimmed() {
+fn nor_does_a_long_one_which_drops_none() {
     let net = Network::new();
-    let mut home = Home::of(&net, &net.teams[0][4]);
-    home.settings.max_second_copy_bytes = 8 << 10;
+    let home = Home::of(&net, &net.teams[0][4]);
     let (device, sponsor) = (home.first_start(), &net.teams[1][0]);
     let revoked: Vec<_> = (0..100).map(|_| net.enroll(sponsor, Role::Device)).collect();
     revoked.iter().for_each(|member| give(&device, &[member.enrollment(), net.revoke(sponsor, member)]));
     drop(device);
     home.remove("home/store");
-    let wiped = home.start();
-    let stolen = revoked.iter().find(|member| !is_revoked(&wiped, member)).expect("some were dropped");
+    let (wiped, stolen) = (home.start(), &revoked[0]);
+    assert!(revoked.iter().all(|member| is_revoked(&wiped, member)));
     net.meet(&wiped, &net.device(stolen, &stolen.chain), 30.0);
     assert_no_yes(&wiped, stolen);
     assert!(!is_confirmed(&wiped));
