@@ -73,6 +73,8 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | entry | the decision |
 | --- | --- |
 | [storage](storage.md) | One log, and an index that can add up any range (*partly superseded*) |
+| [format-15](format-15.md) | The migration rewrites nothing, and old files stay until all in them is durable elsewhere |
+| [platforms-and-the-store](platforms-and-the-store.md) | Four assumptions about disks and clocks that did not hold |
 | [packing](packing.md) | Records refer to earlier ones, which halves the disk |
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
@@ -215,7 +217,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [87](bugs/bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
 | [88](bugs/bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
 | [89](bugs/bug-89-the-last-positions.md) | The log could run past its last position | fixed |
-| [90](bugs/bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | partly fixed; a fix of the rest was tried and undone. Parity in the log was not tried |
+| [90](bugs/bug-90-a-bad-sector.md) | One unreadable sector stopped a device until a person acted | fixed |
 | [91](bugs/bug-91-a-fact-stayed-pending.md) | One failed read could leave a valid fact pending for good | fixed |
 | [95](bugs/bug-95-a-crowd-is-refused-until-a-restart.md) | After a crowd of declined revocations, refusals lasted until a restart | fixed |
 | [98](bugs/bug-98-a-subtree-that-was-never-handed-back.md) | A wiped device vouched for a subtree that it never got back | fixed |
@@ -528,12 +530,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [803](bugs/bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
 | [804](bugs/bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
 | [805](bugs/bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
-| [806](bugs/bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed; a store that took such a fact is not cleaned. A false report of damage is **open**: not tried |
+| [806](bugs/bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed |
 | [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
 | [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
 | [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
 | [810](bugs/bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
 | [811](bugs/bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
+| [840](bugs/bug-840-a-restore-without-birth-times.md) | Without times of birth, a backup that was put back in place trusted a revoked thief | fixed |
 | [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
 | [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
 | [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
@@ -560,6 +563,5 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
-| [370](bugs/bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under an invalid pending fact stops every answer after a start |
 | [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md), [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md), [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | The simulator's checks `Progress`, `Room` and `CutOffSent` excuse more than these rules allow |
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |

@@ -30,3 +30,7 @@ The index has 6 bytes of an id. So an overdue fact is passed over if no commit h
 ## The independent check
 
 The real daemon's case was run again with both sectors, and it answered. `seems_released` was only read, and nothing was found beyond the cost above.
+
+## The rest is fixed
+
+Such a sector is now [set aside and repaired](bug-90-a-bad-sector.md#the-log-is-repaired-too) like any other. The test is `one_under_an_invalid_pending_fact_stops_answers_only_until_the_repair`.

@@ -25,3 +25,7 @@ But `ingest/declined.rs` still reads the chains of pending records. If such an e
 
 ## With the home
 The false report of damage needed the spare. Its test passes, also while keys are doubted: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
+
+## Both remainders are fixed
+
+`ingest/declined.rs` went with the spare, and the false report of damage with it. [The migration](../format-15.md#checking-the-facts-again) cleans a store that took such a fact.

@@ -31,7 +31,7 @@ A read of the index that fails is tried up to six times instead of three, with u
 
 ## An attempt for the log, which was undone
 
-[The patch](bug-90-attempt.patch) sets a sector aside once it has stopped 20 starts, repairs or scrubs while the manifest could be read. A stand-in of zeros then takes its reads and writes, and is repaired like any lost sector.
+The patch, which is in the history, set a sector aside once it has stopped 20 starts, repairs or scrubs while the manifest could be read. A stand-in of zeros then takes its reads and writes, and is repaired like any lost sector.
 The sector itself is never written, and if a later start can read it, a repair takes its facts back. The expected failure passes with it, and so do its own tests.
 
 The simulator's seed 483 then failed: after a sector had stopped many starts and repairs, the device went on without an enrollment that it had acknowledged. That breaks the promise that a failed read costs no fact, at least until the sector returns and the device restarts.
@@ -44,3 +44,24 @@ If it gets past the sector on the first disk within `n` reads, it does so on the
 Peers do not help: without the index the device cannot tell what the sector held, and so not when it has it all back.
 
 Only a second copy of the bytes would do, such as a sector of parity for each stretch of the log. That changes the log's format and adds a write to every commit, and was not tried. No revocation depends on it, since those are kept twice.
+
+## The log is repaired too
+
+The argument above holds, but it proves only that a device which gets past the sector lacks a fact *for a time*. That is what any damage does: the device is not caught up, and answers nothing until a peer has brought the fact. Waiting for a person is the greater harm on a phone, and every revocation is kept twice.
+So the attempt is now built (`store/bad_sectors.rs`), with these changes:
+
+| the attempt | now | why |
+| --- | --- | --- |
+| 20 failed starts | The start opens the store as damaged, and the repair counts | systemd gives up after five, and a device that does not start takes no revocation |
+| 20 failed scrubs, which is 20 hours | Any failed read of the log is probed every ten seconds | Meetings that need the sector were cut all that time |
+| only a start sees that a sector is back | so does the hourly scrub | A daemon may run for months |
+| | A sector that is back is written once with its own bytes | A weak sector could otherwise ask for a repair every hour. Reasoned, not tried on real flash |
+| one failed read at a time | up to 1 MiB behind it is probed too | A bad stretch took three minutes for every four sectors |
+
+A probe counts only if the sector fails before and after another file could be read, and once the count is synced. The page cache can serve that other file in an outage, but no sync succeeds in one.
+
+**The new file, `bad-sectors`.** Without it, reads in a repair's gaps would have to count as zeros, and an outage would then look like damage to each record whose card lies there. Copying the segment with zeros, as `ddrescue` does, needs room for most of the log, and loses the sector for good.
+
+**Left.** A `compact` deletes the old segment, and with it the chance that the sector returns. A disk that is too full for the note waits for room, as its repair would.
+
+`a_repair_gets_past_a_bad_sector_in_the_log` passes unchanged, and so does `a_repair_waits_for_a_bad_sector_until_it_is_replaced_by_zeros`, which makes one attempt. `library/store/faults/bad_sectors.rs` is new. The simulator's `NoFalseDamage` now allows damage after a bad sector of the log.

@@ -77,7 +77,7 @@ impl Node {
     }
 
     pub fn note_bad_sector(&mut self, place: &str) {
-        self.has_had_bad_index |= place.starts_with("index-") || place.starts_with("cards-");
+        self.has_had_bad_sector |= ["index-", "cards-", "facts-"].iter().any(|it| place.starts_with(it));
         self.event("bad sector", place);
     }
 

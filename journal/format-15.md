@@ -1,0 +1,58 @@
+# Format 15, and the migration to it
+
+The home replaced the spare, the shelf and the unpaid list. A store of release 0.1.0 can have revocations in any of those and nowhere else. And the phones most likely to have some are the full ones, which have no room for a home.
+
+## What waited outside the store
+
+| option | |
+| --- | --- |
+| migrate inside `open`, and fail if there is no room | A full phone would not start after the upgrade, and so would take no revocation |
+| note each step in the manifest | The second folder outlives a wiped store, so the manifest cannot speak for it |
+| **the old files are their own marker** | Every start hands all that they hold to the home, in memory. They are removed once the home, or the log and the second copy, have it. There is no state to lose |
+
+| it was | it becomes |
+| --- | --- |
+| a whole revocation in the spare | a record of the home. One that the store had and the second copy lacked shows a loss if the store lacks it now |
+| an announcement or a datagram, as it came | the same |
+| on the shelf, or unpaid | a quiet revocation, so no peer is offered more than before |
+| a bare or a barred key | a name |
+| a mark on a subtree, or a slot that is damaged in both files | the alarm. **That is wider than the mark:** it stops all answers, until the same word of the operator |
+| a spare that cannot be read, with no twin to stand in | no answers, until it can |
+
+Spares that hold nothing are removed first, which gives a full disk 1.3 MB. If something waits and there is no room, the twin goes, provided that the first file has all that both do.
+
+The manifest gets format 15 at the start. If not even that fits, it is tried before each commit, and the files that hold something stay. Until then release 0.1.0 still opens the store, and finds them. It would miss a revocation that has come since and is only in a home on another disk.
+
+## Checking the facts again
+
+[Bug 806](bugs/bug-806-an-invalid-enrollment-is-cached.md) could put an invalid fact in force for good.
+
+| option | |
+| --- | --- |
+| index anew at the start, as for formats 12 and 13 | Minutes without answers on every phone, and a full one may not start, for a bug that nearly none has met |
+| check in the background, and answer meanwhile | An affected store gives its wrong yes for those minutes |
+| **the same, but a suspect store is checked first** | The bug needs an enrollment that was pending and then proved invalid. The index keeps those for good, and a start looks for overdue facts anyway |
+
+An invalid fact is reported as damage. The repair needed almost nothing new: a fact whose `via` is not held is indexed as pending, so the log stays whole and the store caught up. It now checks rights for every record, and not only near damage. Signatures are not verified again, since the bug never skipped that.
+
+**A wrong guess.** We first staged the bug with release 0.1.0, which already has the fix. The fixture's program makes the faulty call itself.
+
+## Tests
+
+`library/frozen/migration.rs` opens five pairs of folders that the libraries of 0.1.0 wrote. It kills the start, cuts the power and fails a write at each step on each disk, opens every crash state of each disk, and fills the disks at each write. The spare's small caps stand in for the 4,352 revocations that a real mark takes.
+
+### Restated tests
+
+| old name | new name | what differs |
+| --- | --- | --- |
+| `frozen/conversion.rs`, four loops over the earlier formats | the same | They name formats 12 and 13, as they did. Format 14 is not rewritten |
+| `failed_reads::a_bad_sector_in_either_copy_of_the_head_stops_nothing` | the same | The second copy's offset |
+| `compaction::it_drops_the_junk_and_frees_its_allowance` | the same | The folder's size leaves out the home, which is allocated ahead |
+| `damage::a_file_cut_short`, `a_file_missing`, `a_spoilt_byte_anywhere` | the same | If the log lost facts, the store may also hold the revocation of the lost notice, which the home gave back. The audit must then equal that of a whole store with that fact |
+| `packing::a_spoilt_byte_costs_one_fact_unless_it_is_in_a_card`, and the others that use `lost_to` | the same | The copy that is damaged has no home, so that the log's own loss is counted |
+| `second_copy::a_thief_cannot_undo_its_revocation_…` | the same | Only the control, which must let the thief in, goes without the home |
+| `second_copy::a_revocation_is_in_force_before_it_is_copied_and_copied_before_it_is_acknowledged` | `a_revocation_is_durable_on_the_second_disk_before_it_is_in_force_or_acknowledged` | It pinned that the second disk was untouched when the key was first seen as revoked. Now what is durable there at that moment must outlast a wipe |
+| `second_copy::junk_revocations_neither_grow_the_copy_nor_push_real_ones_out` | `junk_revocations_push_no_real_ones_out_and_take_only_their_own_room` | The copy has no limit any more. Its size is held to that of the revocations, and a tenth |
+| `second_copy::maintenance_cuts_the_copy_and_keeps_what_arrives_meanwhile` | `maintenance_keeps_what_arrives_while_it_fills_the_copy` | Nothing is cut. The same keys must outlast a wipe, now also with the second copy alone |
+| `second_copy::a_flipped_bit_anywhere_in_the_copy_…` | the same | The wiped device gets the second copy alone, which is stricter |
+| `seals::faults::nor_does_one_that_was_trimmed` | `nor_does_a_long_one_which_drops_none` | Nothing is trimmed, so all 100 keys must be revoked after the wipe |
