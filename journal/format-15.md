@@ -15,8 +15,8 @@ The home replaced the spare, the shelf and the unpaid list. A store of release 0
 | a whole revocation in the spare | a record of the home. One that the store had and the second copy lacked shows a loss if the store lacks it now |
 | an announcement or a datagram, as it came | the same |
 | on the shelf, or unpaid | a quiet revocation, so no peer is offered more than before |
-| a bare or a barred key | a name |
-| a mark on a subtree, or a slot that is damaged in both files | the alarm. **That is wider than the mark:** it stops all answers, until the same word of the operator |
+| a bare key | a name |
+| a mark on a subtree, or a slot that is damaged in both files | the alarm. **That is wider than the mark:** it stops all answers and meetings, until the same word of the operator. So it covers the barred keys too, which are not read |
 | a spare that cannot be read, with no twin to stand in | no answers, until it can |
 
 Spares that hold nothing are removed first, which gives a full disk 1.3 MB. If something waits and there is no room, the twin goes, provided that the first file has all that both do.
@@ -55,4 +55,7 @@ An invalid fact is reported as damage. The repair needed almost nothing new: a f
 | `second_copy::junk_revocations_neither_grow_the_copy_nor_push_real_ones_out` | `junk_revocations_push_no_real_ones_out_and_take_only_their_own_room` | The copy has no limit any more. Its size is held to that of the revocations, and a tenth |
 | `second_copy::maintenance_cuts_the_copy_and_keeps_what_arrives_meanwhile` | `maintenance_keeps_what_arrives_while_it_fills_the_copy` | Nothing is cut. The same keys must outlast a wipe, now also with the second copy alone |
 | `second_copy::a_flipped_bit_anywhere_in_the_copy_…` | the same | The wiped device gets the second copy alone, which is stricter |
+| `second_copy::a_crash_while_the_copy_is_mended_…` | the same | The same |
+| `second_copy::ten_thousand_revocations_fit_and_a_start_reads_none_of_them` | the same | A look at the home follows the check of the copy, so two calls are due in place of one. Neither may write |
+| `second_copy::beside_a_bad_sector_new_revocations_are_copied_…` | the same | The maintenance that follows a commit now runs, and its reads count towards the same limit. The last start has no home to read |
 | `seals::faults::nor_does_one_that_was_trimmed` | `nor_does_a_long_one_which_drops_none` | Nothing is trimmed, so all 100 keys must be revoked after the wipe |

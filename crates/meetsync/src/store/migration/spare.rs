@@ -2,7 +2,8 @@
 //!
 //! A file has a flag for each slot, the slots, and then small slots behind their own flags. Slot 0 has the mark, the
 //! others a revocation each, and the small ones a bare key. Beside the second copy there is a twin, and both end with a
-//! stamp: a count of writes, which is odd during one, and a digest of the slots. The barred keys follow.
+//! stamp: a count of writes, which is odd during one, and a digest of the slots. The barred keys follow, which a
+//! mark stood for. They need no reading: it becomes the alarm, under which no key gets a meeting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -64,10 +65,6 @@ impl Layout {
             // In one file that may be a torn write. In both it was kept, and no witness need have it.
             waiting.loss.is_new |= !is_read;
             waiting.loss.is_alarm |= !is_read && !is_first;
-        }
-        if waiting.loss.is_alarm {
-            // The alarm stands for any that cannot be read.
-            waiting.names.extend(files.iter().flat_map(|file| self.barred(&**file).unwrap_or_default()));
         }
         Ok(())
     }
@@ -142,14 +139,6 @@ impl Layout {
             Some((u64::from_le_bytes(*count), digest.try_into().ok()?))
         };
         self.stamp_offsets().into_iter().filter(|_| self.has_twin).filter_map(read).max()
-    }
-
-    /// The admins and devices among the keys that the mark stands for. Each has 16 bytes, and a free place is zeros.
-    fn barred(self, file: &dyn File) -> Result<Vec<Name>> {
-        let [end, last_stamp] = self.stamp_offsets();
-        let start = if self.has_twin { last_stamp + SECTOR_BYTES } else { end };
-        let bytes = files::read(file, start, file.size()?.saturating_sub(start) as usize)?;
-        Ok(bytes.as_chunks().0.iter().step_by(2).copied().filter(|name| *name != Name::default()).collect())
     }
 }
 

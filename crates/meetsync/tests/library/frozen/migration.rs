@@ -6,7 +6,7 @@ use std::io::{ErrorKind, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::fact::{Fact, Key};
+use meetsync::fact::{Fact, Key, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Error, Outcome, Platform, STORE_FORMAT};
 use meetsync_admin::DeviceExt;
@@ -158,8 +158,14 @@ fn a_mark_stops_the_answers_until_the_operator_speaks_and_a_barred_key_gets_no_m
     let device = old.start();
     assert_eq!((old.old_files().len(), old.yeses(&device, &old.keys)), (0, 0));
     let thieves = net.teams[5..9].iter().flat_map(|team| &team[1..]);
-    let outcomes = Vec::from_iter(thieves.map(|thief| meet(&net.device(thief, &[]), &device)[1].outcome));
-    assert_eq!(outcomes, [Outcome::Refused; 20]);
+    for thief in thieves {
+        let (caller, junk) = (net.device(thief, &[]), net.enroll(thief, Role::Subkey).enrollment());
+        give(&caller, std::slice::from_ref(&junk));
+        let [report, _] = meet(&caller, &device);
+        assert!(
+            report.outcome == Outcome::Cut && !report.witnessed && device.fact(&junk.id()).unwrap().is_none()
+        );
+    }
     give(&device, &old.revocations_in(5..9));
     assert_eq!(old.yeses(&device, &old.bystander()), 0);
     device.declare_handed_in_again().unwrap();

@@ -319,7 +319,8 @@ fn ten_thousand_revocations_fit_and_a_start_reads_none_of_them() {
     let phone = open(store);
     assert!(copy.usage().bytes_read < size(&copy) / 15, "a start read more than the last batch");
     let before = tamper::contents(&copy);
-    assert!(phone.maintain().unwrap() && !phone.needs_maintenance(), "only the check of the copy is due");
+    assert!(phone.maintain().unwrap() && !phone.maintain().unwrap());
+    assert!(!phone.needs_maintenance(), "only the checks of the copy and the home are due");
     assert!(tamper::contents(&copy) == before);
     assert_eq!(open(empty()).sound_audit().revoked_keys, 10_000);
 }
@@ -388,7 +389,7 @@ fn the_copy_is_checked_every_hour_and_a_sound_one_is_left_alone() {
     let (devices, facts) = revoked_devices(&root, 600);
     let phone = Phone::with_copy(empty(), Arc::new(copy.clone()), &root, Settings::default()).holding(&facts);
     maintain_if_asked(&phone);
-    let name = copy.list().unwrap().remove(0);
+    let name = file_of(&copy).0;
     for offset in [100, 50_000, 100_000] {
         let sound = tamper::contents(&copy);
         phone.wait(HOUR);
@@ -418,6 +419,7 @@ fn a_crash_while_the_copy_is_mended_is_made_up_for_after_the_next_start() {
     // A start does not read the oldest, and the mending comes to it last.
     let oldest = bytes.windows(facts[1].bytes().len()).position(|window| window == facts[1].bytes()).unwrap();
     tamper::flip_bit(&*copy, &name, oldest);
+    let survive_a_wipe = |copy: &dyn Disk, devices| survive_a_wipe(&*tamper::without_home(copy), devices);
     assert!(!survive_a_wipe(&*copy, &devices));
     let copy = FaultyDisk::holding(tamper::contents(&*copy)).recording_crashes();
     maintain_if_asked(&open(tamper::copy_of(&*phone.disk), Arc::new(copy.clone())));
@@ -472,7 +474,7 @@ fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_aga
     disk.spoil(&segment, offset);
     phone.release_memory().unwrap();
     // With a byte too many, the file is not as it was left, and is due to be rewritten.
-    let name = copy.list().unwrap().remove(0);
+    let name = file_of(&copy).0;
     copy.open(&name).unwrap().write_at(&[0], size(&copy)).unwrap();
 
     let mut phone = phone.holding(&new[..2]);
@@ -481,6 +483,7 @@ fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_aga
     for (n, news) in new.chunks(2).enumerate().skip(1) {
         copy.reset_usage();
         phone = phone.holding(news);
+        drop(phone.needs_maintenance().then(|| phone.maintain()));
         assert!(copy.usage().bytes_read < 1000, "it read {} bytes of the copy", copy.usage().bytes_read);
         assert!(!phone.needs_maintenance());
         assert!(survive_a_wipe(&copy, &devices[..=300 + n]));
@@ -493,6 +496,7 @@ fn beside_a_bad_sector_new_revocations_are_copied_without_trying_the_rewrite_aga
     maintain_if_asked(&phone);
     assert!(survive_a_wipe(&copy, &devices));
     let whole = size(&copy);
+    copy.restore(files_of(&copy).collect());
     copy.reset_usage();
     phone.restart();
     assert!(copy.usage().bytes_read < whole, "the copy was not rewritten, so a start read all of it");
