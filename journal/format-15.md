@@ -57,5 +57,5 @@ An invalid fact is reported as damage. The repair needed almost nothing new: a f
 | `second_copy::a_flipped_bit_anywhere_in_the_copy_…` | the same | The wiped device gets the second copy alone, which is stricter |
 | `second_copy::a_crash_while_the_copy_is_mended_…` | the same | The same |
 | `second_copy::ten_thousand_revocations_fit_and_a_start_reads_none_of_them` | the same | A look at the home follows the check of the copy, so two calls are due in place of one. Neither may write |
-| `second_copy::beside_a_bad_sector_new_revocations_are_copied_…` | the same | The maintenance that follows a commit now runs, and its reads count towards the same limit. The last start has no home to read |
+| `second_copy::beside_a_bad_sector_new_revocations_are_copied_…` | the same | The maintenance that follows a commit now runs, and its reads count towards the same limit. The last start has no home to read. It found a fault: with the home, each revocation had the failed rewrite tried again, at 128 KB of reads here |
 | `seals::faults::nor_does_one_that_was_trimmed` | `nor_does_a_long_one_which_drops_none` | Nothing is trimmed, so all 100 keys must be revoked after the wipe |
