@@ -183,13 +183,16 @@ impl<'a> Search<'a> {
         let mut parts = VecDeque::new();
         if self.opened.insert(sponsor.clone()) {
             let facts = Word::positions(self.view, &sponsor)?;
-            let admins =
-                self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Admin), MAX_READ_EACH)?;
+            // Few devices have said anything, so most teams need not be gone through.
+            let is_worth_it = self.view.has_kinds_below(&sponsor)?;
+            let enrolled = |role, most| match is_worth_it {
+                true => self.view.positions_ever_in(&Tier::Members.slots(&sponsor, role), most),
+                false => Ok(Vec::new()),
+            };
+            let admins = enrolled(Role::Admin, MAX_READ_EACH)?;
             self.is_complete &= facts.len().max(admins.len()) < MAX_READ_EACH;
             let devices = match self.reach {
-                Reach::Everyone => {
-                    self.view.positions_ever_in(&Tier::Members.slots(&sponsor, Role::Device), MAX_READ)?
-                }
+                Reach::Everyone => enrolled(Role::Device, MAX_READ)?,
                 Reach::AdminsAnd(_) => Vec::new(),
             };
             self.is_complete &= devices.len() < MAX_READ;

@@ -79,6 +79,14 @@ impl View {
         Ok(self.positions_of_kind(signer, kind)?.map(|at| at.and_then(|at| Ok((at, self.read(at)?.fact)))))
     }
 
+    /// Whether any key below the last of `sponsor` has signed such a fact, of whatever kind.
+    pub(crate) fn has_kinds_below(&self, sponsor: &Subtree) -> Result<bool> {
+        let mut scan = self.index.scan(&schema::kinds().within(sponsor))?;
+        // The sponsor's own sort first.
+        scan.skip_to(&super::index::entry::successor(&schema::kinds().with(sponsor)))?;
+        Ok(scan.entry().is_some())
+    }
+
     /// What the admins of `team` have said in their edits, cut off or not: by key, and then highest version first. With
     /// `only`, it is about that one key. It reads only the index.
     pub fn mentions(

@@ -1,7 +1,10 @@
 //! Whoever revokes a key is told of those that its device took since.
 
+use std::sync::Arc;
+
+use itertools::Itertools;
 use meetsync::fact::{Body, Fact, Key, RescueProof, Role};
-use meetsync_testkit::{Member, roots};
+use meetsync_testkit::{FaultyDisk, Member, Network, roots};
 
 use crate::support::Phone;
 
@@ -46,4 +49,18 @@ fn a_thiefs_decoys_do_not_hide_it_and_are_owned_up_to() {
     facts.extend([sponsor.enrollment(), word(&phone, &sponsor, &old, new.key(), new.key())]);
     let later = phone.holding(&facts).later_keys(old.key()).unwrap();
     assert!(later.keys.contains(&new.key()) && !later.is_complete);
+}
+
+#[test]
+fn a_devices_word_is_found_without_going_through_the_teams_that_have_none() {
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let phone = &net.teams[3][4];
+    let [old, new] = [(); 2].map(|()| net.enroll(phone, Role::Subkey));
+    let silent = (0..3000).map(|_| net.enroll(&net.teams[9][0], Role::Device).enrollment()).collect_vec();
+    let device = net.device_on(disk.clone(), &net.teams[21][4], &silent);
+    let proof = RescueProof::sign(&old.secret, device.network(), new.key()).unwrap();
+    let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[0]].concat();
+    device.add_facts(&[phone.sign(Body::Unknown { kind: 8, bytes })]).unwrap();
+    let reads = disk.reads_during(|| assert_eq!(device.later_keys(old.key()).unwrap().keys, [new.key()]));
+    assert!(reads < 1500, "{reads} reads");
 }
