@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::Allowances;
-use meetsync::fact::{Fact, FactId, Key, Scope};
+use meetsync::fact::{Body, Fact, FactId, Key, Scope};
 use meetsync_testkit::model::Facts;
 use meetsync_testkit::{Model, VirtualClock};
 
@@ -241,6 +241,8 @@ impl Record {
         let request = self.request.take();
         for fact in facts {
             let is_asked = match &request {
+                // It may add a fact that enrolls, lists and revokes nobody.
+                Some(_) if matches!(fact.body(), Body::Unknown { .. }) => true,
                 Some(Request::Revocation(key)) => fact.revoked_key() == Some(*key),
                 Some(Request::Roster(team, members)) => {
                     fact.as_roster().is_some_and(|it| it.team == *team && it.members == *members)

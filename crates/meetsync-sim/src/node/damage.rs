@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::{DiskFault, Image};
 
@@ -35,7 +36,7 @@ impl Node {
             self.note_corruption(corruption, self.env.registry.destroyed(before, &self.disk.image()));
             self.observer.note_harm_to(if corruption == Corruption::OldDisk { "every file" } else { &place });
             self.harmed_homes[0] |= is_home(&place) || corruption == Corruption::OldDisk;
-            self.note_losses_at_home(&images, corruption);
+            self.note_losses_at_home(&images, Some(corruption));
             let since = &self.observer.promised() - &promised_then;
             match corruption {
                 Corruption::OldDisk => self.observer.may_be_lost.extend(since),
@@ -76,9 +77,35 @@ impl Node {
         may_be_packed && self.observer.losses > 0 && records.count() > 1
     }
 
+    /// `place` is a file's name, the word `at`, and an offset.
     pub fn note_bad_sector(&mut self, place: &str) {
+        let (name, at) = place.split_once(" at ").expect("it is a place");
+        let at = at.parse().expect("it is an offset");
         self.has_had_bad_sector |= ["index-", "cards-", "facts-"].iter().any(|it| place.starts_with(it));
+        self.bad_sectors.push((name.into(), at));
+        if is_home(place) {
+            self.harmed_homes[0] = true;
+            self.note_losses_at_home(&self.images(), None);
+        }
         self.event("bad sector", place);
+    }
+
+    /// A block of the log that stays unreadable is set aside, and the records in it are lost until it is back.
+    pub(super) fn excuse_bad_sectors(&mut self) {
+        const BLOCK_BYTES: usize = 4096;
+        let mut in_log = self.bad_sectors.iter().filter(|(name, _)| segment_named(name).is_some()).peekable();
+        if in_log.peek().is_some() && self.disk.open("bad-sectors").is_ok() {
+            let before = self.disk.image();
+            let mut after = before.clone();
+            for (name, at) in in_log {
+                after
+                    .get_mut(name)
+                    .and_then(|file| file.chunks_mut(BLOCK_BYTES).nth(at / BLOCK_BYTES))
+                    .into_iter()
+                    .for_each(|block| block.fill(0));
+            }
+            self.observer.set_aside.extend(self.env.registry.destroyed(&before, &after).facts);
+        }
     }
 
     pub fn corrupt_second_copy(&mut self, corruption: Corruption) {
@@ -98,7 +125,7 @@ impl Node {
             self.was_copy_ever_damaged = true;
             self.record.second_disk_harmed(corruption.into());
             self.harmed_homes[1] |= is_home(&place);
-            self.note_losses_at_home(&images, corruption);
+            self.note_losses_at_home(&images, Some(corruption));
             self.observer.doubt_second_copy();
             // Both disks are damaged then.
             self.observer.may_be_lost.extend(self.outside_store.drain(..));

@@ -92,9 +92,9 @@ impl Node {
         };
     }
 
-    /// Its disks were as `before`, and one has just been harmed. What is now in no home and not in the log may be lost
+    /// Its disks were as `before`, and one has just been corrupted or got a bad sector. What is now in no home and not in the log may be lost
     /// (limit C), unless one flipped bit is all that it has ever suffered.
-    pub(super) fn note_losses_at_home(&mut self, before: &[Image], corruption: Corruption) {
+    pub(super) fn note_losses_at_home(&mut self, before: &[Image], corruption: Option<Corruption>) {
         self.harms += 1;
         let registry = &self.env.registry;
         let at_home = |images: &[Image]| -> BTreeSet<FactId> {
@@ -110,7 +110,7 @@ impl Node {
                 .map(|(image, _)| image.clone()),
         );
         let mut lost = &at_home(before) - &at_home(&sound);
-        if !lost.is_empty() && (self.harms, corruption) != (1, Corruption::FlippedBit) {
+        if !lost.is_empty() && (self.harms, corruption) != (1, Some(Corruption::FlippedBit)) {
             // After a failed write, a record in the log may be part of a commit that was never made.
             if self.disk.errors() == 0 {
                 Log::of(&now[0], Some(registry))
@@ -120,7 +120,8 @@ impl Node {
             }
             self.observer.lost_at_home.extend(lost);
             self.observer.may_have_old_home |=
-                matches!(corruption, Corruption::OldFile | Corruption::OldDisk);
+                matches!(corruption, Some(Corruption::OldFile | Corruption::OldDisk));
+            self.observer.has_spoilt_home |= corruption.is_some();
         }
     }
 

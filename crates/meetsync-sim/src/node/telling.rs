@@ -37,6 +37,10 @@ impl Node {
 
     pub(super) fn tell_of_disks(&mut self) {
         let counts = self.disks().map(FaultyDisk::fault_count).sum::<Option<u64>>();
+        // A sector that cannot be read is as good as lost, for as long as that lasts.
+        if !self.bad_sectors.is_empty() && self.failed_reads_seen < self.disk.failed_reads() {
+            self.record.harmed(Harm::Damage);
+        }
         // A device runs on to the end of the call that it dies in. To its other disk that is as if one had failed, and a
         // small home keeps a trace of it.
         self.deaths += u64::from(self.halted().is_some() && self.has_small_home());
