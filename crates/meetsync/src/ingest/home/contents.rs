@@ -6,16 +6,17 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use crate::fact::Key;
-use crate::store::{HomeRecord, NAMES, Name, Origin, REVOCATIONS, Result, Subtree, View};
+use crate::store::{Carrier, HomeRecord, NAMES, Name, Origin, REVOCATIONS, Result, Subtree, View};
 
 const NAMES_IN_RECORD: usize = 128;
 /// What a record takes besides its names, at most.
-const FRAME_BYTES: usize = 10;
+const FRAME_BYTES: u64 = 22;
+pub(super) const JUDGED_NAMES: Origin = Origin::Names { are_judged: true };
 /// Names that nobody has paid for get this part of the room.
 const UNPAID_NAMES: u64 = 8;
 
 /// Who is charged for a revocation's room, and what becomes of it if there is none.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub(in crate::ingest) enum Stake {
     /// The operator handed it in, and its key is not trusted.
     Operator,
@@ -24,8 +25,20 @@ pub(in crate::ingest) enum Stake {
     CutOff,
     /// A thief can make any number of these, so they stay behind once their names have no room either.
     Unpaid,
-    /// The store could not be read. If its name has no room either, the device has to catch up again.
-    Unjudged,
+    /// The store could not be read, so the peer that brought it is charged. If its name has no room either, the device has
+    /// to catch up again.
+    Unjudged(Carrier),
+}
+
+/// All peers that show no chain share one place in the tree, as deep as a team's device.
+pub(in crate::ingest) const STRANGER: Carrier = [[0; 4], [1; 4], [2; 4]];
+
+/// Nearly every key has the same root, so that is not charged. A short chain's last key stands in for those below it.
+pub(super) fn carrier_of(chain: &[Key]) -> Carrier {
+    std::array::from_fn(|level| {
+        let keys = chain.iter().take(level + 2).flat_map(|key| key.0).chain([level as u8]).collect_vec();
+        blake3::hash(&keys).as_bytes().as_chunks().0[0]
+    })
 }
 
 impl Stake {
@@ -51,12 +64,14 @@ pub(super) struct Contents {
     counts: [usize; 2],
     used: [u64; 2],
     charges: HashMap<Key, u64>,
+    /// The bytes of each kind that are charged to the subtrees of carriers.
+    carried: HashMap<([u8; 4], usize), u64>,
 }
 
 impl Contents {
     pub fn new(room: [u64; 2]) -> Self {
-        let (records, origins, counts, used, charges) = Default::default();
-        Self { room, records, origins, counts, used, charges }
+        let (records, origins, counts, used, charges, carried) = Default::default();
+        Self { room, records, origins, counts, used, charges, carried }
     }
 
     pub fn room(&self, kind: usize) -> u64 {
@@ -92,6 +107,11 @@ impl Contents {
             origins.push(record.origin);
             self.counts[record.kind()] += 1;
             self.used[record.kind()] += record.size();
+            if let Origin::Carried(carrier) | Origin::CarriedNames(carrier) = record.origin {
+                for subtree in carrier {
+                    *self.carried.entry((subtree, record.kind())).or_default() += record.size();
+                }
+            }
             self.records.push(record);
         }
     }
@@ -110,6 +130,10 @@ impl Contents {
     pub fn set_charges(&mut self, found: impl IntoIterator<Item = (Subtree, u64)>) {
         self.charges.clear();
         found.into_iter().for_each(|(payers, bytes)| self.charge(&payers, bytes));
+    }
+
+    fn owed_by(&self, carrier: &Carrier, kind: usize) -> u64 {
+        carrier.iter().filter_map(|subtree| self.carried.get(&(*subtree, kind))).sum()
     }
 
     fn charge(&mut self, payers: &[Key], bytes: u64) {
@@ -139,8 +163,9 @@ impl Contents {
                 subtree.iter().map(|payer| charge(payer).saturating_sub(own)).sum()
             }
             // A packed one has no name to leave behind, so whole junk must not keep it out.
-            Stake::Unjudged if record.is_packed() => used / 2,
-            Stake::CutOff | Stake::Unpaid | Stake::Unjudged => used,
+            Stake::Unjudged(_) if record.is_packed() => used / 2,
+            Stake::Unjudged(carrier) => used + 2 * self.owed_by(carrier, REVOCATIONS),
+            Stake::CutOff | Stake::Unpaid => used,
         };
         let fits = used + owed + bytes <= self.room[REVOCATIONS];
         if fits {
@@ -168,39 +193,33 @@ impl Contents {
 
     /// Adds the first of `names` that have room, and returns how many.
     pub fn insert_names(&mut self, names: &[Name], stake: &Stake) -> usize {
-        let mut placed = 0;
-        let left = self.room[NAMES].saturating_sub(self.used[NAMES]) as usize;
-        let most = left.saturating_sub(FRAME_BYTES * left.div_ceil(NAMES_IN_RECORD * size_of::<Name>()))
-            / size_of::<Name>();
-        for record in records_of(&names[..names.len().min(most)], *stake != Stake::Unjudged) {
-            let is_paid = !matches!(stake, Stake::Unpaid | Stake::Unjudged);
-            if !is_paid && self.used[NAMES] >= self.room[NAMES] / UNPAID_NAMES {
-                break;
+        let (used, room) = (self.used[NAMES], self.room[NAMES]);
+        let (origin, left) = match stake {
+            Stake::Unjudged(carrier) => {
+                let left = room.saturating_sub(used + self.owed_by(carrier, NAMES));
+                (Origin::CarriedNames(*carrier), left / (1 + carrier.len() as u64))
             }
-            placed += record.names().len();
-            self.push(record);
-        }
-        placed
+            Stake::Unpaid => (JUDGED_NAMES, (room / UNPAID_NAMES).saturating_sub(used)),
+            _ => (JUDGED_NAMES, room.saturating_sub(used)),
+        };
+        // The frames count towards a share only afterwards, so that a small one is of some use.
+        let frames = FRAME_BYTES * names.len().div_ceil(NAMES_IN_RECORD) as u64;
+        let most = left.min(room.saturating_sub(used + frames)) as usize / size_of::<Name>();
+        let placed = &names[..names.len().min(most)];
+        records_of(placed, origin).for_each(|record| self.push(record));
+        placed.len()
     }
 }
 
-pub(super) fn records_of(names: &[Name], are_judged: bool) -> impl Iterator<Item = HomeRecord> {
-    let origin = Origin::Names { are_judged };
+pub(super) fn records_of(names: &[Name], origin: Origin) -> impl Iterator<Item = HomeRecord> {
     names.chunks(NAMES_IN_RECORD).map(move |some| HomeRecord { origin, bytes: some.as_flattened().into() })
 }
 
 /// The names among `records` that `stay`, in as few records as can be. One that is alone takes twice its size.
-pub(super) fn merged_names(
-    records: &[HomeRecord],
-    mut stays: impl FnMut(&Name, bool) -> bool,
-) -> Vec<HomeRecord> {
-    let mut merged = Vec::new();
-    for are_judged in [true, false] {
-        let alike = records.iter().filter(|record| record.origin == Origin::Names { are_judged });
-        let names = alike.flat_map(HomeRecord::names).unique().filter(|name| stays(name, are_judged));
-        merged.extend(records_of(&names.copied().collect_vec(), are_judged));
-    }
-    merged
+pub(super) fn merged_names(records: &[HomeRecord], stays: impl Fn(&Name, Origin) -> bool) -> Vec<HomeRecord> {
+    let names = records.iter().flat_map(|record| record.names().iter().map(|name| (record.origin, *name)));
+    let staying = names.filter(|(origin, name)| stays(name, *origin)).into_group_map();
+    staying.iter().sorted().flat_map(|(origin, names)| records_of(names, *origin)).collect()
 }
 
 pub(super) fn bytes_of(records: &[HomeRecord]) -> u64 {

@@ -34,7 +34,8 @@ impl Copies {
         let disks = disks.collect_vec();
         let (was_made, seen) =
             (disks[0].open(MADE).is_ok(), disks.iter().map(|_| Reading::default()).collect());
-        let files = disks.into_iter().map(|disk| HomeFile::on(disk, network, room)).collect();
+        let is_alone = disks.len() == 1;
+        let files = disks.into_iter().map(|disk| HomeFile::on(disk, network, room, is_alone)).collect();
         Self { files, label: Label::default(), was_made, seen, is_checked: false, unreadable_since: None }
     }
 
@@ -46,8 +47,8 @@ impl Copies {
         self.seen.last().is_some_and(|reading| reading.label.is_some())
     }
 
-    pub fn are_read(&self) -> bool {
-        self.files.iter().all(HomeFile::is_read)
+    pub fn unread(&self) -> usize {
+        self.files.iter().filter(|file| !file.is_read()).count()
     }
 
     /// Adds to `contents` what the unread files have. It fails while they may have something that was not found.
@@ -138,13 +139,17 @@ impl Copies {
         self.files.iter_mut().map(|file| Box::new(move || file.save(label, all).is_ok()) as Job).collect()
     }
 
-    /// Returns whether each has all the records and all its room.
+    /// Returns whether each that has been read has all the records and all its room.
     pub fn mend(&mut self, all: &[HomeRecord], store: &Store) -> bool {
-        let mended = self.files.iter_mut().map(|file| file.mend(self.label, all).is_ok()).collect_vec();
-        if mended.contains(&true) && !self.was_made {
+        let (mut has_any, mut has_all) = (false, true);
+        for file in self.files.iter_mut().filter(|file| file.is_read()) {
+            let is_saved = file.mend(self.label, all).is_ok();
+            (has_any, has_all) = (has_any || is_saved, (is_saved && file.pad().is_ok()) && has_all);
+        }
+        if has_any && !self.was_made {
             self.was_made = store.write_note(MADE, &()).is_ok();
         }
-        self.files.iter().filter(|file| file.pad().is_err()).count() == 0 && !mended.contains(&false)
+        has_all
     }
 
     /// Leaves them only `all`. One is written over in place while another has all that must stay.

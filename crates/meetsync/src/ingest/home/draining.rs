@@ -6,10 +6,10 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::applying::Retry;
-use super::contents::{Contents, bytes_of, merged_names};
+use super::contents::{Contents, JUDGED_NAMES, bytes_of, merged_names};
 use super::{NEVER, State};
 use crate::ingest::Ledger;
-use crate::store::{HomeRecord, Loss, NAMES, Origin, REVOCATIONS, Result, View};
+use crate::store::{HomeRecord, Loss, NAMES, REVOCATIONS, Result, View};
 
 /// Nothing announces that a disk works again.
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -59,7 +59,8 @@ impl Ledger {
             self.home.is_behind.store(is_behind, Ordering::Relaxed);
         }
         // Names are nowhere else, so a file that is removed must not stay so for long.
-        if is_behind || (is_due && !self.doubts().is_empty()) {
+        if is_behind || (is_due && !(self.doubts().is_empty() && self.home.is_whole.load(Ordering::Acquire)))
+        {
             let retry_at = (self.options.clock.uptime() + RETRY_AFTER).as_secs();
             self.home.due_at.fetch_min(retry_at, Ordering::Relaxed);
         }
@@ -70,7 +71,7 @@ impl Ledger {
         let state = &mut *self.home.state.lock();
         _ = self.read_home(state);
         let is_mended = state.copies.mend(state.contents.records(), self.store());
-        self.home.is_whole.fetch_or(is_mended, Ordering::AcqRel);
+        self.save_home(state, false);
         is_mended
     }
 
@@ -130,22 +131,19 @@ impl Ledger {
             state.copies.label.needed[REVOCATIONS] = 0;
         }
         state.copies.label.loss.is_uncopied &= !is_all_copied;
-        if let Some(staying) = staying.filter(|_| state.copies.are_read()) {
+        if let Some(staying) = staying.filter(|_| state.copies.unread() == 0) {
             self.rewrite_home(state, [staying, later].concat())?;
             home.review_doubts(&state.contents);
         }
-        Ok(self.save_home(state, false) == state.copies.len() && has_all)
+        Ok(self.save_home(state, false) + state.copies.unread() == state.copies.len() && has_all)
     }
 
     /// `None` if it is not worth a rewrite: that frees less than `least` bytes of revocations, and some names are needed.
     fn what_must_stay(&self, view: &View, all: &[HomeRecord], least: Option<u64>) -> Option<Vec<HomeRecord>> {
-        let name_stays = |name: &_, is_judged| !self.is_settled(view, name, is_judged).unwrap_or(false);
-        let has_needed_name = |record: &HomeRecord| {
-            record
-                .names()
-                .iter()
-                .any(|name| name_stays(name, record.origin == Origin::Names { are_judged: true }))
-        };
+        let name_stays =
+            |name: &_, origin| !self.is_settled(view, name, origin == JUDGED_NAMES).unwrap_or(false);
+        let has_needed_name =
+            |record: &HomeRecord| record.names().iter().any(|name| name_stays(name, record.origin));
         let (revocations, names): (Vec<_>, Vec<_>) =
             all.iter().cloned().partition(|it| it.kind() == REVOCATIONS);
         let are_settled = !names.is_empty() && !names.iter().rev().any(has_needed_name);

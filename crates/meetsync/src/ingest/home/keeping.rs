@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering;
 use itertools::Itertools;
 
 use super::State;
-use super::contents::{Stake, bytes_of, merged_names, records_of};
+use super::contents::{JUDGED_NAMES, STRANGER, Stake, bytes_of, carrier_of, merged_names, records_of};
 use super::doubts::revoked_name;
 use crate::fact::limits::MAX_REVOCATION_BYTES;
-use crate::fact::{Fact, Verified};
+use crate::fact::{Fact, Key, Verified};
 use crate::ingest::Ledger;
 use crate::ingest::commit_builder::FactSource;
-use crate::store::{HomeRecord, Loss, NAMES, Name, Origin, REVOCATIONS, Result, StoreError, View};
+use crate::store::{Carrier, HomeRecord, Loss, NAMES, Name, Origin, REVOCATIONS, Result, StoreError, View};
 use crate::trust::validity;
 
 /// A full home merges its records of names if that frees this part of its room.
@@ -45,6 +45,15 @@ impl Ledger {
         source: FactSource,
         facts: impl Iterator<Item = &'f Fact>,
     ) -> bool {
+        self.keep_from(source, STRANGER, facts)
+    }
+
+    fn keep_from<'f>(
+        &self,
+        source: FactSource,
+        carrier: Carrier,
+        facts: impl Iterator<Item = &'f Fact>,
+    ) -> bool {
         let (view, mut new, mut is_all) = (self.store().view(), Vec::new(), true);
         for fact in facts {
             is_all &= self.is_proved(fact);
@@ -57,7 +66,7 @@ impl Ledger {
                     continue;
                 }
                 (FactSource::Peer, Some((_, stake))) => (Origin::Committed(0), stake),
-                (FactSource::Peer, None) => (Origin::Unjudged, Stake::Unjudged),
+                (FactSource::Peer, None) => (Origin::Carried(carrier), Stake::Unjudged(carrier)),
                 (_, Some((_, stake @ Stake::Trusted(_)))) => (Origin::Operator, stake),
                 _ => (Origin::Operator, Stake::Operator),
             };
@@ -66,11 +75,15 @@ impl Ledger {
         self.keep_records(&new, Vec::new()) && is_all
     }
 
-    /// As [`Self::keep`], for a peer's facts whose signatures have not been checked.
-    pub(crate) fn keep_unchecked(&self, facts: &[Fact]) {
+    /// As [`Self::keep`], for a peer's facts whose signatures have not been checked. The peer may have shown its `chain`.
+    pub(crate) fn keep_unchecked(&self, facts: &[Fact], chain: Option<&[Key]>) {
         let revocations = facts.iter().filter_map(Fact::revocation).cloned().collect_vec();
         let verified = self.verify(&revocations).into_iter().flatten().collect_vec();
-        self.keep(FactSource::Peer, verified.iter().map(|fact| &**fact));
+        self.keep_from(
+            FactSource::Peer,
+            chain.map_or(STRANGER, carrier_of),
+            verified.iter().map(|fact| &**fact),
+        );
     }
 
     /// For revocations whose commit has failed, and whose keys the store may not know.
@@ -96,7 +109,10 @@ impl Ledger {
     /// For an announcement or a datagram that the store could not unpack.
     pub(crate) fn keep_packed(&self, origin: Origin, bytes: &[u8]) {
         if (1..=MAX_REVOCATION_BYTES).contains(&bytes.len()) {
-            self.keep_records(&[(HomeRecord { origin, bytes: bytes.into() }, Stake::Unjudged)], Vec::new());
+            self.keep_records(
+                &[(HomeRecord { origin, bytes: bytes.into() }, Stake::Unjudged(STRANGER))],
+                Vec::new(),
+            );
         }
     }
 
@@ -121,7 +137,11 @@ impl Ledger {
         _ = self.read_home(&mut state);
         let State { copies, contents, .. } = &mut *state;
         let (before, new) = (contents.counts(), names.iter().copied().filter(|it| !self.home.is_doubted(it)));
-        records.iter().cloned().chain(records_of(&new.collect_vec(), true)).for_each(|it| contents.push(it));
+        records
+            .iter()
+            .cloned()
+            .chain(records_of(&new.collect_vec(), JUDGED_NAMES))
+            .for_each(|it| contents.push(it));
         copies.note_added(before, contents);
         copies.label.loss.is_alarm |= loss.is_alarm;
         copies.label.loss.is_new |= loss.is_new;
@@ -188,10 +208,10 @@ impl Ledger {
         let mut has_named = false;
         // All that an enrollment or the operator has paid for fare alike.
         let class = |stake: Stake| {
-            if matches!(stake, Stake::Unpaid | Stake::Unjudged) { stake } else { Stake::CutOff }
+            if matches!(stake, Stake::Unpaid | Stake::Unjudged(_)) { stake } else { Stake::CutOff }
         };
         let dropped = dropped.into_iter().map(|(name, stake)| (name, class(stake))).collect_vec();
-        for stake in [Stake::CutOff, Stake::Unjudged, Stake::Unpaid] {
+        for stake in dropped.iter().map(|(_, stake)| stake).unique().cloned() {
             let alike = dropped.iter().filter(|(_, its)| *its == stake).map(|(name, _)| *name);
             let names = alike.filter(|name| !self.home.is_doubted(name)).unique().collect_vec();
             let mut placed = self.insert_names(state, &names, &stake);
@@ -201,7 +221,7 @@ impl Ledger {
             has_named |= placed > 0;
             let (loss, has_dropped) = (&mut state.copies.label.loss, placed < names.len());
             loss.is_alarm |= has_dropped && stake == Stake::CutOff;
-            loss.is_new |= has_dropped && stake == Stake::Unjudged;
+            loss.is_new |= has_dropped && matches!(stake, Stake::Unjudged(_));
         }
         has_named
     }

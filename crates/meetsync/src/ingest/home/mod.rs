@@ -26,7 +26,7 @@ use crate::fact::{Fact, Key, NetworkId};
 use crate::platform::Disk;
 use crate::store::{Generation, HomeRecord, Origin, Result, StoreError, View};
 use contents::Contents;
-pub(super) use contents::Stake;
+pub(super) use contents::{STRANGER, Stake};
 use copies::Copies;
 pub(crate) use doubts::Doubts;
 use doubts::Places;
@@ -125,6 +125,12 @@ impl Ledger {
     /// acknowledged meanwhile, since the loss of one file could take it back.
     pub(crate) fn check_kept(&self) -> Result<()> {
         if self.home.is_whole.load(Ordering::Acquire) { Ok(()) } else { self.store().write_tail() }
+    }
+
+    /// Whether it holds a revocation that it could not store, or not twice.
+    pub(crate) fn has_unstored(&self) -> bool {
+        let has_unapplied = !self.home.unapplied.lock().is_empty();
+        has_unapplied || self.check_kept().is_err()
     }
 
     /// The key to blame if revocations are gone without their names. The device then gives no answer, and is no witness.
