@@ -115,12 +115,25 @@ fn verdict_after(fault: impl Fn(&Device)) -> i32 {
     stage.ask(&["check", &stolen.key().to_string()])
 }
 
+/// The files in one of the phone's folders that have revocations.
+fn files_with_revocations(phone: &Device, folder: &str) -> Vec<std::path::PathBuf> {
+    let has_them = |name: &str| ["facts-", "home-", "revocations-"].iter().any(|it| name.starts_with(it));
+    let all = std::fs::read_dir(phone.dir.join(folder)).unwrap().map(Result::unwrap);
+    all.filter(|file| has_them(&file.file_name().to_string_lossy())).map(|file| file.path()).collect()
+}
+
 #[test]
 fn one_lost_or_damaged_file_does_not_lose_a_revocation_that_waits_for_its_key() {
-    let lose = |phone: &Device| std::fs::remove_file(phone.dir.join("store/unpaid")).unwrap();
-    let damage = |phone: &Device| std::fs::write(phone.dir.join("store/unpaid"), [0; 64]).unwrap();
+    let homes = |phone: &Device| {
+        let files = files_with_revocations(phone, "store").into_iter();
+        files.filter(|file| file.file_name().unwrap().to_string_lossy().starts_with("home-"))
+    };
+    let lose = |phone: &Device| homes(phone).for_each(|file| std::fs::remove_file(file).unwrap());
+    let damage = |phone: &Device| homes(phone).for_each(|file| std::fs::write(file, [0; 64]).unwrap());
     let lose_each_in_turn = |phone: &Device| {
-        std::fs::remove_file(phone.dir.join("store.revocations/unpaid")).unwrap();
+        files_with_revocations(phone, "store.revocations")
+            .iter()
+            .for_each(|it| std::fs::remove_file(it).unwrap());
         drop(phone.serve());
         lose(phone);
     };
@@ -158,21 +171,23 @@ fn a_snapshot_that_enrolls_its_key_does_not_lose_a_revocation_that_waits() {
     assert_eq!(verdicts, [NO; 4]);
 }
 
-/// The start could not read it, or the release that was running then did not know it.
 #[test]
-fn nor_does_an_enrollment_that_came_while_the_list_was_out_of_sight() {
+fn nor_does_an_enrollment_that_came_while_its_other_copies_were_out_of_sight() {
     let mut stage = Stage::new();
     let tablet = stage.full(Role::Device, "north/a");
     let stolen = enroll(&tablet, Role::Subkey, "north/a");
     stage.hear(&[stolen.enrollment(), tablet.revoke(&stolen)]);
     stage.daemons.pop();
-    let files = ["store", "store.revocations"].map(|folder| stage.phone.dir.join(folder).join("unpaid"));
-    let list = std::fs::read(&files[0]).unwrap();
+    let mut files =
+        ["store", "store.revocations"].map(|it| files_with_revocations(&stage.phone, it)).concat();
+    files.retain(|file| !file.file_name().unwrap().to_string_lossy().starts_with("facts-"));
+    files.sort_by_key(|file| std::cmp::Reverse(file.metadata().unwrap().len()));
+    let home = std::fs::read(&files[0]).unwrap();
     files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
     stage.daemons.push(stage.phone.serve());
     stage.give_phones(&[stolen.enrollment()]);
     stage.daemons.pop();
-    std::fs::write(&files[0], list).unwrap();
+    std::fs::write(&files[0], home).unwrap();
     stage.daemons.push(stage.phone.serve());
     stage.raise(&tablet);
     assert_eq!(stage.ask(&["check", &stolen.key().to_string()]), NO);

@@ -210,7 +210,9 @@ fn a_request_says_why_the_second_copy_cannot_be_checked_and_succeeds_once_it_can
     let root = Device::founder();
     root.ok(&["revoke", &root.member().key(), "--yes"]);
     let copy = root.folder().store().with_extension("revocations");
-    let file = fs::read_dir(copy).unwrap().next().unwrap().unwrap().path();
+    let mut files = fs::read_dir(copy).unwrap().map(Result::unwrap);
+    let file =
+        files.find(|file| file.file_name().to_string_lossy().starts_with("revocations-")).unwrap().path();
     // A folder in its place cannot be read even by root.
     fs::rename(&file, root.path("aside")).unwrap();
     fs::create_dir(&file).unwrap();

@@ -93,7 +93,7 @@ fn a_fresh_device_answers_nothing_while_it_is_cut_off() {
 }
 
 #[test]
-fn nor_does_one_whose_disk_has_declined_the_revocation_that_cuts_it_off() {
+fn nor_does_one_whose_disk_is_full_when_it_is_cut_off() {
     let net = Network::new();
     for has_second_sponsor in [false, true] {
         let (device, disk) = fresh_tablet(&net);
@@ -101,8 +101,9 @@ fn nor_does_one_whose_disk_has_declined_the_revocation_that_cuts_it_off() {
             give(&device, &[net.enroll_again(&net.teams[4][0], &net.teams[2][3], Role::Device).enrollment()]);
         }
         disk.fill_up();
-        device.add_facts(&[net.depose(2)]).ok();
-        assert_eq!(device.status().unwrap().standing, Standing::Trusted);
+        give(&device, &[net.depose(2)]);
+        let standing = if has_second_sponsor { Standing::Trusted } else { Standing::CutOff };
+        assert_eq!(device.status().unwrap().standing, standing);
         assert_eq!(refusals(&net, &device) == [Staleness::Excluded], !has_second_sponsor);
     }
 }

@@ -140,11 +140,14 @@ fn nor_does_it_let_a_wiped_device_catch_up() {
 }
 
 #[test]
-fn nor_is_one_in_which_a_full_disk_declines_it() {
+fn nor_is_one_in_which_a_full_disk_and_a_full_home_decline_it() {
     both_ways(|order| {
         let (net, disk) = (Network::new(), std::sync::Arc::new(FaultyDisk::default()));
         let carrier = holder(&net, 20, &bare(&net, &net.teams[0][0], 1));
-        let peer = net.device_on(disk.clone(), &net.teams[21][4], &[]);
+        drop(net.device_on(disk.clone(), &net.teams[21][4], &[]));
+        let mut settings = meetsync_testkit::network::settings();
+        settings.caps.home_bytes = 0;
+        let peer = net.restart(disk.clone(), &net.teams[21][4], settings);
         disk.fill_up();
         let [dialer, listener] = order([&carrier, &peer]);
         for report in meet(dialer, listener) {

@@ -1,4 +1,4 @@
-//! An orphan that a full disk declines waits in the spare, like any other revocation.
+//! An orphan that comes to a full disk goes home, like any other revocation.
 
 use std::sync::Arc;
 
@@ -11,7 +11,11 @@ use meetsync_testkit::{FaultyDisk, Network};
 use super::{complete, device};
 
 /// A device that holds `history`, and then has a full disk while it meets a holder of `orphans`.
-fn after_declining(net: &Network, history: &[Fact], orphans: &[Fact]) -> (Device, Platform, Arc<FaultyDisk>) {
+fn after_meeting_when_full(
+    net: &Network,
+    history: &[Fact],
+    orphans: &[Fact],
+) -> (Device, Platform, Arc<FaultyDisk>) {
     let (disk, second) = (Arc::<FaultyDisk>::default(), Arc::<FaultyDisk>::default());
     let platform = Platform { disk: disk.clone(), second_disk: Some(second), ..net.platform() };
     let peer = open_caught_up(platform.clone(), &net.root, net.teams[21][4].identity(), settings());
@@ -19,7 +23,7 @@ fn after_declining(net: &Network, history: &[Fact], orphans: &[Fact]) -> (Device
     maintain(&peer);
     disk.fill_up();
     meet(&device(net, &net.teams[20][4], &[history, orphans].concat()), &peer);
-    assert_eq!(count_held(&peer, orphans), 0);
+    assert_eq!(count_held(&peer, orphans), orphans.len());
     (peer, platform, disk)
 }
 
@@ -30,7 +34,8 @@ fn no_yes_follows_once_there_is_room_and_its_key_is_enrolled() {
         let admin = &net.teams[0][0];
         let stolen = net.enroll(admin, Role::Device);
         let history = if is_known { vec![stolen.enrollment(), net.depose(0)] } else { Vec::new() };
-        let (mut peer, platform, disk) = after_declining(&net, &history, &[net.revoke(admin, &stolen)]);
+        let (mut peer, platform, disk) =
+            after_meeting_when_full(&net, &history, &[net.revoke(admin, &stolen)]);
         if restarts {
             drop(peer);
             peer = Device::open(platform, net.teams[21][4].identity(), settings()).unwrap();
@@ -45,11 +50,11 @@ fn no_yes_follows_once_there_is_room_and_its_key_is_enrolled() {
 }
 
 #[test]
-fn a_hundred_wait_there() {
+fn a_hundred_are_taken() {
     let net = Network::new();
     let admin = &net.teams[0][0];
     let orphans: Vec<Fact> = (0..100).map(|_| net.revoke(admin, &net.enroll(admin, Role::Device))).collect();
-    let (peer, _, disk) = after_declining(&net, &[], &orphans);
+    let (peer, _, disk) = after_meeting_when_full(&net, &[], &orphans);
     disk.make_room();
     maintain(&peer);
     assert_eq!(count_held(&peer, &orphans), orphans.len());
@@ -59,7 +64,7 @@ fn a_hundred_wait_there() {
 fn a_thiefs_orphans_on_a_full_disk_stop_no_answer_about_another_team() {
     let net = Network::new();
     let thief = &net.teams[0][4];
-    let (peer, ..) = after_declining(&net, &[], &[]);
+    let (peer, ..) = after_meeting_when_full(&net, &[], &[]);
     for round in 0..40 {
         let keys = (0..128).map(|_| net.enroll(thief, Role::Subkey));
         let junk: Vec<Fact> =

@@ -34,7 +34,7 @@ fn and_in_a_full_one() {
     meet_a_carrier_after(70);
 }
 
-/// A full disk declines the revocations of so many stolen tablets. Says whether one gets a meeting after a restart.
+/// A full disk is handed the revocations of so many stolen tablets. Says whether one gets a meeting after a restart.
 fn one_gets_a_meeting_of(tablets: usize) -> bool {
     let (net, disks) = (Network::new(), Disks::default());
     let (owner, admin) = (&net.teams[21][4], &net.teams[1][0]);
@@ -48,12 +48,12 @@ fn one_gets_a_meeting_of(tablets: usize) -> bool {
 }
 
 #[test]
-fn control_a_key_whose_revocation_waits_in_the_spare_gets_no_meeting() {
+fn control_a_key_whose_revocation_a_full_disk_has_taken_gets_no_meeting() {
     assert!(!one_gets_a_meeting_of(20));
 }
 
 #[test]
-fn nor_does_one_that_the_spare_has_dropped() {
+fn nor_does_one_of_300() {
     assert!(!one_gets_a_meeting_of(300), "a thief got a meeting");
 }
 

@@ -137,19 +137,19 @@ fn depot_on(net: &Network, history: &[Fact]) -> (Device, Arc<FaultyDisk>) {
     (net.device_on(disk.clone(), &net.teams[23][4], history), disk)
 }
 
-fn decline(depot: &Device, disk: &FaultyDisk, revocations: &[Fact]) {
+fn take_when_full(depot: &Device, disk: &FaultyDisk, revocations: &[Fact]) {
     disk.fill_up();
     revocations.iter().for_each(|revocation| _ = depot.add_facts(std::slice::from_ref(revocation)));
-    assert_eq!(count_held(depot, revocations), 0);
+    assert_eq!(count_held(depot, revocations), revocations.len());
 }
 
 #[test]
-fn a_peer_is_told_of_a_revocation_that_waits_in_the_spare() {
+fn a_peer_is_told_of_a_revocation_that_a_full_disk_has_taken() {
     both_ways(|order| {
         let net = Network::new();
         for revocation in [net.depose(0), net.revoke(&net.teams[0][0], &net.teams[0][4])] {
             let (tablet, (depot, disk)) = (fresh_tablet(&net, &[]), depot_on(&net, &thefts(&net).1));
-            decline(&depot, &disk, &[revocation]);
+            take_when_full(&depot, &disk, &[revocation]);
             refuse(order([&tablet, &depot]));
             assert_excluded(&tablet);
         }
@@ -157,19 +157,18 @@ fn a_peer_is_told_of_a_revocation_that_waits_in_the_spare() {
 }
 
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 496.
-fn a_peer_whose_revocation_the_spare_has_dropped_gives_no_yes() {
+fn a_peer_whose_revocation_came_to_a_full_disk_behind_300_gives_no_yes() {
     let (net, mut revocations) = (Network::new(), Vec::new());
     let (tablet, (depot, disk)) = (fresh_tablet(&net, &[]), depot_on(&net, &[]));
     let crowd = Vec::from_iter((0..300).map(|_| net.enroll(&net.teams[0][0], Role::Device)));
     give(&depot, &Vec::from_iter(crowd.iter().map(Member::enrollment)));
     revocations.extend(crowd.iter().chain([&net.teams[0][4]]).map(|key| net.revoke(&net.teams[0][0], key)));
-    decline(&depot, &disk, &revocations);
+    take_when_full(&depot, &disk, &revocations);
     refuse([&tablet, &depot]);
     assert_no_yes(&tablet, &net.teams[0][4]);
 }
 
-/// The answers that a cure of bug 496 would cost: a thief can say all that the full depot says.
+/// A thief can say all that a depot says which has only the name of a key.
 #[test]
 fn a_thiefs_refusal_without_proof_ends_no_agreement() {
     let net = Network::new();
@@ -180,20 +179,20 @@ fn a_thiefs_refusal_without_proof_ends_no_agreement() {
 }
 
 #[test]
-fn a_declined_revocation_leaves_a_peer_its_second_sponsor() {
+fn a_revocation_on_a_full_disk_leaves_a_peer_its_second_sponsor() {
     let net = Network::new();
     let history = [sponsored_by(&net, 1, Role::Device)];
     for team in [0, 1] {
         let (tablet, (depot, disk)) = (fresh_tablet(&net, &history), depot_on(&net, &history));
         give(&depot, &thefts(&net).1);
-        decline(&depot, &disk, &[net.depose(team)]);
+        take_when_full(&depot, &disk, &[net.depose(team)]);
         dock(&tablet, &depot);
         assert_no_yes_for_thefts(&net, &tablet);
     }
 }
 
 #[test]
-fn a_declined_revocation_ends_a_meeting_that_is_under_way() {
+fn a_revocation_on_a_full_disk_ends_a_meeting_that_is_under_way() {
     let net = Network::new();
     for revocation in [net.depose(0), net.revoke(&net.teams[0][0], &net.teams[0][4])] {
         let secrets = net.filler_in(1..12, 300);
@@ -203,7 +202,7 @@ fn a_declined_revocation_ends_a_meeting_that_is_under_way() {
         for _ in 0..100 {
             std::iter::from_fn(|| calling.transmit()).for_each(|bytes| called.receive(&bytes));
             if let Some(revocation) = revocation.take_if(|_| called.is_admitted()) {
-                decline(&depot, &disk, &[revocation]);
+                take_when_full(&depot, &disk, &[revocation]);
             }
             std::iter::from_fn(|| called.transmit()).for_each(|bytes| calling.receive(&bytes));
         }

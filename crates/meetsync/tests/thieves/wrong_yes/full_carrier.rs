@@ -1,27 +1,27 @@
-//! A revocation that waits in a carrier's spare is passed on like a stored one.
+//! A revocation that a carrier's log has no room for is passed on like any other.
 
 use std::collections::HashSet;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::{both_ways, meet};
-use meetsync_testkit::network::{count_held, is_revoked};
+use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
 use super::support::{Disks, device, dock};
 use crate::tablet::Tablet;
 
-/// A carrier that holds `history`, and whose full disk has then declined `revocations`.
+/// A carrier that holds `history`, and whose full disk has then been handed `revocations`.
 fn full_carrier(net: &Network, history: &[Fact], revocations: &[Fact]) -> Device {
     let disks = Disks::default();
     let carrier = disks.set_up(net, &net.teams[23][4], history);
     disks.store.fill_up();
-    _ = carrier.add_facts(revocations);
-    assert_eq!(count_held(&carrier, revocations), 0);
+    give(&carrier, revocations);
+    assert!(carrier.maintain().is_err() || carrier.is_waiting_for_disk(), "the log has them");
     carrier
 }
 
-/// The enrollments and the revocations of as many tablets as a spare holds.
+/// The enrollments and the revocations of 256 tablets.
 fn crowd(net: &Network) -> (Vec<Fact>, Vec<Fact>) {
     let admin = &net.teams[1][0];
     let stolen = Vec::from_iter((0..256).map(|_| net.enroll(admin, Role::Device)));
@@ -106,7 +106,7 @@ fn they_reach_a_refuser_also_behind_thousands_of_stored_ones() {
 
 /// The peer can ask for nothing, and the stored ones fill all the usual places (bug 660).
 #[test]
-fn a_whole_spare_and_224_stored_ones_reach_a_peer_that_cannot_read_its_store() {
+fn those_and_224_stored_ones_reach_a_peer_that_cannot_read_its_store() {
     both_ways(|order| {
         let scene = Tablet::new();
         let net = &scene.net;
@@ -117,9 +117,8 @@ fn a_whole_spare_and_224_stored_ones_reach_a_peer_that_cannot_read_its_store() {
         let (tablet, carrier) = (scene.damaged("index-"), full_carrier(net, &history, &waiting));
         let [dialer, listener] = order([&tablet, &carrier]);
         meet(dialer, listener);
-        // Beyond its slots, the spare keeps the key alone.
-        let spare = scene.copy.image().into_values().flatten().collect::<Vec<u8>>();
-        let kept: HashSet<&[u8]> = spare.windows(32).filter(|bytes| bytes[..4] != [0; 4]).collect();
+        let home = scene.copy.image().into_values().flatten().collect::<Vec<u8>>();
+        let kept: HashSet<&[u8]> = home.windows(32).filter(|bytes| bytes[..4] != [0; 4]).collect();
         let is_kept = |fact: &&Fact| kept.contains(&fact.as_revocation().unwrap().key.0[..]);
         assert_eq!(waiting.iter().chain(&stored[..224]).filter(is_kept).count(), 256 + 224);
     });

@@ -1,4 +1,4 @@
-//! A thief that is not revoked has filled a carrier's spare with long revocations of its own subkeys, and the link is poor.
+//! A thief that is not revoked has handed a carrier with a full disk long revocations of its own subkeys, and the link is poor.
 
 use std::time::Duration;
 
@@ -39,8 +39,7 @@ fn carrier(net: &Network, history: &[Fact], stored: &[Fact], waiting: &[Fact]) -
     let carrier = disks.set_up(net, &net.teams[23][4], history);
     give(&carrier, stored);
     disks.store.fill_up();
-    _ = carrier.add_facts(waiting);
-    assert_eq!(count_held(&carrier, waiting), 0);
+    give(&carrier, waiting);
     carrier
 }
 
@@ -73,7 +72,7 @@ fn those_of_subkeys_cross_in_the_first_meeting() {
 }
 
 #[test]
-fn a_spare_of_the_longest_revocations_crosses_bit_by_bit_or_in_one_unhurried_meeting() {
+fn the_longest_revocations_cross_bit_by_bit_or_in_one_unhurried_meeting() {
     both_ways(|order| {
         let net = Network::new();
         let (history, junk) = junk(&net, 256);
@@ -90,7 +89,7 @@ fn a_spare_of_the_longest_revocations_crosses_bit_by_bit_or_in_one_unhurried_mee
 }
 
 #[test]
-fn a_flood_in_the_store_does_not_hold_up_the_spare() {
+fn a_flood_in_the_store_does_not_hold_up_those_at_home() {
     both_ways(|order| {
         let net = Network::new();
         let (history, waiting) = lost(&net, &net.teams[1][0], Role::Device, 40);
@@ -103,7 +102,7 @@ fn a_flood_in_the_store_does_not_hold_up_the_spare() {
 
 /// The link is fast, and lasts seven round trips.
 #[test]
-fn an_honest_spare_crosses_in_few_round_trips() {
+fn honest_ones_cross_in_few_round_trips() {
     both_ways(|order| {
         let net = Network::new();
         let (history, waiting) = lost(&net, &net.teams[1][0], Role::Device, 200);
@@ -116,7 +115,7 @@ fn an_honest_spare_crosses_in_few_round_trips() {
 
 /// The exchange then begins only once the chains have been shown.
 #[test]
-fn the_spare_reaches_a_peer_that_the_carrier_has_not_heard_of() {
+fn they_reach_a_peer_that_the_carrier_has_not_heard_of() {
     both_ways(|order| {
         let net = Network::new();
         let (mut history, waiting) = lost(&net, &net.teams[1][0], Role::Device, 40);

@@ -98,7 +98,7 @@ fn a_flood_of_them_adds_nothing_to_the_store_and_pushes_out_no_other_tablets() {
 
 /// They cannot all be kept, since a thief can make any number.
 #[test]
-fn more_revocations_than_a_full_subtrees_list_holds_leave_no_yes_and_stop_no_other() {
+fn more_revocations_than_a_full_subtree_has_room_for_leave_no_yes_and_stop_no_other() {
     let net = Network::new();
     let [admin, tablet, mate, ..] = &net.teams[0][..] else { unreachable!() };
     let earlier = net.enroll(tablet, Role::Subkey);
