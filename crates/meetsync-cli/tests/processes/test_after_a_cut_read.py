@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from test_failing_disk import FailingDisk
 from test_passing_on import post, revocations, yeses
 from test_under_repair import enroll_subkey
@@ -39,11 +38,9 @@ class AfterOneCutMeeting(FailingDisk):
     def test_control_260_and_no_cut(self):
         self.assert_they_cross(is_cut=False, lost=260)
 
-    @known_issue(770, "they stayed with the carrier")
     def test_a_subkey_behind_a_thiefs_junk(self):
         self.assert_they_cross(is_cut=True, subkeys=1, junk=230)
 
-    @known_issue(770, "they stayed with the carrier")
     def test_260_and_nobody_cheats(self):
         self.assert_they_cross(is_cut=True, lost=260)
 

@@ -43,6 +43,12 @@ fn answers(net: &Network, node: &Node, keys: &[Member]) -> Answers {
     all
 }
 
+/// A quiet revocation is news too, although it is not among the facts that are held.
+fn learnt_by(node: &Node) -> (u64, usize) {
+    let view = node.trust().unwrap().view().clone();
+    (view.len(), view.revoked_keys(0..view.end(), usize::MAX).unwrap().len())
+}
+
 /// What went wrong, and how many pairs of answers were compared.
 fn run(seed: u64) -> (BTreeSet<String>, usize) {
     let (net, rng) = (Network::new(), &mut StdRng::seed_from_u64(seed));
@@ -60,7 +66,7 @@ fn run(seed: u64) -> (BTreeSet<String>, usize) {
     let mut rooms_made = [0; 5];
     for _ in 0..STEPS {
         let (one, other) = (rng.random_range(0..5), rng.random_range(0..5));
-        let state = |nodes: &[Node], at: usize| (nodes[at].status().unwrap().facts, rooms_made[at]);
+        let state = |nodes: &[Node], at: usize| (learnt_by(&nodes[at]), rooms_made[at]);
         let signer = signers.choose(rng).unwrap().clone();
         let mut news: Vec<Fact> = Vec::new();
         match rng.random_range(0..100) {
@@ -127,7 +133,7 @@ fn run(seed: u64) -> (BTreeSet<String>, usize) {
             nodes[one].hear(&news);
             signed.extend(news);
         }
-        let states = [0, 1, 2, 3, 4].map(|at| (nodes[at].status().unwrap().facts, rooms_made[at]));
+        let states = [0, 1, 2, 3, 4].map(|at| (learnt_by(&nodes[at]), rooms_made[at]));
         met.retain(|pair, then| pair.map(|at| states[at]) == *then);
         let said = nodes.each_ref().map(|node| answers(&net, node, &keys));
         for [one, other] in met.keys() {

@@ -1,110 +1,6 @@
-//! A revocation goes through the home, so a disk with no room changes nothing about it.
+//! What a full disk takes, and what becomes of the revocations that have no room.
 
-use std::io::ErrorKind;
-use std::sync::Arc;
-use std::time::Duration;
-
-use meetsync::fact::{Fact, Role};
-use meetsync::platform::Disk;
-use meetsync::{Device, Intake, Outcome, Platform};
-use meetsync_testkit::disk::DiskFault;
-use meetsync_testkit::link::meet;
-use meetsync_testkit::network::{give, is_revoked, maintain, open_caught_up, settings};
-use meetsync_testkit::{FaultyDisk, Member, Network};
-
-struct Scene {
-    net: Network,
-    disks: [FaultyDisk; 2],
-}
-
-impl Scene {
-    fn new() -> Self {
-        Self { net: Network::new(), disks: Default::default() }
-    }
-
-    fn platform(&self, [disk, second]: [Arc<dyn Disk>; 2]) -> Platform {
-        Platform { disk, second_disk: Some(second), ..self.net.platform() }
-    }
-
-    fn own_disks(&self) -> [Arc<dyn Disk>; 2] {
-        self.disks.clone().map(|disk| Arc::new(disk) as _)
-    }
-
-    /// Not one byte is free in either folder.
-    fn full_tablet(&self, history: &[Fact]) -> Device {
-        let identity = self.net.teams[21][4].identity();
-        let tablet = open_caught_up(self.platform(self.own_disks()), &self.net.root, identity, settings());
-        give(&tablet, &[&self.net.enrollments(), history].concat());
-        self.disks[0].fill_up();
-        self.disks[1].leave_free(0);
-        tablet
-    }
-
-    fn start_on(&self, disks: [Arc<dyn Disk>; 2]) -> Device {
-        Device::open(self.platform(disks), self.net.teams[21][4].identity(), settings()).unwrap()
-    }
-
-    fn stolen(&self) -> &Member {
-        &self.net.teams[1][4]
-    }
-
-    fn revocation(&self) -> [Fact; 1] {
-        [self.net.revoke(&self.net.teams[1][0], self.stolen())]
-    }
-
-    /// Whether three honest witnesses that have not heard make it say yes.
-    fn comes_to_trust(&self, tablet: &Device, history: &[Fact], key: &Member) -> bool {
-        [&self.net.teams[22][4], &self.net.teams[8][4], &self.net.teams[21][0]].into_iter().any(|witness| {
-            self.net.clock.advance(Duration::from_secs(11));
-            while let Ok(true) = tablet.maintain() {}
-            meet(&self.net.device(witness, history), tablet);
-            matches!(tablet.is_trusted(&key.key()), Ok(true))
-        })
-    }
-
-    fn flood(&self, tablet: &Device, junk: &[Fact]) {
-        junk.chunks(100).for_each(|some| _ = tablet.ledger().deliver(&[some.to_vec()], || {}));
-    }
-
-    fn make_room(&self, tablet: &Device) {
-        self.disks.iter().for_each(FaultyDisk::stop_failing);
-        self.net.clock.advance(Duration::from_secs(11));
-        maintain(tablet);
-    }
-
-    fn home_in(&self, folder: usize) -> String {
-        self.disks[folder]
-            .list()
-            .unwrap()
-            .into_iter()
-            .find(|name| name.starts_with("home-") && name != "home-made")
-            .unwrap()
-    }
-
-    /// Where a file of the home has the stolen key's revocation.
-    fn place_in(&self, folder: usize) -> usize {
-        let (bytes, [revocation]) = (&self.disks[folder].image()[&self.home_in(folder)], self.revocation());
-        let key = revocation.revoked_key().unwrap();
-        bytes.windows(32).position(|window| window == key.0).unwrap()
-    }
-
-    /// The stolen key's admin has used up its share, so the revocation that a carrier then brought had no room.
-    fn crowded_out(&self) -> (Device, Device, Vec<Fact>, Vec<Fact>) {
-        let (history, junk) = self.junk(&self.net.teams[1][0], Role::Device, 1500);
-        let tablet = self.full_tablet(&history);
-        let carrier = self.net.device(&self.net.teams[20][4], &[&history[..], &junk].concat());
-        meet(&carrier, &tablet);
-        give(&carrier, &self.revocation());
-        meet(&carrier, &tablet);
-        assert!(!is_revoked(&tablet, self.stolen()), "the fault is too mild to test anything");
-        (tablet, carrier, history, junk)
-    }
-
-    fn junk(&self, thief: &Member, role: Role, count: usize) -> (Vec<Fact>, Vec<Fact>) {
-        let keys = (0..count).map(|_| self.net.enroll(thief, role));
-        keys.map(|key| (key.enrollment(), self.net.revoke(thief, &key))).unzip()
-    }
-}
+use super::*;
 
 #[test]
 fn a_full_disk_takes_800_answers_vouches_and_passes_them_on_after_a_restart() {
@@ -303,122 +199,6 @@ fn what_no_write_took_reaches_a_peer_that_is_being_repaired() {
     assert!(is_revoked(&peer, scene.stolen()));
 }
 
-/// The stolen key's revocation is acknowledged, and the log lacks it. Returns the home's files from before.
-fn acknowledge_on_a_full_disk(scene: &Scene) -> [Vec<u8>; 2] {
-    let tablet = scene.full_tablet(&[]);
-    let before = [0, 1].map(|folder| scene.disks[folder].image()[&scene.home_in(folder)].clone());
-    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
-    drop(tablet);
-    scene.disks.iter().for_each(FaultyDisk::make_room);
-    before
-}
-
-#[test]
-fn damage_to_every_copy_of_a_revocation_that_the_log_lacks_gives_no_yes() {
-    for is_other_behind in [false, true] {
-        let scene = Scene::new();
-        let before = acknowledge_on_a_full_disk(&scene);
-        for (folder, at) in [0, 1].map(|folder| (folder, scene.place_in(folder))) {
-            scene.disks[folder].corrupt(&scene.home_in(folder), |bytes| bytes[at] ^= 1);
-        }
-        if is_other_behind {
-            scene.disks[1].corrupt(&scene.home_in(1), |bytes| bytes.clone_from(&before[1]));
-        }
-        drop(scene.start_on(scene.own_disks()));
-        let tablet = scene.start_on(scene.own_disks());
-        assert!(!scene.comes_to_trust(&tablet, &[], scene.stolen()), "a wrong yes");
-        give(&tablet, &scene.revocation());
-        tablet.declare_handed_in_again().unwrap();
-        assert!(scene.comes_to_trust(&tablet, &[], &scene.net.teams[5][3]));
-    }
-}
-
-#[test]
-fn the_same_damage_costs_nothing_once_the_log_has_it() {
-    let scene = Scene::new();
-    acknowledge_on_a_full_disk(&scene);
-    maintain(&scene.start_on(scene.own_disks()));
-    for (folder, at) in [0, 1].map(|folder| (folder, scene.place_in(folder))) {
-        scene.disks[folder].corrupt(&scene.home_in(folder), |bytes| bytes[at] ^= 1);
-    }
-    let tablet = scene.start_on(scene.own_disks());
-    assert!(tablet.status().unwrap().caught_up && is_revoked(&tablet, scene.stolen()));
-    assert!(scene.comes_to_trust(&tablet, &[], &scene.net.teams[5][3]));
-}
-
-#[test]
-fn the_loss_of_both_files_is_noticed() {
-    let scene = Scene::new();
-    acknowledge_on_a_full_disk(&scene);
-    (0..2).for_each(|folder| scene.disks[folder].remove(&scene.home_in(folder)).unwrap());
-    let tablet = scene.start_on(scene.own_disks());
-    assert!(!tablet.status().unwrap().caught_up);
-    assert!(scene.comes_to_trust(&tablet, &[], &scene.net.teams[5][3]));
-}
-
-#[test]
-fn a_bad_sector_in_one_file_stops_the_answers_only_while_it_has_the_only_copy() {
-    for (bad, is_other_behind, is_in_label) in itertools::iproduct!(0..2, [false, true], [false, true]) {
-        let scene = Scene::new();
-        let before = acknowledge_on_a_full_disk(&scene);
-        if is_other_behind {
-            scene.disks[1 - bad].corrupt(&scene.home_in(1 - bad), |bytes| bytes.clone_from(&before[1 - bad]));
-        }
-        scene.disks[bad].spoil(&scene.home_in(bad), if is_in_label { 0 } else { scene.place_in(bad) });
-        let tablet = scene.start_on(scene.own_disks());
-        assert!(!scene.comes_to_trust(&tablet, &[], scene.stolen()), "a wrong yes");
-        assert_eq!(
-            scene.comes_to_trust(&tablet, &[], &scene.net.teams[5][3]),
-            is_in_label || !is_other_behind
-        );
-        scene.make_room(&tablet);
-        assert!(
-            scene.comes_to_trust(&tablet, &[], &scene.net.teams[5][3]) && is_revoked(&tablet, scene.stolen())
-        );
-    }
-}
-
-/// It names an enrollment that the old store lacks.
-#[test]
-fn a_datagram_that_was_put_in_force_after_a_repair_outlasts_an_old_copy_of_the_store() {
-    let scene = Scene::new();
-    let (net, tablet) = (&scene.net, scene.full_tablet(&scene.net.filler(300)));
-    scene.make_room(&tablet);
-    let (old, lost) = (scene.disks[0].image(), net.enroll(&net.teams[1][0], Role::Device));
-    give(&tablet, &[lost.enrollment()]);
-    drop(tablet);
-    scene.disks[0].remove("head").unwrap();
-    let carrier = net.device(&net.teams[20][4], &[lost.enrollment(), net.revoke(&net.teams[1][0], &lost)]);
-    let tablet = scene.start_on(scene.own_disks());
-    tablet.hear_datagram(&carrier.datagram(&lost.key(), 200).unwrap().unwrap()).unwrap_err();
-    scene.disks[1].leave_free(0);
-    (0..20).for_each(|_| _ = tablet.maintain());
-    assert!(is_revoked(&tablet, &lost));
-    drop(tablet);
-    scene.disks[0].restore(old);
-    scene.disks[1].make_room();
-    assert!(
-        !scene.comes_to_trust(&scene.start_on(scene.own_disks()), &[lost.enrollment()], &lost),
-        "a wrong yes"
-    );
-}
-
-/// A bit flips in the second folder's file, and a day later the store is wiped.
-#[test]
-fn damage_to_one_file_is_mended_while_the_device_runs() {
-    let scene = Scene::new();
-    let tablet = scene.full_tablet(&[]);
-    give(&tablet, &scene.revocation());
-    let at = scene.place_in(1);
-    scene.disks[1].corrupt(&scene.home_in(1), |bytes| bytes[at] ^= 1);
-    scene.net.clock.advance(Duration::from_secs(86_400));
-    (0..20).for_each(|_| _ = tablet.maintain());
-    drop(tablet);
-    scene.disks.iter().for_each(FaultyDisk::make_room);
-    scene.disks[0].restore(Default::default());
-    assert!(is_revoked(&scene.start_on(scene.own_disks()), scene.stolen()));
-}
-
 #[test]
 fn no_question_gets_a_yes_for_a_key_that_another_thread_has_handed_in() {
     let scene = Scene::new();
@@ -450,29 +230,81 @@ fn no_question_gets_a_yes_for_a_key_that_another_thread_has_handed_in() {
     assert!(scene.comes_to_trust(&tablet, &history, &scene.net.teams[5][3]) && !tablet.is_waiting_for_disk());
 }
 
-/// Only a disk with birthmarks has its seals renewed.
+
+/// A subkey's enrollment is the cheapest that there is.
 #[test]
-fn a_power_loss_at_any_step_of_a_commit_loses_nothing_acknowledged_and_raises_no_false_alarm() {
-    let (net, mut cuts) = (&mut Some(Network::new()), 0);
-    for (first, step, seed) in itertools::iproduct!(0..2, 0..12, 0..20) {
-        let disks =
-            [0, 100].map(|more| FaultyDisk::new(fastrand::Rng::with_seed(seed + more)).with_birthmarks());
-        let scene = Scene { net: net.take().unwrap(), disks };
-        let tablet = scene.full_tablet(&[]);
-        scene.make_room(&tablet);
-        scene.disks[first].fail_after(step, DiskFault::PowerLoss);
-        scene.disks[1 - first].fail_after(seed as usize % 12, DiskFault::PowerLoss);
-        let is_acknowledged = tablet.add_facts(&scene.revocation()).is_ok();
-        drop(tablet);
-        for disk in &scene.disks {
-            cuts += usize::from(disk.halted().is_some());
-            disk.stop_failing();
-            disk.recover_from(DiskFault::PowerLoss);
-        }
-        let tablet = scene.start_on(scene.own_disks());
-        assert!(tablet.status().unwrap().confirmed, "a false alarm: {first} {step} {seed}");
-        assert!(!is_acknowledged || is_revoked(&tablet, scene.stolen()), "lost: {first} {step} {seed}");
-        *net = Some(scene.net);
+fn the_usual_room_names_every_key_that_a_regions_allowance_can_enroll() {
+    let (net, usual) = (Network::new(), Settings::default());
+    let cost = meetsync::store::cost_of(&net.enroll(&net.teams[0][4], Role::Subkey).enrollment());
+    let keys = usual.allowances.region_bytes as usize / usize::from(cost);
+    // An eighth may have gone to unknown keys, and a 64th to frames that are not worth merging.
+    let (room, frames) = (usual.caps.name_bytes, keys.div_ceil(128) * 10);
+    println!("{keys} keys at {cost} bytes each");
+    assert!(8 * keys + frames <= room - room / 8 - room / 64);
+    assert!(usual.disk_reserve_bytes as usize / 2 >= room);
+}
+
+/// The allowance and the home are both a 256th of the usual.
+fn stolen_coordinator(allowances: usize) -> (Scene, Device, Vec<Fact>, Vec<Fact>) {
+    let mut scene = Scene::new();
+    let usual = Settings::default();
+    (scene.settings.caps.home_bytes, scene.settings.caps.name_bytes) = (usual.caps.home_bytes / 256, usual.caps.name_bytes / 256);
+    let thief = &scene.net.coordinators[0];
+    let cost = meetsync::store::cost_of(&scene.net.enroll(thief, Role::Subkey).enrollment());
+    let count = allowances * usual.allowances.region_bytes as usize / 256 / usize::from(cost);
+    let (history, junk) = scene.junk(thief, Role::Subkey, count);
+    let tablet = scene.full_tablet(&history);
+    // Keys that nobody has enrolled take their part first.
+    let (_, unknown) = scene.junk(&scene.net.teams[0][4], Role::Subkey, 250);
+    for _ in 0..2 {
+        meet(&scene.net.device(&scene.net.teams[20][4], &unknown), &tablet);
     }
-    assert!(cuts > 500, "the fault is too mild to test anything");
+    // One at a time costs the most room.
+    junk.iter().for_each(|fact| _ = tablet.ledger().deliver(&[vec![fact.clone()]], || {}));
+    drop(tablet);
+    let tablet = scene.start_on(scene.own_disks());
+    (scene, tablet, history, junk)
+}
+
+fn says_yes_for_any(tablet: &Device, revocations: &[Fact]) -> bool {
+    revocations.iter().any(|fact| matches!(tablet.is_trusted(&fact.revoked_key().unwrap()), Ok(true)))
+}
+
+#[test]
+fn a_stolen_coordinators_whole_allowance_costs_no_other_answer_and_needs_no_operator() {
+    let (scene, tablet, history, junk) = stolen_coordinator(1);
+    let (net, elsewhere) = (&scene.net, &scene.net.teams[21]);
+    assert!(scene.comes_to_trust(&tablet, &history, &elsewhere[3]) && !says_yes_for_any(&tablet, &junk));
+    assert_eq!(tablet.add_facts(&[net.revoke(&elsewhere[0], &elsewhere[5])]).unwrap(), [Intake::Stored]);
+    let holder = net.device(&net.teams[22][3], &[&history[..], &junk].concat());
+    for _ in 0..2 {
+        scene.make_room(&tablet);
+        meet(&holder, &tablet);
+    }
+    assert_eq!(count_held(&tablet, &junk), junk.len());
+    assert_eq!(tablet.status().unwrap().partly_stale, None);
+}
+
+#[test]
+fn twice_that_raises_the_alarm_which_gives_no_yes_until_the_operator_ends_it() {
+    let (scene, tablet, history, junk) = stolen_coordinator(2);
+    let honest = &scene.net.teams[21][3];
+    scene.make_room(&tablet);
+    assert!(!scene.comes_to_trust(&tablet, &history, honest) && !says_yes_for_any(&tablet, &junk));
+    assert!(matches!(tablet.status().unwrap().stale, Some(Staleness::RevocationDeclined { .. })));
+    give(&tablet, &junk);
+    tablet.declare_handed_in_again().unwrap();
+    assert!(scene.comes_to_trust(&tablet, &history, honest) && !says_yes_for_any(&tablet, &junk));
+}
+
+#[test]
+fn a_cursor_outlasts_a_power_loss_before_maintenance_has_written_the_log() {
+    let scene = Scene::new();
+    let tablet = scene.full_tablet(&[]);
+    scene.make_room(&tablet);
+    let mut watcher = tablet.watch();
+    give(&tablet, &scene.revocation());
+    watcher.poll().unwrap();
+    let cursor = watcher.cursor();
+    assert!(scene.start_on(scene.disks.each_ref().map(FaultyDisk::durable)).watch_from(cursor).is_ok());
 }

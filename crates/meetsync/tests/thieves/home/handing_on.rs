@@ -1,0 +1,64 @@
+//! A device that is being repaired, or takes no write, still passes its revocations on.
+
+use meetsync::transport::{Next, Schedule};
+use meetsync_testkit::link::both_ways;
+
+use super::*;
+
+/// It holds these, and has started without its head.
+fn under_repair(scene: &Scene, history: &[Fact]) -> Device {
+    let tablet = scene.full_tablet(&[]);
+    scene.make_room(&tablet);
+    give(&tablet, history);
+    maintain(&tablet);
+    drop(tablet);
+    scene.disks[0].remove("head").unwrap();
+    let tablet = scene.start_on(scene.own_disks());
+    tablet.status().unwrap_err();
+    tablet
+}
+
+/// Most have left the home, and fill several parts of the second copy.
+#[test]
+fn one_under_repair_hands_on_thousands_in_one_meeting() {
+    both_ways(|order| {
+        let scene = Scene::new();
+        let (history, all) = scene.junk(&scene.net.teams[1][0], Role::Subkey, 3000);
+        let tablet = under_repair(&scene, &[&history[..], &all].concat());
+        let peer = scene.net.device(&scene.net.teams[8][4], &history);
+        let [dialer, listener] = order([&tablet, &peer]);
+        assert_eq!(meet(dialer, listener).map(|report| report.outcome), [Outcome::Cut; 2]);
+        assert_eq!(count_held(&peer, &all), all.len());
+    });
+}
+
+#[test]
+fn it_dials_and_broadcasts_what_it_is_handed() {
+    let scene = Scene::new();
+    let (tablet, peer) = (under_repair(&scene, &[]), scene.net.device(&scene.net.teams[8][4], &[]));
+    let mut schedule = Schedule::new(&tablet, ["peer".to_owned()]).unwrap();
+    schedule.update(tablet.holdings().unwrap());
+    assert!(matches!(schedule.next_task(), Next::Dial { .. }));
+    schedule.ended("peer", Some(&meet(&tablet, &peer)[0]));
+    assert!(matches!(schedule.next_task(), Next::Wait { .. }));
+    give(&tablet, &scene.revocation());
+    schedule.update(tablet.holdings().unwrap());
+    assert!(matches!(schedule.next_task(), Next::Dial { .. }));
+
+    let datagram = tablet.broadcast(255).unwrap().next_turn().unwrap().unwrap();
+    peer.hear_datagram(&datagram).unwrap();
+    assert!(is_revoked(&peer, scene.stolen()));
+}
+
+#[test]
+fn one_that_takes_no_write_hands_on_all_in_some_meetings_and_none_is_complete() {
+    let scene = Scene::new();
+    let (history, all) = scene.junk(&scene.net.teams[1][0], Role::Device, 400);
+    let (tablet, peer) = (scene.full_tablet(&history), scene.net.device(&scene.net.teams[8][4], &history));
+    scene.disks.iter().for_each(|disk| disk.fail_writes_after(0, ErrorKind::Other));
+    tablet.add_facts(&all).unwrap_err();
+    for _ in 0..20 {
+        assert_eq!(meet(&peer, &tablet).map(|report| report.outcome), [Outcome::Cut; 2]);
+    }
+    assert_eq!(count_held(&peer, &all), all.len());
+}
