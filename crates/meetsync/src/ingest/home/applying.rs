@@ -36,6 +36,14 @@ impl Ledger {
         is_due.then(|| self.apply_home())?.err().filter(|error| matches!(error, StoreError::Io(_)))
     }
 
+    /// For a meeting that is about to take its sums: the disk may work again.
+    pub(crate) fn retry_unapplied(&self) {
+        let has_any = !self.home.unapplied.lock().is_empty();
+        if has_any {
+            _ = self.apply_home_and(Retry::Unapplied);
+        }
+    }
+
     /// A meeting may have brought back an enrollment that an unjudged record needs.
     pub(crate) fn unpack_again(&self) -> Result<()> {
         let has_any = || self.home.state.lock().contents.records().iter().any(HomeRecord::is_unjudged);

@@ -1,6 +1,6 @@
 //! A device that is being repaired, or takes no write, still passes its revocations on.
 
-use meetsync::transport::{Next, Schedule};
+use meetsync::transport::Next;
 use meetsync_testkit::link::both_ways;
 
 use super::*;
@@ -36,7 +36,8 @@ fn one_under_repair_hands_on_thousands_in_one_meeting() {
 fn it_dials_and_broadcasts_what_it_is_handed() {
     let scene = Scene::new();
     let (tablet, peer) = (under_repair(&scene, &[]), scene.net.device(&scene.net.teams[8][4], &[]));
-    let mut schedule = Schedule::new(&tablet, ["peer".to_owned()]).unwrap();
+    let mut schedule = tablet.schedule(Duration::from_secs(600)).unwrap();
+    schedule.listed("peer".into());
     schedule.update(tablet.holdings().unwrap());
     assert!(matches!(schedule.next_task(), Next::Dial { .. }));
     schedule.ended("peer", Some(&meet(&tablet, &peer)[0]));

@@ -38,7 +38,8 @@ impl Scene {
     /// Not one byte is free in either folder.
     fn full_tablet(&self, history: &[Fact]) -> Device {
         let identity = self.net.teams[21][4].identity();
-        let tablet = open_caught_up(self.platform(self.own_disks()), &self.net.root, identity, self.settings.clone());
+        let tablet =
+            open_caught_up(self.platform(self.own_disks()), &self.net.root, identity, self.settings.clone());
         give(&tablet, &[&self.net.enrollments(), history].concat());
         self.disks[0].fill_up();
         self.disks[1].leave_free(0);
@@ -110,4 +111,3 @@ impl Scene {
         keys.map(|key| (key.enrollment(), self.net.revoke(thief, &key))).unzip()
     }
 }
-

@@ -230,7 +230,6 @@ fn no_question_gets_a_yes_for_a_key_that_another_thread_has_handed_in() {
     assert!(scene.comes_to_trust(&tablet, &history, &scene.net.teams[5][3]) && !tablet.is_waiting_for_disk());
 }
 
-
 /// A subkey's enrollment is the cheapest that there is.
 #[test]
 fn the_usual_room_names_every_key_that_a_regions_allowance_can_enroll() {
@@ -248,7 +247,8 @@ fn the_usual_room_names_every_key_that_a_regions_allowance_can_enroll() {
 fn stolen_coordinator(allowances: usize) -> (Scene, Device, Vec<Fact>, Vec<Fact>) {
     let mut scene = Scene::new();
     let usual = Settings::default();
-    (scene.settings.caps.home_bytes, scene.settings.caps.name_bytes) = (usual.caps.home_bytes / 256, usual.caps.name_bytes / 256);
+    (scene.settings.caps.home_bytes, scene.settings.caps.name_bytes) =
+        (usual.caps.home_bytes / 256, usual.caps.name_bytes / 256);
     let thief = &scene.net.coordinators[0];
     let cost = meetsync::store::cost_of(&scene.net.enroll(thief, Role::Subkey).enrollment());
     let count = allowances * usual.allowances.region_bytes as usize / 256 / usize::from(cost);
