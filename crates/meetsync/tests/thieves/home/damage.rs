@@ -150,11 +150,11 @@ fn a_power_loss_at_any_step_of_a_commit_loses_nothing_acknowledged_and_raises_no
 fn a_full_disk_acknowledges_nothing_that_only_one_file_has() {
     for lost in 0..2 {
         let scene = Scene::new();
-        let tablet = scene.full_tablet(&[]);
+        let (tablet, revocation) = (scene.full_tablet(&[]), scene.revocation());
         scene.disks[lost].remove(&scene.home_in(lost)).unwrap();
         scene.disks[lost].leave_free(0);
         for _ in 0..2 {
-            assert!(tablet.add_facts(&scene.revocation()).is_err());
+            assert!(tablet.add_facts(&revocation).is_err());
         }
         let peer = scene.net.device(&scene.net.teams[8][4], &[]);
         assert_eq!(meet(&peer, &tablet).map(|report| report.outcome), [Outcome::Cut; 2]);
@@ -163,7 +163,7 @@ fn a_full_disk_acknowledges_nothing_that_only_one_file_has() {
         scene.disks[lost].leave_free(8 << 10);
         scene.net.clock.advance(Duration::from_secs(11));
         _ = tablet.maintain();
-        give(&tablet, &scene.revocation());
+        assert_eq!(tablet.add_facts(&revocation).unwrap(), [Intake::AlreadyHeld]);
         let disks = scene.disks.each_ref().map(FaultyDisk::durable);
         disks[1 - lost].remove(&scene.home_in(1 - lost)).unwrap();
         assert!(is_revoked(&scene.start_on(disks), scene.stolen()));

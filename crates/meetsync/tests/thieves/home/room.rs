@@ -273,7 +273,7 @@ fn says_yes_for_any(tablet: &Device, revocations: &[Fact]) -> bool {
 #[test]
 fn a_stolen_coordinators_whole_allowance_costs_no_other_answer_and_needs_no_operator() {
     let (scene, tablet, history, junk) = stolen_coordinator(1);
-    let (net, elsewhere) = (&scene.net, &scene.net.teams[21]);
+    let (net, elsewhere) = (&scene.net, &scene.net.teams[23]);
     assert!(scene.comes_to_trust(&tablet, &history, &elsewhere[3]) && !says_yes_for_any(&tablet, &junk));
     assert_eq!(tablet.add_facts(&[net.revoke(&elsewhere[0], &elsewhere[5])]).unwrap(), [Intake::Stored]);
     let holder = net.device(&net.teams[22][3], &[&history[..], &junk].concat());
