@@ -464,7 +464,7 @@ impl OrphanSwap {
         let taken = self.store(host, &facts)?;
         (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
         self.is_disk_full |= taken.is_disk_full;
-        // A request's worth waits in the spare, also if the first names were fewer.
+        // A request's worth goes to the home, also if the first names were fewer.
         let stops = taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE;
         if let Some(round) = self.round.as_mut().filter(|_| stops) {
             round.wanted.clear();

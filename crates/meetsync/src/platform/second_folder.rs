@@ -1,4 +1,4 @@
-//! The folder of the second copy and the spare.
+//! The folder of the second copy and of one file of the home.
 
 use std::io;
 use std::path::{Path, PathBuf};

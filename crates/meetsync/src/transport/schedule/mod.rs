@@ -44,7 +44,7 @@ pub struct Schedule {
     dialing: BTreeMap<String, DialQueue>,
     longest_pause: Duration,
     holdings: Option<Holdings>,
-    /// The keys whose revocations have been in the spare. Each is news once, or a spare that overflows in every meeting
+    /// The keys whose revocations the store has not taken. Each is news once, or a disk that fails in every meeting
     /// would cause the next.
     unstored: BTreeSet<Key>,
     beacon_key: Option<BeaconKey>,
