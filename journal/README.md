@@ -184,7 +184,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [51](bugs/bug-51-one-huge-fact.md) | One huge fact stalls its team on a slow link | fixed |
 | [52](bugs/bug-52-jammed-sketches.md) | Two ground ids keep a roster out | fixed |
 | [53](bugs/bug-53-an-honest-backlog.md) | An honest backlog never crosses the poor link | fixed |
-| [54](bugs/bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; forced for a key that is new to the device, and the rest not tried |
+| [54](bugs/bug-54-floods-hold-up-honest-facts.md) | Floods hold up honest facts and revocations | partly fixed; a stolen admin's own subtree is a limit, and two targets of speed are missed |
 | [55](bugs/bug-55-a-repair-starts-over.md) | A repair starts over at each start | fixed |
 | [56](bugs/bug-56-a-merge-that-does-not-fit.md) | A merge that does not fit blocks all smaller ones | fixed |
 | [57](bugs/bug-57-a-region-in-one-commit.md) | A whole region comes back in one commit | fixed |
@@ -351,7 +351,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [310](bugs/bug-310-a-slow-disk-ends-a-carriers-call.md) | A slow disk ended a cut-off carrier's call | fixed |
 | [311](bugs/bug-311-overtaken-revocations-end-a-carriers-call.md) | A thief's revocations ended a cut-off carrier's call | fixed |
 | [312](bugs/bug-312-paid-orphans-go-first.md) | A revoked thief's orphans went ahead of honest ones | fixed |
-| [314](bugs/bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | partly fixed; for a key that its peer does not know, some case is forced, and the others were not tried |
+| [314](bugs/bug-314-a-cut-off-carriers-teammate.md) | A cut-off carrier does not hand over the revocation of a teammate | fixed, within its fallen subtree's room |
 | [320](bugs/bug-320-remnants-over-an-allowance.md) | An allowance kept acknowledged facts from being rebuilt | fixed |
 | [321](bugs/bug-321-a-late-conversion-drops-remnants.md) | A late conversion dropped the records that waited for lost enrollments | fixed |
 | [330](bugs/bug-330-a-carrier-strips-a-snapshots-orphans.md) | Whoever carried a snapshot could take its orphans out | fixed |
@@ -397,7 +397,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [494](bugs/bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bugs/bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
 | [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: forced, since no proof is left to send. A fix was tried and undone |
-| [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | fixed if both are upgraded, and the carrier knows the device, or lacks the secret too and is known to it. Otherwise **open**: only an anonymous proof of membership would do, which was not tried |
+| [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
 | [500](bugs/bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bugs/bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
 | [502](bugs/bug-502-a-handover-loses-the-previous-roster.md) | After a handover, a conflict brought back a long-dropped member | fixed |
@@ -499,7 +499,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [732](bugs/bug-732-a-shelved-key-gets-a-meeting.md) | A key whose revocation was on the shelf got a meeting from a tight disk | fixed |
 | [733](bugs/bug-733-a-shelved-key-is-rescued.md) | A tablet whose revocation was on the shelf was rescued without a warning | fixed |
 | [734](bugs/bug-734-a-recorded-knock-tells-dialers-apart.md) | A recorded knock told apart two dialers without the secret | fixed |
-| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | **open**: not tried |
+| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded knock tells apart two listeners without the secret | fixed, but for a recorded answer |
 | [750](bugs/bug-750-the-console-takes-a-paper-and-names-no-new-key.md) | The console takes a paper or a code, and does not name the device's new key | fixed |
 | [751](bugs/bug-751-the-console-signs-an-erased-name.md) | The console signs a name that the admin has erased | fixed |
 | [752](bugs/bug-752-import-drops-the-bundles-after-the-first.md) | `import` drops every bundle after the first in a file or pipe | fixed |
@@ -555,8 +555,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
 | [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
-| [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md#what-it-cost) | With over 60 full subtrees in one meeting, a wiped device may not doubt the wider one that is left out for them |
-| [178](bugs/bug-178-an-orphan-made-midway.md), [217](bugs/bug-217-cut-between-two-rounds.md) | An orphan that is made in the last moments of a meeting waits for the next |
 | [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |

@@ -157,9 +157,13 @@ def check_taken(history, findings, run, earlier, later, from_peers):
 
 def check_orphans(history, findings, run, earlier, later, orphans):
     """The revocation of a key with no live enrollment comes only in a full meeting, which the old release has no words for.
-    If no enrollment of its key is held, it needs room. If one is, a refused peer may hand it over too."""
+    If no enrollment of its key is held, it needs room. If one is, or one of a signer that has fallen, a refused peer may hand it over too."""
     if any(start <= later.time and earlier.time <= end for start, end in run.hearings):
-        orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask]
+        def is_by_fallen(id):
+            signer = history.views[id]["author"] if id in history.views else None
+            is_known = history.numbering.mask(history.catalog.enrollments.get(signer, ())) & later.mask
+            return is_known and any(history.catalog.revocations.get(key) for lineage in history.catalog.lineages(signer) for key in lineage)
+        orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask and not is_by_fallen(id)]
     peers = (visit.peer for visit in run.contacts if visit.start <= later.time and earlier.time <= visit.end)
     may_swap = not run.is_old and any(not peer.is_old for peer in peers)
     # One that waited in the spare came in such a meeting too.

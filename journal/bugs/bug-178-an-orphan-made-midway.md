@@ -28,3 +28,12 @@ An independent check let the sponsor fall at each flight, in the library, with 1
 ## What is left
 
 The follower could take the meeting for complete if the link went just between the two rounds ([bug 217](bug-217-cut-between-two-rounds.md)). By reading, a sponsor that falls during the second round brings no third. The next meeting with a holder brings the revocation.
+
+## Two falls in one meeting
+
+That case was staged: the first sponsor falls, the holder hears of a second sponsor, and the taker of that one's fall, at every choice of three flights (`so_does_one_in_which_a_second_sponsor_falls`). Complete meetings left the revocation behind in two ways, and the test fails without either fix.
+
+- The holder's answer to the taker's enrollment stood in for the new enrollment too. The taker dropped the answer, and the holder had no orphan to offer. An enrollment that the peer has not sent now always goes (`meeting/late.rs`).
+- The taker dropped the revocation after the holder's last offer. Once orphans have been named, it now takes such a revocation as an orphan, in the same rooms (`Inbox::take_late_orphans`). The simulator's `CutOffTaken` allows that.
+
+**A wrong turn.** The first fix called a meeting cut if a sponsor fell during the second round. It cut 6 staged meetings that had lacked nothing, and missed the first way. A side cannot tell which falls its peer had heard of when that made its offer.

@@ -35,3 +35,7 @@ and facts, revocations of sponsors and meetings with a third peer at random mome
 As follower, that build was complete, but in 18 of 23 said that its peer had broken the protocol.
 
 By reading only: once the leader has said `Same` it begins no further round, even if a sponsor falls or a subtree is left out while it awaits the last acknowledgements. The next meeting with a holder brings that orphan.
+
+## Ended
+
+The last case is ended with [bug 178](bug-178-an-orphan-made-midway.md#two-falls-in-one-meeting).

@@ -38,3 +38,16 @@ If it revokes its honest team, their rescue needs `--even-if-revoked`.
 The revocation of a key of which the peer holds no enrollment stays behind: one that it has not heard of yet, or has dropped in a compaction. That ends when the carrier is rescued, or its facts are exported. `…_a_key_that_its_peer_does_not_know` is expected to fail.
 Such a revocation is the same bytes as one of a key that the thief has just made up, and the thief can fill any room for those first. So some case is forced.
 But while the thief keeps still, the rooms for orphans could take it. That was not built: any revoked key could then fill those rooms on every device, with no stock and no accomplice, and another way on each. That is bug 145, which revoking the thief would no longer stop from spreading.
+
+## Keys that the peer does not know
+
+The refuser now asks last, and once, for up to 256 named keys that it does not know. It takes a revocation if it knows the signer, the signer is revoked or cut off, and that fallen subtree has one of its 32 places left (`ingest/orphans/fallen_room.rs`). These are the places that a thief could already fill with keys that it had enrolled, so no bound has grown, and no message has changed.
+
+| tried | outcome |
+| --- | --- |
+| from any refused peer | Not built. A stolen tablet would gain 32 places that it has not got today. So a peer that is itself revoked is not asked. A revoked admin can still pass for a cut-off device, by enrolling one |
+| also those of trusted signers, in the orphans' rooms | Built and taken out. A cut-off peer then brought 7 revocations of ordinary subkeys, which `a_cut_off_peer_gets_the_revocation_that_decides_it_…` forbids. Their signers can pass them on |
+| also those of unknown signers | Not built. Anyone can make those up, and would fill the room that all strangers share |
+
+The marked test passes unchanged. `a_revoked_thiefs_puppet_plants_no_more_…` holds the bound over three calls. The simulator's `CutOffTaken`, the lab's `count_needless_revocations` and `checker/judge/travel.py` allow this case.
+What is left is limit D: the thief was first to the 32 places, or the signer is unknown too.

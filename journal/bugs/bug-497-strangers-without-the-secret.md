@@ -34,3 +34,19 @@ A proof of membership that names nobody would do, but the signatures of today's 
 The last step of `two_devices_without_the_secret_meet_only_if_…` demanded that neither side proves a key. It now demands that both refuse and no fact crosses.
 `also_by_a_carrier_that_has_never_heard_of_it` is expected to fail.
 An independent check found that a trusted device is affected too, if the carrier holds no enrollment of it: `a_trusted_one_gets_…`, expected to fail.
+
+## Ended: no answers without the secret
+
+A device that lacks the secret now refuses everything, as `no_members_secret`. It still meets, stores, revokes and passes revocations on. The first device that has the secret and knows its key ends that, and so does its welcome.
+
+| option | |
+| --- | --- |
+| make the welcome a required step | It breaks every flow in which a device only meets its sponsor, and gains nothing there: that meeting brings the secret |
+| refuse only after a peer has turned the device away | Any outsider could set that off, and a restart would forget it |
+| **refuse until the secret has come** | Chosen. It is one line, and changes only a team in which nobody has a welcome or has met a device with the secret |
+
+| test | what differs |
+| --- | --- |
+| `also_by_a_carrier_that_has_never_heard_of_it` (expected to fail) is now `one_that_a_carrier_has_never_heard_of_is_not_told_and_gives_no_yes` | It cannot be told. It is first made fresh, and must refuse |
+| `a_trusted_one_gets_the_revocations_…` (expected to fail) is now `a_trusted_one_gives_no_yes_until_it_can_get_…` | The same, and it is told once it has met its sponsor |
+| `a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome` | All 60 questions were answered, and are now refused for this reason. After one tablet's welcome, none is refused |

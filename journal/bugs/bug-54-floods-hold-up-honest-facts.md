@@ -65,3 +65,10 @@ The trial was not kept, since there was no time to make it sound:
 - The simulator's accounts, the history checker's `could_fill` and the forecast that `enroll` prints each have the old figure.
 
 It would also mend only a part. A full deputy with the team's scope still stops the answers about that team's roster, which it could change anyway. Two stolen deputies still fill the team, and an honest deputy with over 32 MB would need a raise.
+
+## The deputy's allowance is halved
+
+The trial was made sound, and kept (`ingest/allowance.rs`). An admin's floor and share are halved for each admin of its kind above it, down to a device's allowance or 150 KB, whichever is more. A stated figure stands.
+Without that floor the search for subtrees that lack room would have had to visit every team of over 750 KB, and it now visits those of over 6 MB. The simulator's accounts and the forecast of `enroll` have the new figure. Two stolen deputies still fill a team.
+
+`a_stolen_deputy_leaves_room_…` passes unchanged. `revoking_the_deputy_that_filled_a_team_…` and `a_deputys_own_false_account_…` need one deputy to fill its team, so its enrollment now states 1 MB. Nothing else in them has changed.

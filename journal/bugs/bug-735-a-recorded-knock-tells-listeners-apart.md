@@ -15,3 +15,10 @@ By reading, a recorded *answer* also shows whether a device is the one that it w
 
 ## Test
 `a_recorded_knock_does_not_tell_two_listeners_apart` in `thieves/wrong_yes/without_secret.rs` is expected to fail.
+
+## The fix
+
+Such a listener now goes on alike after a stand-in and after knocking back (`PreludeStage::AwaitingDialer`). It reads an answer or a handshake, and says nothing until it has. A dialer of 0.1.0 sends its handshake unasked, so that costs only half a round trip for the listener's announcement.
+The marked test passes. It now tries three kinds of noise, of 2,000 bytes each, a byte at a time.
+
+A recorded *answer* still shows its addressee. A fresh reply key for each knock would need the signer in every meeting. Such a device answers nothing now, so it will not be left without its welcome for long.

@@ -166,7 +166,10 @@ impl Observation<'_> {
             above.filter(|&key| givers.is_revoked(key)).collect::<BTreeSet<_>>().pop_first()
         };
         let is_paid = |&key: &_| knew.roles(key).next().is_some();
-        let is_handed_over = |key: &_| may_refuse && is_paid(key);
+        // A peer that is only cut off may also hand over a few of keys below a fallen one that are unknown here.
+        let is_handed_over = |key: &_| {
+            may_refuse && (is_paid(key) || (!knows.is_revoked(giver.key) && dead_subtree(*key).is_some()))
+        };
         let (paid, unpaid): (Vec<_>, Vec<_>) =
             others.into_iter().filter(|key| is_orphan(key) || is_handed_over(key)).partition(is_paid);
         let orphans = unpaid.into_iter().counts_by(dead_subtree);

@@ -86,6 +86,8 @@ impl Record {
             Staleness::FactAwaited { .. } => {
                 ("refused: fact awaited", self.has_had_disk_trouble || self.has_been_cramped, None)
             }
+            // Every simulated device has it.
+            Staleness::NoMembersSecret => ("refused: no members' secret", false, None),
             Staleness::EnrolledSince { key } => {
                 ("refused: enrolled since", self.held.grants_of(*key).next().is_some(), None)
             }

@@ -49,6 +49,7 @@ impl Link {
         index: usize,
         call: impl FnOnce(&mut Option<Session>) -> (T, Option<Report>),
     ) -> Checked<Option<T>> {
+        let peer = nodes[self.ends[1 - index].node].member.key();
         let end = &mut self.ends[index];
         if end.session.is_none() {
             return Ok(None);
@@ -105,15 +106,39 @@ impl Link {
             let asked = &self.ends[1 - index].traffic.orphans_wanted;
             let tags = &self.ends[index].traffic.pages_offered;
             let paged = node.observer.orphans_paged.offered(self.liar.salt(), tags).copied().collect();
-            // A refused peer's needs an enrollment of its key.
+            // A refused peer's needs an enrollment of its key, or else of its fallen signer and a peer that is not itself revoked.
+            let is_known = |key: Key| node.observer.before.grants_of(key).next().is_some();
+            let has_fallen = |key: Key| {
+                let model = &node.observer.model;
+                model.revoked.contains(&key)
+                    || model.grants_of(key).any(|grant| !model.none_revoked(&grant.above))
+            };
+            let is_peer_revoked = self.ends[index].at_start.model.revoked.contains(&peer);
             let is_handed_over = |key: &Key| {
                 is_among(key, &self.ends[index].traffic.last_named)
                     && is_among(key, &self.ends[1 - index].traffic.last_wanted)
-                    && node.observer.before.grants_of(*key).next().is_some()
+                    && (is_known(*key)
+                        || (!is_peer_revoked
+                            && node.arrived.iter().any(|fact| {
+                                fact.revoked_key() == Some(*key)
+                                    && is_known(fact.author())
+                                    && has_fallen(fact.author())
+                            })))
+            };
+            // Once orphans have been named, one whose enrollment is held or came with it need not have been.
+            let is_late = |key: &Key| {
+                self.ends.iter().any(|end| end.traffic.has_named_orphans)
+                    && (is_known(*key)
+                        || self.ends[index]
+                            .traffic
+                            .offered
+                            .iter()
+                            .any(|fact| fact.as_enrollment().is_some_and(|terms| terms.key == *key)))
             };
             let is_offered = |key: &Key| {
                 ((is_among(key, named) || is_among(key, &paged)) && is_among(key, asked))
                     || is_handed_over(key)
+                    || is_late(key)
             };
             node.blame(node.observer.check_quiet(is_handed_over))?;
             let is_remnant = |fact: &Fact| node.has_taken_back(fact);

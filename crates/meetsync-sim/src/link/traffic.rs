@@ -32,6 +32,7 @@ pub struct Traffic {
     asked: BTreeSet<[u8; 8]>,
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
     pub orphans_named: BTreeSet<[u8; 8]>,
+    pub has_named_orphans: bool,
     pub orphans_wanted: BTreeSet<[u8; 8]>,
     /// The same, of a refused peer's last words.
     pub last_named: BTreeSet<[u8; 8]>,
@@ -105,6 +106,7 @@ impl Link {
         let traffic = &mut end.traffic;
         match message {
             Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
+                traffic.has_named_orphans = true;
                 traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
                 traffic.pages_offered.extend(chosen.0.iter().chain(further.0.iter().map(|(tag, _)| tag)));
             }

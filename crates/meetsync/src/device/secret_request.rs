@@ -108,6 +108,8 @@ pub(super) struct Prelude {
     /// After an answer: the bytes that would begin the meeting again.
     awaited_token: Option<blake3::Hash>,
     has_asked_back: bool,
+    /// The meeting is to say nothing until the dialer has proved its key.
+    pub awaits_handshake: bool,
     /// Why a request failed.
     pub refusal: Option<&'static str>,
 }
@@ -121,6 +123,9 @@ enum PreludeStage {
     AwaitingAnswer,
     /// It has sent its token, and skips the peer's frames up to a marker.
     AwaitingRestart,
+    /// It lacks the secret too, and has given a stand-in or asked back. It goes on alike in both cases, and is silent
+    /// until the dialer has shown that it could read that. So a recorded request does not show whom it knows.
+    AwaitingDialer,
     /// It was asked back, and has answered.
     AwaitingToken,
     TurnedAway,
@@ -141,6 +146,7 @@ impl Prelude {
             is_giver_unknown: false,
             awaited_token: None,
             has_asked_back: false,
+            awaits_handshake: false,
             refusal: None,
         };
         if lacks_secret && side == Side::Dialer {
@@ -183,13 +189,15 @@ impl Prelude {
                 let request = self.take_after_marker(0, REQUEST_BYTES)?;
                 self.answer(device, &request);
                 // With the secret it goes on either way, so that an outsider cannot tell whom it trusts.
-                if !lacks_secret || self.secret.is_some() {
+                if !lacks_secret {
                     PreludeStage::Over
-                } else if is_enrolled(device) && asker_in(device, &request).is_some() {
-                    // That shows no more than the request which any dialer gets from it.
-                    self.ask_for_secret(device);
-                    (self.awaited_token, self.has_asked_back) = (None, true);
-                    self.stage
+                } else if asker_in(device, &request).is_some() {
+                    if self.secret.is_none() && is_enrolled(device) {
+                        // That shows no more than the request which any dialer gets from it.
+                        self.ask_for_secret(device);
+                    }
+                    self.awaited_token = None;
+                    PreludeStage::AwaitingDialer
                 } else {
                     PreludeStage::TurnedAway
                 }
@@ -197,6 +205,14 @@ impl Prelude {
             PreludeStage::Listening { lacks_secret: true } => {
                 self.ask_for_secret(device);
                 return None;
+            }
+            PreludeStage::AwaitingDialer if *self.received.first_chunk()? != MARKER => {
+                self.awaits_handshake = true;
+                PreludeStage::Over
+            }
+            PreludeStage::AwaitingDialer => {
+                self.has_asked_back = true;
+                self.read_answer(device)?
             }
             PreludeStage::AwaitingAnswer => self.read_answer(device)?,
             PreludeStage::AwaitingRestart => self.read_restart()?,
@@ -207,7 +223,7 @@ impl Prelude {
             self.stage = self.read_token()?;
         }
         let rest = std::mem::take(&mut self.received);
-        if self.stage == PreludeStage::AwaitingRestart {
+        if matches!(self.stage, PreludeStage::AwaitingRestart | PreludeStage::AwaitingDialer) {
             self.received = rest;
             return None;
         }

@@ -60,7 +60,7 @@ impl Ledger {
 
     fn search_for_room(&self, view: &View) -> Result<Vec<Subtree>> {
         let allowances = &self.options.allowances;
-        let least = (allowances.team_bytes.min(allowances.region_bytes) / 4 * 3).max(1);
+        let least = (allowances.least_for_admin() / 4 * 3).max(1);
         let (mut open, mut full) = (vec![Subtree::default()], Vec::new());
         while let Some(parent) = open.pop().filter(|_| view.usage().cost >= least) {
             for subtree in view.large_children(&parent, least)? {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use super::limits::EAGER_REVOCATIONS;
-use super::transfer::{ItemRef, RecentSet};
+use super::transfer::{Inbox, ItemRef};
 use super::{Result, Side, eager};
 use crate::fact::{Fact, Key};
 use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree};
@@ -70,13 +70,13 @@ impl LateFacts {
         2 * size_of::<Key>() * self.asked.len() + chains.chain(facts).sum::<usize>()
     }
 
-    /// `known_revoked` are the keys that the peer already knows to be revoked. If the link `has_room`, this
+    /// The inbox tells what the peer has already. If the link `has_room`, this
     /// adds new revocations that no agreement depends on.
     pub fn take_due(
         &mut self,
         view: &View,
         side: Side,
-        known_revoked: &RecentSet<Key>,
+        Inbox { known_revoked, shown, .. }: &Inbox,
         has_room: bool,
     ) -> Result<DueFacts> {
         let left_out_before = self.left_out.clone();
@@ -115,7 +115,10 @@ impl LateFacts {
         if since < view.end() {
             for enrollment in view.late_enrollments(since)? {
                 let enrollment = enrollment?;
-                if is_news(&enrollment) {
+                // The peer drops an answer if its own enrollment of that key has just been cut off, and then needs this one.
+                let is_from_elsewhere =
+                    |key: Key| !known_revoked.contains(&key) && !shown.parts.contains(&enrollment.at);
+                if is_news(&enrollment) || enrollment.fact.subject().is_some_and(is_from_elsewhere) {
                     items.extend(self.item_for(view, &enrollment)?);
                 }
             }

@@ -148,6 +148,10 @@ impl OrphanSwap {
         self.round.is_none() && (self.is_needless || self.rounds > 0)
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.rounds > 0
+    }
+
     /// Whether what the peer held when the meeting began has been swapped.
     pub fn has_had_round(&self) -> bool {
         self.is_done() || self.rounds > 1

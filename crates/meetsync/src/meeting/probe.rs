@@ -4,7 +4,7 @@
 //! revocations to reconcile soon, it names the keys that it trusts there, sponsor by sponsor and oldest
 //! first. It names keys instead of marks, since the peer may hold a revocation without the enrollment.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use itertools::Itertools;
 
@@ -21,6 +21,8 @@ pub struct Probes {
     walks: VecDeque<Walk>,
     /// Keys that the peer has named as revoked.
     wanted: Vec<ShortId>,
+    /// The sponsors whose keys have been asked about.
+    asked: BTreeSet<Subtree>,
     keys_seen: usize,
     /// Whether a cap may have made the walks pass over a key.
     pub has_skipped: bool,
@@ -41,6 +43,7 @@ impl Probes {
             started: Vec::new(),
             walks: VecDeque::new(),
             wanted: Vec::new(),
+            asked: BTreeSet::new(),
             keys_seen: 0,
             has_skipped: false,
         }
@@ -79,7 +82,8 @@ impl Probes {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let subtrees = self.walks.iter().flat_map(|walk| &walk.sponsors).chain(&self.started);
+        let subtrees =
+            self.walks.iter().flat_map(|walk| &walk.sponsors).chain(&self.started).chain(&self.asked);
         subtrees.map(|subtree| 2 * size_of::<Subtree>() + size_of_val(&subtree[..])).sum::<usize>()
             + size_of_val(&self.wanted[..])
     }
@@ -99,7 +103,14 @@ impl Probes {
                 continue;
             }
             let is_first_step = walk.keys_seen == 0;
-            let seen = walk.step(view, self.seed, &mut keys)?;
+            let (before, sponsor) = (keys.len(), walk.sponsors.front().cloned().unwrap_or_default());
+            let mut seen = walk.step(view, self.seed, &mut keys)?;
+            // Walks overlap. Going through a thief's crowd in each would take the time and the keys of all that lie beyond.
+            if seen > 0 && !self.asked.insert(sponsor) {
+                keys.truncate(before);
+                seen = 1;
+            }
+            walk.keys_seen += seen;
             // Else a few stolen admins would use up what a wider walk needs to reach its devices.
             self.keys_seen += if is_first_step { 0 } else { seen };
             self.has_skipped |=
@@ -148,7 +159,6 @@ impl Walk {
                 }
             }
         }
-        self.keys_seen += seen;
         Ok(seen)
     }
 }

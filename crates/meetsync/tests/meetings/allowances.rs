@@ -169,7 +169,6 @@ fn control_a_stolen_tablet_leaves_room_for_the_rest_of_its_team() {
 }
 
 #[test]
-#[should_panic(expected = "the honest subkey has not crossed")] // Known issue: bug 54.
 fn a_stolen_deputy_leaves_room_for_the_rest_of_its_team() {
     assert!(works_beside_a_stolen(Role::Admin), "the honest subkey has not crossed");
 }

@@ -120,18 +120,28 @@ fn a_team_under_a_further_root() {
     assert_eq!(field.refusals_on_the_third_day(&devices), []);
 }
 
-/// None has the members' secret, and none ever meets a device that has.
+/// None has the members' secret, and none meets a device that has. One welcome then does for the whole team.
 #[test]
 fn a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome() {
     let field = Field::under(&roots()[0]);
     let snapshot = Arc::new(MemoryDisk::default());
-    field.admin_after(&field.founder).snapshot(&*snapshot).unwrap();
+    let admin = field.admin_after(&field.founder);
+    admin.snapshot(&*snapshot).unwrap();
     let provisioned = |tablet: &Member| {
         let (platform, settings) = (field.net.platform(), Settings::default());
         provision_fresh_key(&platform, snapshot.clone(), tablet.key(), &settings, &mut |_, _| ()).unwrap();
         Device::open(platform, unwelcomed(tablet), settings).unwrap()
     };
-    assert_eq!(field.refusals_on_the_third_day(&field.tablets.iter().map(provisioned).collect_vec()), []);
+    let tablets = field.tablets.iter().map(provisioned).collect_vec();
+    let is_for_secret = |tablet: &Device| {
+        let answer = tablet.is_allowed(&tablet.key(), &scope(TEAM));
+        matches!(answer, Err(Error::Stale(Staleness::NoMembersSecret)))
+    };
+    assert_eq!(field.refusals_on_the_third_day(&tablets), vec![Staleness::NoMembersSecret; 60]);
+    assert!(tablets.iter().all(is_for_secret));
+
+    tablets[0].adopt(&admin.credentials(&tablets[0].key()).unwrap()).unwrap();
+    assert_eq!(field.refusals_on_the_third_day(&tablets), []);
 }
 
 /// Whether a device on `disk` is confirmed by a first witness from another branch than its own.

@@ -144,7 +144,8 @@ fn a_full_carrier_from_before_the_release_is_no_witness_and_hands_over_revocatio
 fn a_deputys_own_false_account_leaves_no_wait_once_it_is_revoked() {
     let net = Network::new();
     let (admin, device) = (&net.teams[4][0], tight_device(&net));
-    let thief = net.enroll(admin, Role::Admin);
+    // With that figure it can fill its team.
+    let thief = admin.amend_on(1 << 20, &net.enroll(admin, Role::Admin), |terms| terms.allowance_mb = 1);
     give(&device, &[thief.enrollment()]);
     let mut call = call(&thief, &device);
     for _ in 0..8 {

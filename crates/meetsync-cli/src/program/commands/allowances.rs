@@ -3,7 +3,7 @@
 
 use indicatif::{DecimalBytes, HumanCount};
 use itertools::Itertools;
-use meetsync::fact::Enrollment;
+use meetsync::fact::{Enrollment, Scope};
 use meetsync::{AllowanceWarning, Allowances};
 use meetsync_cli::Client;
 
@@ -16,14 +16,20 @@ const MB: u64 = 1_000_000;
 const BYTES_PER_DEVICE_AND_YEAR: u64 = 88_000;
 
 /// What a new admin's allowance lasts for, on devices with the default settings. `key` is as it would be typed.
-pub fn forecast(admin: &Enrollment, key: &str) -> String {
-    let Allowances { region_bytes, team_bytes, .. } = Allowances::default();
+pub fn forecast(client: &mut Client, admin: &Enrollment, key: &str) -> String {
+    let Allowances { region_bytes, team_bytes, device_bytes } = Allowances::default();
     let floor = match admin.scope.segments() {
         0 => return "An admin of the whole network has no limit on what it may add to every device.".into(),
         1 => region_bytes,
         _ => team_bytes,
     };
-    let bytes = floor.max(u64::from(admin.allowance_mb) * MB);
+    // It is halved for each admin of its kind above it.
+    let kind = |scope: &Scope| scope.segments().min(2);
+    let chains = client.explain(admin.key, None).map(|explained| explained.chains).unwrap_or_default();
+    let alike = chains.iter().filter(|chain| chain.live).map(|chain| {
+        chain.links.iter().rev().skip(1).filter(|link| kind(&link.scope) == kind(&admin.scope)).count()
+    });
+    let bytes = (floor >> alike.min().unwrap_or(0)).max(device_bytes).max(u64::from(admin.allowance_mb) * MB);
     let devices_for = |years: u64| HumanCount(bytes / BYTES_PER_DEVICE_AND_YEAR / years / 10 * 10);
     format!(
         "Its allowance is at least {} MB. In usual use that lasts {} devices below it for a year, or {} for five \

@@ -147,7 +147,8 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     if let Body::Enrollment(enrollment) = &enrolled.enrollment.body
         && role == Role::Admin
     {
-        context.output.advise(&allowances::forecast(enrollment, &spelling(&names, &key)));
+        let forecast = allowances::forecast(&mut context.client()?, enrollment, &spelling(&names, &key));
+        context.output.advise(&forecast);
     }
     let (successor, roster) = match (&old, &args.team) {
         (Some(_), None) if !inherits || args.no_team => (None, None),

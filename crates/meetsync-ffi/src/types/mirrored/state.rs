@@ -43,6 +43,8 @@ enum Staleness {
     EnrolledSince {
         key: Key,
     },
+    /// The device lacks the members' secret. Its welcome has that, and so has the device that enrolled it.
+    NoMembersSecret,
 }
 
 /// A look at a device. It works when the device is stale.

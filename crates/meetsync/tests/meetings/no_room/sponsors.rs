@@ -60,7 +60,8 @@ fn revoking_the_deputy_that_filled_a_team_ends_its_silence_and_a_second_one_need
     let [west, east] = [16, 17].map(|team| Node::new(&net, team, &[roster(admin, 7, &[], 0)]));
     let no_room = || matches!(west.roster(&admin.scope), Err(Error::Stale(Staleness::NoRoom { subtree })) if subtree == Some(admin.key()));
     for (version, is_forgiven) in [(8, true), (9, false)] {
-        let deputy = net.enroll(admin, Role::Admin);
+        // With that figure it can fill its team.
+        let deputy = admin.amend_on(1 << 20, &net.enroll(admin, Role::Admin), |terms| terms.allowance_mb = 1);
         west.hear(&[vec![deputy.enrollment()], junk(&net, &deputy, 2 * TEAM_BYTES)].concat());
         west.meet(&east);
         assert!(no_room());

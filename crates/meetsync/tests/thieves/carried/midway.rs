@@ -34,6 +34,37 @@ fn a_complete_meeting_brings_one_whose_sponsor_fell_at_any_moment() {
     });
 }
 
+/// The first fall takes up the second round. The holder then hears of another sponsor, and the taker of its fall.
+#[test]
+fn so_does_one_in_which_a_second_sponsor_falls() {
+    let net = Network::new();
+    let stolen = net.enroll(&net.teams[0][0], Role::Device);
+    let again = net.enroll_again(&net.teams[1][0], &stolen, Role::Device).enrollment();
+    let revocation = net.revoke(&net.teams[0][0], &stolen);
+    both_ways(|order| {
+        for (first, gap, delay) in iproduct!(3..7, 0..4, 1..4) {
+            let holder = device(&net, &net.teams[20][4], std::slice::from_ref(&revocation));
+            let taker = device(&net, &net.teams[21][4], &[stolen.enrollment()]);
+            let ([dialer, listener], mut flights) = (order([&holder, &taker]), 0..);
+            let reports = meet_through(dialer, listener, |to, bytes| {
+                let flight = flights.next();
+                if flight == Some(first) {
+                    give(&taker, &[net.depose(0)]);
+                }
+                if flight == Some(first + gap) {
+                    give(&holder, std::slice::from_ref(&again));
+                }
+                if flight == Some(first + gap + delay) {
+                    give(&taker, &[net.depose(1)]);
+                }
+                to.receive(bytes)
+            });
+            assert!(reports.iter().all(|report| report.outcome == Outcome::Complete), "{reports:?}");
+            assert!(is_revoked(&taker, &stolen), "left behind at flights {first}, {gap} and {delay}");
+        }
+    });
+}
+
 /// The holder's other orphans make the first round outlast all else. The link goes as soon as a side is complete.
 #[test]
 fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {

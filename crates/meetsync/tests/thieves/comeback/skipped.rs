@@ -54,9 +54,10 @@ fn a_full_tablet_does_not_end_the_doubt_about_its_team() {
     assert!(wiped.status().unwrap().confirmed);
 }
 
-/// They are more than a device remembers as full, and with 96 more than a meeting leaves out one by one.
+/// They are more than a device remembers as full, and with 96 more than a meeting leaves out one by one. It then leaves
+/// out wider subtrees, of which no witness has handed back the rest.
 #[test]
-fn a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are() {
+fn a_device_doubts_no_subtree_that_is_full_on_itself_but_a_wider_one_that_is_left_out_for_them() {
     for tablets_per_team in [2, 4] {
         let net = Network::new();
         let tablets = net.teams.iter().flat_map(|team| &team[1..=tablets_per_team]);
@@ -68,6 +69,14 @@ fn a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are() {
             net.meet(&net.device(&net.teams[team][5], &subkeys), &wiped, 30.0);
         }
         let status = wiped.status().unwrap();
-        assert!(status.confirmed, "{tablets_per_team}: {status:?}");
+        assert_eq!(status.confirmed, tablets_per_team == 2, "{status:?}");
+
+        // With fewer thieves, the next meeting leaves out only theirs.
+        let revoked =
+            net.teams.iter().flat_map(|team| team[3..=4].iter().map(|thief| net.revoke(&team[0], thief)));
+        let news = [subkeys, revoked.collect()].concat();
+        net.meet(&net.device(&net.teams[0][5], &news), &wiped, 30.0);
+        net.meet(&net.device(&net.teams[23][5], &news), &wiped, 30.0);
+        assert!(wiped.status().unwrap().confirmed);
     }
 }

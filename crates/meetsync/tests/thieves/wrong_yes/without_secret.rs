@@ -1,14 +1,14 @@
-//! A team that was provisioned from a snapshot answers before it has the members' secret. If it is cut off by then,
-//! it never gets that, and must still be told.
+//! A team that was provisioned from a snapshot can meet before it has the members' secret. If it is cut off by then,
+//! it never gets that. A carrier that knows it still tells it. No other can, so it answers nothing without the secret.
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Identity, Outcome, Settings, Side, Staleness};
+use meetsync::{Device, Error, Identity, Outcome, Settings, Side, Staleness};
 use meetsync_testkit::link::{both_ways, sessions};
 use meetsync_testkit::network::{count_held, give, is_revoked, open_caught_up};
 use meetsync_testkit::{Member, Network};
 
-use super::support::{device, dock};
+use super::support::{complete, device, dock};
 
 fn without_secret(net: &Network, member: &Member, history: &[Fact]) -> Device {
     let identity = Identity { members_secret: None, ..member.identity() };
@@ -156,13 +156,44 @@ fn a_stranger_that_answers_so_gets_no_revocation_and_no_chain() {
     }
 }
 
+/// A new tablet that has had a whole meeting with each of two others that lack the secret.
+fn fresh_without_secret(net: &Network) -> (Member, Device) {
+    let member = net.enroll(&net.teams[0][0], Role::Device);
+    let tablet = without_secret(net, &member, &[]);
+    for team in [0, 12] {
+        complete(&tablet, &without_secret(net, &net.teams[team][3], &[]));
+    }
+    (member, tablet)
+}
+
+#[track_caller]
+fn assert_lacks_secret(tablet: &Device, asked: &Member) {
+    let answer = tablet.is_trusted(&asked.key());
+    assert!(matches!(answer, Err(Error::Stale(Staleness::NoMembersSecret))), "{answer:?}");
+    assert_eq!(tablet.status().unwrap().stale, Some(Staleness::NoMembersSecret));
+}
+
 #[test]
-#[should_panic(expected = "it was not told")] // Known issue: bug 497.
-fn also_by_a_carrier_that_has_never_heard_of_it() {
+fn one_that_a_carrier_has_never_heard_of_is_not_told_and_gives_no_yes() {
     let net = Network::new();
-    let tablet = without_secret(&net, &net.enroll(&net.teams[0][0], Role::Device), &[]);
+    let (_, tablet) = fresh_without_secret(&net);
     dock(&tablet, &device(&net, &net.teams[23][4], &[net.depose(0)]));
-    assert!(is_revoked(&tablet, &net.teams[0][0]), "it was not told");
+    assert_lacks_secret(&tablet, &net.teams[0][0]);
+}
+
+#[test]
+fn its_welcome_ends_that_refusal_and_so_does_a_meeting_with_its_sponsor() {
+    for has_welcome in [true, false] {
+        let net = Network::new();
+        let (member, tablet) = fresh_without_secret(&net);
+        let sponsor = device(&net, &net.teams[0][0], &[member.enrollment()]);
+        if has_welcome {
+            tablet.adopt(&sponsor.credentials(&member.key()).unwrap()).unwrap();
+        } else {
+            complete(&tablet, &sponsor);
+        }
+        assert!(tablet.is_trusted(&net.teams[1][0].key()).unwrap());
+    }
 }
 
 #[test]
@@ -190,16 +221,19 @@ fn a_recording_of_that_call_does_not_tell_the_carrier_from_another_device() {
 }
 
 #[test]
-#[should_panic(expected = "it was not told")] // Known issue: bug 497.
-fn a_trusted_one_gets_the_revocations_of_a_carrier_that_has_never_heard_of_it() {
+fn a_trusted_one_gives_no_yes_until_it_can_get_the_revocations_of_a_carrier_that_has_never_heard_of_it() {
     let net = Network::new();
-    let tablet = without_secret(&net, &net.enroll(&net.teams[0][0], Role::Device), &[]);
-    dock(&tablet, &device(&net, &net.teams[23][4], &[net.depose(1)]));
+    let ((member, tablet), carrier) =
+        (fresh_without_secret(&net), device(&net, &net.teams[23][4], &[net.depose(1)]));
+    dock(&tablet, &carrier);
+    assert_lacks_secret(&tablet, &net.teams[1][0]);
+    complete(&tablet, &device(&net, &net.teams[0][0], &[member.enrollment()]));
+    dock(&tablet, &carrier);
     assert!(is_revoked(&tablet, &net.teams[1][0]), "it was not told");
 }
 
 /// An outsider answers with a recorded knock, of a key that only one of two devices knows. Returns all that it can see.
-fn replay_a_knock(side: usize) -> [Vec<(usize, bool)>; 2] {
+fn replay_a_knock(side: usize, after: &[u8]) -> [Vec<(usize, bool)>; 2] {
     let net = Network::new();
     let newcomer = net.enroll(&net.teams[23][0], Role::Device);
     let recorded = without_secret(&net, &newcomer, &[]);
@@ -213,19 +247,21 @@ fn replay_a_knock(side: usize) -> [Vec<(usize, bool)>; 2] {
             }
             (std::iter::from_fn(|| end.transmit()).concat().len(), end.is_over())
         };
-        [&[][..], &knock, &[7; 31], &[7]].map(hear).to_vec()
+        [&[][..], &knock].into_iter().chain(after.chunks(1)).map(hear).collect()
     })
 }
 
 #[test]
 fn a_recorded_knock_does_not_tell_two_dialers_apart() {
-    let [knowing, other] = replay_a_knock(0);
+    let [knowing, other] = replay_a_knock(0, &[7; 32]);
     assert_eq!(knowing, other, "a recording tells them apart");
 }
 
 #[test]
-#[should_panic(expected = "a recording tells them apart")] // Known issue: bug 735.
 fn a_recorded_knock_does_not_tell_two_listeners_apart() {
-    let [knowing, other] = replay_a_knock(1);
-    assert_eq!(knowing, other, "a recording tells them apart");
+    // Noise, what looks like a handshake, and what looks like an answer.
+    for start in [[7, 7], [0, 198], [0, 0]] {
+        let [knowing, other] = replay_a_knock(1, &[&start[..], &[7; 2000]].concat());
+        assert_eq!(knowing, other, "a recording tells them apart");
+    }
 }

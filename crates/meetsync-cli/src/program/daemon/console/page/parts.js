@@ -69,6 +69,8 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       return `The last meeting that counted was ${duration(seconds)} ago. Bring it near ${WITNESS}.`;
     case "excluded":
       return "Its own key is revoked or cut off, so no device will meet it. Have a trusted admin rescue it.";
+    case "no_members_secret":
+      return "It does not have the members’ secret, so it might not be told that a key is revoked. Accept its welcome, or bring it near the device that enrolled it.";
     case "witness_untrusted":
       return ["It agreed on this with ", keyLink(witness), `, which is no longer trusted. Bring it near ${WITNESS}.`];
     case "revocation_declined":
