@@ -24,6 +24,8 @@ A waiting caller is a socket. The kernel keeps what it has sent, also after it h
 
 ## What it costs
 
+Behind 6,000 open connections from its own address, a carrier's meeting was complete in 0.33 s if they were silent, and in 0.78 s if each had sent a byte. The daemon had under 8 MiB, 128 threads and 2,191 descriptors at most when it was over.
+
 Someone who holds all 128 places with connections that have said something can delay a call by up to a second. Before, that delayed nobody, but 128 connections within a round trip cut the call.
 In a crowd, a caller whose announcement takes over a second to arrive can still be cut, if its address has the most places. What waits in the kernel is bounded by each socket's buffer.
 Beyond `max_meetings`, admitted callers are cut as before. By then their announcements have been read.
