@@ -46,6 +46,7 @@ An invalid fact is reported as damage. The repair needed almost nothing new: a f
 | old name | new name | what differs |
 | --- | --- | --- |
 | `frozen/conversion.rs`, four loops over the earlier formats | the same | They name formats 12 and 13, as they did. Format 14 is not rewritten |
+| `stores::the_second_copy_of_every_format_restores_a_wiped_store` | the same | The newest fixture has revocations that only the home has passed on so far. So its second copy may grow, but must not be rewritten |
 | `failed_reads::a_bad_sector_in_either_copy_of_the_head_stops_nothing` | the same | The second copy's offset |
 | `compaction::it_drops_the_junk_and_frees_its_allowance` | the same | The folder's size leaves out the home, which is allocated ahead |
 | `damage::a_file_cut_short`, `a_file_missing`, `a_spoilt_byte_anywhere` | the same | If the log lost facts, the store may also hold the revocation of the lost notice, which the home gave back. The audit must then equal that of a whole store with that fact |

@@ -2,7 +2,7 @@
 //!
 //! Release 0.1.0 wrote the folders in `waiting-14`, by the program that lies there. Each has a list of `keys`.
 
-use std::io::{ErrorKind, Read};
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,13 +32,7 @@ struct Old<'a> {
 
 impl<'a> Old<'a> {
     fn of(net: &'a Network, story: &str) -> Self {
-        let unzip = |(name, zipped): (String, Vec<u8>)| {
-            let mut bytes = Vec::new();
-            flate2::read::GzDecoder::new(&zipped[..]).read_to_end(&mut bytes).unwrap();
-            (name.trim_end_matches(".gz").to_owned(), bytes)
-        };
-        let image =
-            |folder| image_in(&format!("waiting-14/{story}/{folder}")).into_iter().map(unzip).collect();
+        let image = |folder| image_in(&format!("waiting-14/{story}/{folder}"));
         let keys = std::fs::read_to_string(path_of(&format!("waiting-14/{story}/keys"))).unwrap();
         let keys = keys.lines().map(|key| key.parse().unwrap()).collect();
         Self { net, disks: ["store", "second"].map(image).map(FaultyDisk::holding), keys }

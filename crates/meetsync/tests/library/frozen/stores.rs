@@ -2,8 +2,11 @@
 //!
 //! `cargo test -p meetsync --test library -- --ignored freeze_a_store` writes that of the present `STORE_FORMAT`.
 
+use std::io::{Read, Write};
 use std::sync::Arc;
 
+use flate2::read::GzDecoder;
+use flate2::write::GzEncoder;
 use meetsync::fact::{Body, Fact, Guardians, Role};
 use meetsync::platform::{Disk, Folder, MemoryDisk};
 use meetsync::store::Subtree;
@@ -69,7 +72,8 @@ fn tight() -> Settings {
     Settings { allowances: Allowances { device_bytes: 700, ..Allowances::default() }, ..settings() }
 }
 
-/// Has several runs, a closed segment, facts that no run covers, a pending one, excess, a compaction, and a second copy.
+/// Has several runs, a closed segment, facts that no run covers, a pending one, excess, a compaction, a second copy,
+/// and a home.
 #[test]
 #[ignore = "writes the fixture of a new format, once"]
 fn freeze_a_store_of_this_format() {
@@ -87,28 +91,39 @@ fn freeze_a_store_of_this_format() {
         }
         phone = phone.holding(batch);
     }
-    phone.ledger().maintain_home();
     for (name, disk) in [("store", &*phone.disk), ("second-copy", &*copy)] {
         let folder = path_of(&format!("{name}-{STORE_FORMAT}"));
         _ = std::fs::remove_dir_all(&folder);
         std::fs::create_dir(&folder).unwrap();
-        for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| !is_zeros(name)) {
-            std::fs::write(folder.join(name), bytes).unwrap();
+        for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| name != "reserve") {
+            // Most of a home is zeros.
+            if is_home(&name) {
+                let file = std::fs::File::create(folder.join(name + ".gz")).unwrap();
+                GzEncoder::new(file, Default::default()).write_all(&bytes).unwrap();
+            } else {
+                std::fs::write(folder.join(name), bytes).unwrap();
+            }
         }
     }
 }
 
 pub fn image_in(folder: &str) -> Image {
-    tamper::contents(&Folder::read_only(&path_of(folder)).expect("every format has a fixture"))
+    let unzip = |(name, bytes): (String, Vec<u8>)| {
+        let Some(name) = name.strip_suffix(".gz") else { return (name, bytes) };
+        let mut unzipped = Vec::new();
+        GzDecoder::new(&bytes[..]).read_to_end(&mut unzipped).unwrap();
+        (name.to_owned(), unzipped)
+    };
+    let folder = Folder::read_only(&path_of(folder)).expect("every format has a fixture");
+    tamper::contents(&folder).into_iter().map(unzip).collect()
 }
 
 pub fn frozen(format: u32) -> Image {
     image_in(&format!("store-{format}"))
 }
 
-/// Whether the file only holds room back, and so is left out of the fixtures.
-fn is_zeros(name: &str) -> bool {
-    name == "reserve" || name.starts_with("spare-") || name.contains("home")
+fn is_home(name: &str) -> bool {
+    name.starts_with("home-")
 }
 
 pub fn frozen_copy(format: u32) -> Arc<dyn Disk> {
@@ -153,9 +168,9 @@ fn the_second_copy_of_every_format_restores_a_wiped_store() {
     }
     let copy = frozen_copy(STORE_FORMAT);
     Phone::with_copy(tamper::disk_with(frozen(STORE_FORMAT)), copy.clone(), &roots()[0], settings()).tidy();
-    let mut after = tamper::contents(&*copy);
-    after.retain(|name, _| !is_zeros(name));
-    assert!(after == tamper::contents(&*frozen_copy(STORE_FORMAT)), "it was taken for damaged");
+    let [before, after] =
+        [frozen_copy(STORE_FORMAT), copy].map(|it| tamper::contents(&*tamper::without_home(&*it)));
+    assert!(before.iter().all(|(name, bytes)| after[name].starts_with(bytes)), "it was taken for damaged");
 }
 
 /// An earlier release left some revocations out of its copy. Here it has left out all.
