@@ -35,11 +35,15 @@ The manifest gets format 15 at the start. If not even that fits, it is tried bef
 
 An invalid fact is reported as damage. The repair needed almost nothing new: a fact whose `via` is not held is indexed as pending, so the log stays whole and the store caught up. It now checks rights for every record, and not only near damage. Signatures are not verified again, since the bug never skipped that.
 
+With 3 million facts, in a test build on a busy server, the first command took 31 s, and the next 0.9 s. The folder was a copy, so that includes whatever a copy costs. The check was not timed alone.
+
 **A wrong guess.** We first staged the bug with release 0.1.0, which already has the fix. The fixture's program makes the faulty call itself.
 
 ## Tests
 
 `library/frozen/migration.rs` opens five pairs of folders that the libraries of 0.1.0 wrote. It kills the start, cuts the power and fails a write at each step on each disk, opens every crash state of each disk, and fills the disks at each write. The spare's small caps stand in for the 4,352 revocations that a real mark takes.
+
+One upgrade was also run on real processes: a daemon of 0.1.0 kept a revocation in its spare during a repair, the new one put it in force, and 0.1.0 then refused the folder.
 
 ### Restated tests
 

@@ -55,3 +55,5 @@ The tests are in `frozen/planned_flip.rs`. Three were seen to fail without the f
 A conversion now verifies every fact once, which costs about as much as an audit. That was not measured at full size.
 
 **Left, with no test:** if a thief can sign every record that it plants, the flip hides the records that those cover, until a repair. A rewrite of the log would drop them. We did not find out whether such facts can be made.
+
+**Format 15 leaves that as it is.** Refusing to use an old log until it is rewritten would keep a full phone from starting, and would not help: the rewrite reads the same flipped bit. Searching inside every old record during the conversion would find the hidden ones, but lets a thief send a sound store into a repair by quoting a record. It needs a log of format 12 or 13, and a flip of the one bit that the thief chose.

@@ -52,3 +52,6 @@ The rule that suggests itself is to refuse about a team while a remnant of a lat
 - An enrollment that is cut off never comes back, so an honest remnant can wait for good.
 
 A rule that believed only the records whose place in the log is certain might be sound where the signer is held. That was not tried, and it is not shown that no fix is possible.
+
+**The narrower rule was thought through once the home was built, and is not sound either.** A place is certain if sound records lead up to it from an intact one. But a thief can plant a well-signed record of its own and a forged remnant behind it, inside a fact whose start is then lost. The first counts as intact, so the second looks certain.
+The home changes nothing here, since it holds only revocations. Storing each roster's team and version where no thief's bytes can lie would do, and is a change of the log's format. It would not help when the damage hits the roster's own record, which gives the same answer with one fault fewer.

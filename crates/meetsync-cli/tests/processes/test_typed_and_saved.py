@@ -181,6 +181,15 @@ class AnotherUsersFolder(ProcessTest):
         self.assertEqual({path.stat().st_uid for path in self.owned.dir.rglob("*")}, {65534})
         self.assertEqual(self.as_owner("status").returncode, YES)
 
+    def test_its_parent_need_not_be_readable(self):
+        self.owned = self.device("passed-through")
+        self.owned.dir.mkdir(mode=0o700, exist_ok=True)
+        os.chown(self.owned.dir, 65534, 65534)
+        self.home.chmod(0o711)
+        for command in "found", "status":
+            done = self.as_owner(command)
+            self.assertEqual(done.returncode, YES, done.stderr)
+
     def test_a_file_that_root_has_left_is_named_with_its_cure(self):
         os.chown(self.owned.dir / "store" / "manifest", 0, 0)
         self.assertIn("chown -R 65534", self.as_owner("status").stderr)
