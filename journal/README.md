@@ -89,6 +89,8 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [admin-tools](admin-tools.md) | Previewing a revocation; joining in two steps; rescue; bundles |
 | [one-secret](one-secret.md) | A device keeps one secret, and only a person revokes its earlier keys |
 | [handover](handover.md) | An admin can leave without anyone needing a new key |
+| [whole-handovers](whole-handovers.md) | A handover copies everything or refuses, only a person runs a late copy, and a deputy can stand by |
+| [roster-edits](roster-edits.md) | An edit says whom it adds and drops, and only that is flagged |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
@@ -161,7 +163,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [28](bugs/bug-28-a-revoked-tablet-holds-a-trusted-key.md) | A revoked tablet still held a trusted key | ended by [one secret](one-secret.md) |
 | [29](bugs/bug-29-a-rescue-changes-the-team.md) | A rescue put a dropped member back, and dropped others | fixed |
 | [30](bugs/bug-30-a-rescue-widens-an-admins-scope.md) | A rescue made a team's admin an admin of everything | fixed |
-| [31](bugs/bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | partly fixed; the rest is forced |
+| [31](bugs/bug-31-a-removal-made-while-apart.md) | A removal made while two admins were apart was undone, with no flag | fixed, but for removals by 0.1.0 |
 | [32](bugs/bug-32-a-successor-signs-unseen.md) | A leaver's thief had the successor sign what it never saw | fixed |
 | [33](bugs/bug-33-a-handover-copies-a-subkey.md) | A handover copied a subkey's enrollment | fixed |
 | [34](bugs/bug-34-two-handovers-in-a-row.md) | After two handovers in a row, a device stopped following | fixed |
@@ -431,13 +433,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [560](bugs/bug-560-a-removal-after-the-accept.md) | A leaver's removal after the accept is left behind with no warning | fixed |
 | [561](bugs/bug-561-the-successors-list-wins-an-old-conflict.md) | After a handover, the successor's list wins an old conflict | fixed |
 | [562](bugs/bug-562-a-removal-below-a-gap.md) | A late copy leaves out a removal below a gap | fixed |
-| [563](bugs/bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | fixed up to a bound; **open** beyond it, with a warning |
+| [563](bugs/bug-563-a-history-too-long-to-copy.md) | A handover drops the history that does not fit, with no warning | fixed |
 | [564](bugs/bug-564-a-thiefs-low-version-passes-unseen.md) | `handover accept --yes` copies a thief's roster of a low version | fixed |
 | [565](bugs/bug-565-a-handover-loses-the-word-on-a-move.md) | A handover leaves behind the word that links a device's keys | fixed |
 | [566](bugs/bug-566-a-paper-from-before-a-move.md) | `import` of a paper does not name the device's new key | fixed |
 | [567](bugs/bug-567-the-new-key-of-a-tablets-subkey.md) | Revoking a tablet's subkey does not name its new key | fixed |
 | [568](bugs/bug-568-a-thiefs-word-is-copied-unseen.md) | A handover copies a thief's word, which clears the flag on the successor's own roster | fixed |
-| [569](bugs/bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: a fix was tried and undone, since it caused bug 561. One with a new kind of fact was not tried |
+| [569](bugs/bug-569-a-settled-conflict-is-flagged-anew.md) | A handover flags a conflict that the successor had settled | **open**: a false flag, which an admin above can clear |
 | [570](bugs/bug-570-the-judge-and-a-peer-without-an-account.md) | The simulator did not allow the wait that follows a peer with no account of revoked keys | fixed, in the judge |
 | [580](bugs/bug-580-the-spare-was-not-passed-on.md) | A revocation in the spare never reached a trusted peer | fixed |
 | [581](bugs/bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
@@ -446,7 +448,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**: not tried |
 | [591](bugs/bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bugs/bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
-| [593](bugs/bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed while that admin is trusted; otherwise **open**: forced, unless a revoked thief may keep keys out for good |
+| [593](bugs/bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed, but for removals by 0.1.0 |
 | [600](bugs/bug-600-a-superfluous-key-ends-the-one-in-use.md) | A superfluous key that comes back ends the key in use | fixed |
 | [601](bugs/bug-601-a-restore-that-has-caught-up.md) | A restore before the first start ends the key in use if the store has caught up | fixed |
 | [602](bugs/bug-602-a-restored-admin-does-not-mark-her-key.md) | A restored admin's request does not mark her old key, and her team falls with the new one | fixed |
@@ -483,11 +485,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [687](bugs/bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
 | [700](bugs/bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
 | [715](bugs/bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
-| [716](bugs/bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | **open**: not tried, since it needs a new format |
-| [717](bugs/bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | fixed, but for bug 719. What the fix caused is **open**: not tried |
-| [718](bugs/bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | partly fixed; the rest **open**: not tried |
-| [719](bugs/bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | **open**: no choice of copies helps, and signing a new list was not tried |
-| [720](bugs/bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed. What the fix caused is **open**: not tried |
+| [716](bugs/bug-716-the-successors-word-fits-the-wrong-list.md) | A handover flags a member whom the successor put back himself | fixed |
+| [717](bugs/bug-717-two-removals-around-a-gap.md) | A late copy keeps its signer's removal, and loses one that fell with the leaver | fixed |
+| [718](bugs/bug-718-a-low-version-waits-for-a-conflict.md) | `handover accept --yes` copies a thief's low version, which a later conflict puts in force | fixed |
+| [719](bugs/bug-719-a-removal-after-an-addition.md) | A late copy loses a fallen removal if its signer's own came after the addition | fixed, but for removals by 0.1.0 |
+| [720](bugs/bug-720-a-teammates-rescue-hides-a-removal.md) | A rescue puts a removed member back, unless he is the first to be rescued | fixed |
 | [721](bugs/bug-721-the-list-after-a-compaction.md) | After `compact`, `list revocations` leaves out stolen devices | fixed; a subkey that is listed after a wipe is **open** |
 | [722](bugs/bug-722-an-unreadable-request-hides-the-earlier-key.md) | With an unreadable request, `revoke` names no earlier key | fixed |
 | [723](bugs/bug-723-an-unreadable-note-is-lost.md) | `provision` loses `dropped-keys` if it cannot read that file | fixed |
@@ -509,8 +511,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [756](bugs/bug-756-a-new-chain-that-fell-unheard.md) | A device whose new chain falls before it has heard goes on saying "not enrolled" | ended by [one secret](one-secret.md) |
 | [757](bugs/bug-757-a-taken-name-is-noticed-too-late.md) | An output file that exists is noticed only after the act | fixed |
 | [758](bugs/bug-758-a-test-kills-at-an-uncertain-place.md) | A test of `enroll-all` fails now and then | fixed |
-| [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | partly fixed; the rest **open**: two moments for the note were tried |
-| [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | partly fixed; the rest **open**: not tried |
+| [760](bugs/bug-760-an-upgrade-follows-an-old-handover.md) | An upgrade followed a handover of long ago, and let a thief back in | fixed |
+| [761](bugs/bug-761-a-new-key-undoes-a-removal-unflagged.md) | A rescue or a move undid another admin's removal, and nothing was flagged | fixed |
 | [762](bugs/bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
 | [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |

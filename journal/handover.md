@@ -25,7 +25,7 @@ A copy has the body and the date of its original. So it changes no verdict until
 | one stolen sponsor enrolls a device again and again | those are one chain: nothing is signed |
 | two stolen admins make up chains above a device, and revoke each to make room for the next | no signature can tell that from a handover. So only a key's first 16 chains count, cut-off ones too: 40 chains got 15 copies. `compact` forgets the cut-off ones |
 | a key is revoked, and the device has not heard | a copy needs the same agreement as a yes. If the news is later still, the revocation hits the copy too |
-| the leaver is revoked first, and cut-off enrollments are copied | only a device's own, under a chain that was handed over: see [bug 81](bugs/bug-81-signed-before-the-new-chain-came.md) |
+| the leaver is revoked first, and cut-off enrollments are copied | only a device's own, under a chain that was handed over, and [now only by a person](whole-handovers.md): see [bug 81](bugs/bug-81-signed-before-the-new-chain-came.md) |
 | a revoked key stays behind, so its revocation stops travelling, while the copied roster still lists it | the copies come with notices: of the revoked keys that the signer enrolled or lists, and of those that it had signed notices for |
 | a stolen key consents without its guardians | the consent is checked against the guardians of the enrollment under which it is published |
 | a thief's higher roster hides the admin's own | her latest is copied even when it is not in force |

@@ -77,3 +77,7 @@ The flag that lapses after 64 versions, and the thief with an admin of its own m
 This was of the rule with kind 6. It found no case in which `skips` hides a flag, by reading, and ran the seeds above. A thief's 2,000 teams with two signers, and one with 6,000 versions, made `status` take 0.14 s in a test build.
 
 The last change to `racing.rs` allows more than before, as it must, and only lists that lack a member in force whom a lower roster has. It is as exact above the version in force. Below that it never demanded a flag, which `edits_apart.rs` does.
+
+## Since then
+
+[Edits are now recorded](../roster-edits.md). A removal by release 0.1.0 has none, and is not flagged.

@@ -27,3 +27,7 @@ Deeper rosters and words are still cut short. The plan now names those teams as 
 ## What it cost
 
 A handover can copy more: one roster for each team, and up to 4,096 facts of words.
+
+## Since then
+
+[A handover now copies everything or refuses](../whole-handovers.md).

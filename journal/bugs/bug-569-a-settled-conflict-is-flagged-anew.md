@@ -24,3 +24,7 @@ A false flag changes no verdict, and a higher version by any admin who is not be
 ## Test
 
 `test_a_conflict_with_the_leaver…` in `test_handover_limits.py` and `a_settled_conflict_with_the_successor…` in `handover_history.rs` are expected to fail.
+
+## Since then
+
+The copy beside the successor's own list is [just what his thief would sign](../whole-handovers.md#what-is-left). An admin above him can now clear the flag by signing the list unchanged.

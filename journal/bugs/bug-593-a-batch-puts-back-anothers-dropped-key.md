@@ -27,3 +27,7 @@ A batch reads all live rosters of its teams. A thief with a team in its scope ca
 ## What is left
 
 The two limits above are one choice. An honest admin who has dropped a key and is then revoked leaves the same facts as a thief who has made a key look dropped and is then revoked. If fallen rosters counted, that thief would keep any key that it knows out of every batch, for good. `test_a_key_that_a_revoked_admin_had_dropped_stays_out` is expected to fail.
+
+## Since then
+
+[Edits are now recorded](../roster-edits.md), and `enroll-all` leaves out a key that any edit has dropped, even a fallen one. A thief can so make a key look dropped, which costs one `enroll`.

@@ -19,3 +19,7 @@ The fix of [bug 503](bug-503-a-handover-loses-a-flag.md) signs the same word bes
 ## Test
 
 `a_member_whom_the_successor_dropped_and_put_back…` in `handover_history.rs` is expected to fail.
+
+## Since then
+
+[Edits are now recorded](../roster-edits.md), and a handover copies them.

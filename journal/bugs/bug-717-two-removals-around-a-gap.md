@@ -27,3 +27,7 @@ To stop at the gap was bug 562, and to copy only her removal would lose her late
 Fewer of her versions are copied. So after a conflict in her latest, a member whom they added is denied until it is settled, and further late conflicts reach an older roster sooner.
 
 An independent check found a wrong yes that the fix causes. A third admin's late roster of a version that was left out has no rival, so a member whom the copier removed is allowed, until the copier gets that roster. The fix was kept, since the old bug needs no third admin and never mends. `test_another_admin_signs_the_version_that_is_left_out` is expected to fail.
+
+## Since then
+
+[A handover now copies everything or refuses](../whole-handovers.md), and a late copy leaves out no version.

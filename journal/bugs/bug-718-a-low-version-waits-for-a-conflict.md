@@ -25,3 +25,7 @@ If another admin has removed someone whom the leaver once listed, a person must 
 ## What is left
 
 An independent check found that `--yes` still copies a thief's replay of another admin's old roster, which comes into force if that admin is revoked. No fix was tried. That case and the refusal of an honest history are expected to fail in `test_accepting_unseen.py`. The refusal's first text said falsely that the leaver had added members.
+
+## Since then
+
+[A handover now copies everything or refuses](../whole-handovers.md), and `--yes` signs no roster.

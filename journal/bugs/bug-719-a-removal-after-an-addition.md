@@ -27,3 +27,7 @@ Three rules were weighed, and none was built. Not to copy version 2 loses her re
 ## Test
 
 `a_late_copy_keeps_both_removals_if_hers_came_after…` in `handover_history.rs` is expected to fail, and so is `test_the_live_version_between_falls_later` in `test_erased_and_copied.py`.
+
+## Since then
+
+[A handover now copies everything or refuses](../whole-handovers.md). A late copy lists nobody whom another admin's edit has dropped since.

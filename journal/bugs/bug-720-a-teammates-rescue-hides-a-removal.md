@@ -23,3 +23,7 @@ For a key that is no longer trusted, every version is read. So no later roster c
 A member who was dropped and added again, or added in a version that was in conflict, needs `--team`, also if the roster in force lists him. [Bug 29](bug-29-a-rescue-changes-the-team.md) had that cost only where it did not.
 
 `test_two_admins_added_members_at_once` shows that, and is expected to fail. The fix was kept, since the old bug was a wrong yes.
+
+## Since then
+
+[Edits are now recorded](../roster-edits.md), so a rescue need not guess.

@@ -33,3 +33,7 @@ A device that hears of a leaver's revocation before it is first fresh after its 
 What is left of the cost of bug 81: an admin who was fresh under this release without that revocation, or whose store an unreleased build has converted, still copies late. She cannot tell how long her keys have been cut off. So revoke the old key of a device that was rescued under an earlier release.
 
 An independent check has shown both the remainder and the cost in `test_old_handover_limits.py`, whose two cases are expected to fail. Noting the leavers at a later moment only moves the line between the two.
+
+## Since then
+
+[A handover now copies everything or refuses](../whole-handovers.md), and only a person runs a late copy. The file `given-up` is gone.

@@ -26,3 +26,7 @@ A new key is not linked to the old one if its sponsor signs no roster of the tea
 An independent check found a false flag when an earlier key's sponsor signed her first roster. The words of earlier keys' sponsors are now read too (`test_an_earlier_sponsor_signs_her_first_roster`).
 Two cases are expected to fail, and no fix of them was tried: `test_another_admin_lists_the_new_key`, and `test_it_is_rescued`, in which a rescue gives the device its place again after its new sponsor was revoked.
 That second fix reads only one sponsor of each earlier key. If such a key has two, a false flag can depend on which enrollment came first, so devices can differ in it. It was kept, since the false flag that it mends is easier to hit. `test_its_enrollments_come_in_two_orders` is expected to fail.
+
+## Since then
+
+[Edits are now recorded](../roster-edits.md), with the swap of a device's keys.

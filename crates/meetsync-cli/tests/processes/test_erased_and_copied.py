@@ -4,7 +4,6 @@ import unittest
 
 import test_restored_keys
 from cryptography.hazmat.primitives.serialization import load_ssh_private_key
-from known_issues import known_issue
 from one_secret import ask, assert_it_can_go_on
 from support import YES, ProcessTest, comes_to_hold
 from test_earlier_keys import enroll
@@ -158,7 +157,8 @@ class OldRemoval(Region):
         self.sam.ok("roster", "add", TEAM, self.spare[1])  # out of range
         self.omar.meet(self.root)
         self.root.ok("revoke", self.dana.key, "--yes")
-        meet_all(self.root, self.omar)
+        meet_all(self.root, self.omar, alma)
+        sign_as_shown(alma, "handover", "recover")
 
         def is_copied():
             meet_all(self.root, self.omar, alma)
@@ -170,7 +170,6 @@ class OldRemoval(Region):
             self.root.ok("revoke", pia.key, "--yes")
         self.assert_denied(self.dropped)
 
-    @known_issue(719, "a dropped member is allowed")
     def test_the_live_version_between_falls_later(self):
         self.assert_the_member_stays_out(keeper_is_stolen=True)
 

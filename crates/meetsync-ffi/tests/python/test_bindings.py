@@ -198,6 +198,7 @@ class Signing(NetworkTest):
         self.assertEqual(len(successor.explain(app.key(), None).chains), 1)
         self.eventually(lambda: self.meet(phone, successor) and len(successor.explain(app.key(), None).chains) == 2)
         self.assertTrue(successor.handover_status(leaver.key()).complete)
+        self.assertEqual((phone.handover_needs().has_late_copy, phone.plan_late_copy().keys), (False, []))
         self.assertFalse(successor.handover_status(new_signer().key()).complete, "a mistyped key")
 
     def test_a_key_store_signs_facts_but_not_meetings(self):
@@ -207,7 +208,7 @@ class Signing(NetworkTest):
         roster = admin.sign_roster("north/t1", [admin.key()])
         self.meet(self.root, admin)
         self.assertEqual(self.root.roster("north/t1").id, roster.id)
-        self.assertEqual(store.signatures, 4, "a consent, two at the opening, and a roster")
+        self.assertEqual(store.signatures, 5, "a consent, two at the opening, a roster and its edit")
 
         for broken in (lambda message: bytes(64), lambda message: b"short", lambda message: 1 / 0):
             store.sign = broken

@@ -141,3 +141,13 @@ class UndoneRemovals(Guards):
             self.assertEqual([conflict.brought_back for conflict in page.conflicts], [[ben]])
         edit(sam, [ana, dan])
         self.assertEqual(sam.flagged_conflicts().conflicts, [])
+
+    def test_an_admin_confirms_an_undone_addition(self):
+        (sam, _), (cora, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
+        ben = self.member(self.root)[1].key()
+        sam.sign_roster(TEAM, [ben], even_if_stale=True)
+        cora.sign_roster(TEAM, [], version=2, even_if_stale=True)
+        self.gather(sam, cora)
+        self.assertEqual([conflict.left_out for conflict in cora.flagged_conflicts().conflicts], [[ben]])
+        cora.edit_roster(TEAM, cora.roster_to_edit(TEAM).basis, [], even_if_stale=True, confirmed=[ben])
+        self.assertEqual(cora.flagged_conflicts().conflicts, [])

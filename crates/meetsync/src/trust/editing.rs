@@ -113,7 +113,7 @@ impl Trust<'_> {
             }
         }
         for key in unseen {
-            dropped.extend(self.was_dropped_since(team, key, 0)?.then_some(*key));
+            dropped.extend(self.was_dropped_since(team, key, 0, None)?.then_some(*key));
         }
         Ok(dropped)
     }

@@ -122,11 +122,26 @@ impl Trust<'_> {
         Ok(self.is_live(&chain)?.then_some(chain))
     }
 
-    /// Whether an edit of `version` or a higher one has dropped `key`, even one that is cut off.
-    pub(crate) fn was_dropped_since(&self, team: &Scope, key: &Key, version: u64) -> Result<bool> {
-        self.view.mentions(team, Some(key))?.process_results(|mentions| {
-            mentions.take_while(|one| one.version >= version).any(|one| one.what == Mentioned::Dropped)
-        })
+    /// Whether an edit above `version` has dropped `key`, even one that is cut off. Those by `except` do not count.
+    pub(crate) fn was_dropped_since(
+        &self,
+        team: &Scope,
+        key: &Key,
+        version: u64,
+        except: Option<&Key>,
+    ) -> Result<bool> {
+        for mention in self.view.mentions(team, Some(key))? {
+            let mention = mention?;
+            if mention.version <= version {
+                break;
+            }
+            if mention.what == Mentioned::Dropped
+                && except != Some(&self.view.read(mention.at)?.fact.author())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the highest live edit that added or dropped `key` dropped it, and was not signed by `own`.

@@ -182,7 +182,7 @@ fn recover(context: &Context, args: &Plan) -> Result<Exit> {
     let mut client = context.client()?;
     let question = |listing: &str| {
         format!(
-            "Sign again what was cut off:{listing}\nThese keys will be trusted again. First revoke any that was lost, \
+            "Sign again what was cut off:{listing}\nThe rosters lack whomever another admin has dropped since.\nThese keys will be trusted again. First revoke any that was lost, \
              stolen or rescued since, or leave it out with --except.\nGo on?"
         )
     };

@@ -10,7 +10,7 @@ use super::facts_to_copy::{Draft, FactsToCopy};
 use super::{FACTS_PER_COMMIT, Takeover, consent, is_sure_of, permits, require_for};
 use crate::device::answers::AnswerContext;
 use crate::device::{Device, Error, Staleness};
-use crate::fact::{Basis, Body, Fact, Key};
+use crate::fact::{Basis, Body, Fact, Key, Roster};
 use crate::trust::{Grant, Trust};
 
 /// Copies of what is cut off, and the grants of the live chain under which they would be signed.
@@ -46,7 +46,7 @@ impl Device {
     }
 
     /// What [`Device::copy_late`] would sign: all that this device had signed under a leaver who was revoked before the
-    /// device had followed the handover. It is refused when stale.
+    /// device had followed the handover. Its rosters lack whomever another admin has dropped since. It is refused when stale.
     ///
     /// Show it to a person. Those keys may since have been rescued or stolen, and those rosters replaced.
     pub fn plan_late_copy(&self) -> Result<Takeover, Error> {
@@ -86,6 +86,7 @@ impl Device {
             if !cut_off.is_empty() {
                 let [old, new] = [&cut_off, &grants].map(|grants| FactsToCopy::of(trust, &own, grants));
                 let drafts = copies(trust, &old?, &new?, &grants, |_, _| Ok(true))?;
+                let drafts = without_the_dropped(trust, &grants[0], drafts)?;
                 if !drafts.is_empty() {
                     return Ok(Some(LateCopy { grants, drafts }));
                 }
@@ -172,6 +173,30 @@ fn copies(
         }
     }
     Ok(drafts)
+}
+
+/// Takes out of each roster whomever another admin has dropped since. That removal may have fallen with the leaver, or
+/// fall later, and a conflict would then put the copy in force. To leave the roster out would lose her own removals.
+fn without_the_dropped(trust: &Trust, grant: &Grant, drafts: Vec<Draft>) -> Result<Vec<Draft>, Error> {
+    let mut kept = Vec::new();
+    for mut draft in drafts {
+        if let Body::Roster(Roster { team, version, members }) = &mut draft.body {
+            let listed = members.len();
+            for key in std::mem::take(members) {
+                members.extend(
+                    (!trust.was_dropped_since(team, &key, *version, Some(&grant.key))?).then_some(key),
+                );
+            }
+            let mut signed = trust.view().rosters_by(team, &grant.subtree())?;
+            signed.skip_down_to(*version)?;
+            // An earlier late copy has signed it, and a second list would be a conflict.
+            if members.len() < listed && signed.next_listing()?.is_some_and(|one| one.version == *version) {
+                continue;
+            }
+        }
+        kept.push(draft);
+    }
+    Ok(kept)
 }
 
 /// As [`is_sure_of`], but a key that the device has just enrolled does not wait for a meeting, which may bring the

@@ -226,7 +226,7 @@ impl Device {
             }
             let mut keys = Vec::new();
             for key in &latest.members {
-                keys.extend(trust.was_dropped_since(team, key, latest.version)?.then_some(*key));
+                keys.extend(trust.was_dropped_since(team, key, latest.version, None)?.then_some(*key));
             }
             plan.dropped_since
                 .extend((!keys.is_empty()).then(|| Roster::new(team.clone(), latest.version, keys)));

@@ -694,7 +694,7 @@ fn what_a_device_signed_before_it_heard_of_its_new_chain_outlasts_the_leaver() {
 }
 
 #[test]
-fn a_late_copy_shows_a_removal_that_was_cut_off_with_it_and_can_leave_that_key_out() {
+fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
     let (region, team) = (Region::new(), scope(TEAM));
     let removal = [
         region.leaver.edit(TEAM, 3, &[], &[key("stolen")]),
@@ -702,10 +702,10 @@ fn a_late_copy_shows_a_removal_that_was_cut_off_with_it_and_can_leave_that_key_o
     ];
     let (successor, admin) = does_not_follow(&region, |admin| drop(admin.add(&removal)));
     let plan = admin.plan_late_copy().unwrap();
-    assert_eq!(plan.dropped_since, [Roster::new(team.clone(), 2, [key("stolen")])]);
+    assert_eq!(plan.rosters[0], Roster::new(team.clone(), 2, [key("admin"), key("tablet")]));
     let unseen = admin.copy_late(&plan.keys, Takeover::default().basis);
     assert!(matches!(unseen, Err(Error::Caller(CallerError::TakeoverChanged))));
-    admin.copy_late(&[key("tablet")], plan.basis).unwrap();
+    copy_late(&admin);
     for _ in 0..2 {
         meet_and_follow(&admin, &successor);
     }

@@ -53,6 +53,13 @@ impl Fleet {
         edits.chain(self.rosters(signer, first, lists)).collect()
     }
 
+    /// Version 5, by an admin who has been revoked since.
+    fn drop_in_the_gap(&self, dropped: &str) -> Vec<Fact> {
+        let fallen = self.root.enroll("fallen", Role::Admin, "n");
+        let edit = self.edits(&fallen, 5, &format!("b{dropped}"), &["b"]);
+        [vec![fallen.enrollment()], edit, vec![self.root.revoke(&fallen)]].concat()
+    }
+
     fn phone(&self, owner: &Member, facts: &[Fact]) -> Phone {
         let all = [&self.successor, &self.alma, &self.sam].into_iter().chain(&self.members);
         Phone::caught_up(owner).holding(&Vec::from_iter(all.flat_map(|one| one.chain.clone()))).holding(facts)
@@ -104,6 +111,10 @@ fn version_in_force(phone: &Phone) -> Option<u64> {
     phone.trust().unwrap().apparent_roster(&scope(TEAM)).unwrap().map(|roster| roster.version)
 }
 
+fn members_in_force(phone: &Phone) -> Vec<Key> {
+    phone.trust().unwrap().apparent_roster(&scope(TEAM)).unwrap().unwrap().members
+}
+
 fn flags(phone: &Phone) -> Vec<Conflict> {
     phone.trust().unwrap().unsettled_conflicts(None, None, 8).unwrap().0
 }
@@ -124,19 +135,16 @@ fn a_late_conflict_leaves_the_previous_version_in_force() {
     }
 }
 
-/// The removal in version 2 falls with its own admin, as it would have with no handover.
 #[test]
-fn a_late_copy_leaves_in_force_what_a_handover_in_time_would_have() {
+fn a_late_copy_keeps_a_removal_that_fell_with_another_admin() {
     let fleet = Fleet::new();
     let mut known = [fleet.rosters(&fleet.alma, 1, &["ab"]), fleet.rosters(&fleet.alma, 3, &["bc"])].concat();
     let cut_off = fleet.root.enroll("fallen", Role::Admin, "n");
     known.extend([cut_off.enrollment(), fleet.root.revoke(&cut_off)]);
-    known.extend(fleet.rosters(&cut_off, 2, &["b"]));
-    let rival = fleet.rosters(&fleet.sam, 3, &["bd"]);
-    let devices =
-        [fleet.phone(&fleet.root, &known), fleet.newcomer(&known, false), fleet.newcomer(&known, true)];
-    assert_eq!(devices.map(|device| version_in_force(&device.holding(&rival))), [Some(1); 3]);
+    known.extend(fleet.edits(&cut_off, 2, "ab", &["b"]));
     assert_eq!(version_in_force(&fleet.newcomer_unasked(&known)), None);
+    let newcomer = fleet.newcomer(&known, true).holding(&fleet.rosters(&fleet.sam, 3, &["bd"]));
+    assert_eq!(members_in_force(&newcomer), [key("b")]);
 }
 
 #[test]
@@ -152,46 +160,37 @@ fn a_late_copy_that_keeps_a_removal_below_one_gap_skips_nothing_above_it() {
 }
 
 #[test]
-fn a_late_copy_keeps_a_removal_below_a_live_version_and_all_above_it() {
+fn a_late_copy_keeps_a_removal_below_a_live_version_and_one_in_a_gap() {
     let fleet = Fleet::new();
     let own =
         [(2, "b"), (4, "bc"), (6, "b")].map(|(version, list)| fleet.rosters(&fleet.alma, version, &[list]));
     let sams = [(1, "ab"), (3, "b")].map(|(version, list)| fleet.rosters(&fleet.sam, version, &[list]));
-    let known = [sams.concat(), own.concat()].concat();
-    assert_eq!(version_in_force(&fleet.newcomer_unasked(&known)), Some(3));
-    let newcomer = fleet.newcomer(&known, true);
+    let newcomer = fleet.newcomer(&[sams.concat(), own.concat(), fleet.drop_in_the_gap("c")].concat(), true);
     for (rival, left_in_force) in [(6, 4), (4, 3), (3, 2)] {
         newcomer.add(&fleet.rosters(&fleet.sam, rival, &["d"]));
-        assert_eq!(version_in_force(&newcomer), Some(left_in_force));
+        assert_eq!(
+            (version_in_force(&newcomer), members_in_force(&newcomer)),
+            (Some(left_in_force), vec![key("b")])
+        );
     }
 }
 
-/// Alma drops `a` below a gap, and has dropped `c` by version 6, which then comes into conflict.
-fn members_after_a_conflict_above_a_gap(lists: &[&str], is_late: bool) -> Vec<Key> {
+/// Alma drops `a` below a gap, in which the others are dropped. Her version 6 then comes into conflict.
+fn members_after_a_conflict_above_a_gap(lists: &[&str]) -> Vec<Key> {
     let fleet = Fleet::new();
     let own = [fleet.rosters(&fleet.alma, 2, lists), fleet.rosters(&fleet.alma, 6, &["b"])];
-    let newcomer = fleet.newcomer(&[fleet.rosters(&fleet.sam, 1, &["ab"]), own.concat()].concat(), is_late);
-    newcomer.add(&fleet.rosters(&fleet.sam, 6, &["d"]));
-    newcomer.trust().unwrap().apparent_roster(&scope(TEAM)).unwrap().unwrap().members
+    let known = [fleet.rosters(&fleet.sam, 1, &["ab"]), own.concat(), fleet.drop_in_the_gap("cd")];
+    members_in_force(&fleet.newcomer(&known.concat(), true).holding(&fleet.rosters(&fleet.sam, 6, &["d"])))
 }
 
 #[test]
-fn a_late_copy_keeps_a_removal_below_a_gap_as_one_in_time_does() {
-    for lists in [["b", "bc", "bcd"], ["ab", "abc", "bc"]] {
-        let [late, in_time] =
-            [true, false].map(|is_late| members_after_a_conflict_above_a_gap(&lists, is_late));
-        assert!(!late.contains(&key("a")));
-        assert_eq!(late, in_time);
-    }
+fn a_late_copy_keeps_a_removal_without_the_additions_that_were_dropped_in_a_gap() {
+    assert_eq!(members_after_a_conflict_above_a_gap(&["b", "bc", "bcd"]), [key("b")]);
 }
 
-/// The removal of `c` lay in the gap, and fell with the admin who signed it.
 #[test]
-#[should_panic(expected = "dropped in the gap")] // Known issue: bug 719.
 fn a_late_copy_keeps_both_removals_if_hers_came_after_the_addition() {
-    let members = members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"], true);
-    assert!(!members.contains(&key("a")), "her own removal is lost");
-    assert!(!members.contains(&key("c")), "a member who was dropped in the gap is back");
+    assert_eq!(members_after_a_conflict_above_a_gap(&["ab", "abc", "bc"]), [key("b")]);
 }
 
 #[test]

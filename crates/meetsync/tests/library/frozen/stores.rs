@@ -237,3 +237,22 @@ fn the_facts_of_an_old_snapshot_can_be_taken() {
         1 + CLOSED_FACTS as u64
     );
 }
+
+/// An index of format 14 has no entries by kind. They must be there from the first start, and once only after a flush.
+#[test]
+fn the_facts_of_every_format_are_found_by_their_kind() {
+    let root = &roots()[0];
+    let admin = root.enroll("admin", Role::Admin, "n");
+    let signers = ["phone", "tablet"].map(|name| [root.key(), admin.key(), key(name)].into_iter().collect());
+    for format in FIRST_FORMAT..=STORE_FORMAT {
+        let mut phone = Phone::on(tamper::disk_with(frozen(format)), root, settings());
+        for _ in 0..3 {
+            let view = phone.trust().unwrap().view().clone();
+            let found = |signer: &Subtree| view.facts_of_kind(signer, 200).unwrap().count();
+            assert_eq!(signers.each_ref().map(found), [1, 1], "format {format}");
+            drop(view);
+            phone.ledger().store().release_memory().unwrap();
+            phone = phone.restart();
+        }
+    }
+}
