@@ -5,7 +5,8 @@ the trust rules, and those checks that need nothing else.
 """
 from ..judge import ending, facts, feeds, freshness, meetings, verdicts
 from ..judge.findings import Findings
-from ..judge.history import History
+from ..judge.history import Call, History, Run
+from ..judge.items import Owed
 from . import keeping, refusals, witnesses
 from .lines import ASKED, CONVERGES, FRESH, KEPT, SAME, VERDICTS, FiledUnder
 
@@ -33,5 +34,19 @@ def check_meetings(history: History, findings: Findings) -> None:
         for meeting in run.answers("meetings"):
             far = history.far_ends(meeting)
             if meeting.body["outcome"] in ("complete", "partial") and len(far) == 1 and far[0].sound_until >= meeting.end + history.skew:
-                meetings.check_side(history, findings, meeting, run, far[0])
-                meetings.check_side(history, findings, meeting, far[0], run)
+                for giver, taker in (run, far[0]), (far[0], run):
+                    meetings.check_side(history, findings, meeting, giver, taker)
+                    check_revocations_cross(history, findings, meeting, giver, taker)
+                left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
+                lacked_room = any(refusals.had_disk_trouble(history, each, meeting.end + history.skew) for each in (run, far[0]))
+                findings.require(not left_out or lacked_room, SAME, meeting, f"left out the subtrees of {left_out}, which no thief can have filled")
+
+
+def check_revocations_cross(history: History, findings: Findings, meeting: Call, giver: Run, taker: Run) -> None:
+    """Also in the subtrees that a partial meeting leaves out."""
+    (start, _), (takers_start, takers_end) = (meetings.times(history, meeting, run) for run in (giver, taker))
+    if giver.sound_until >= meeting.end + history.skew and (listing := taker.listed_after(takers_end)):
+        items = history.items
+        given, before, after = items.before(giver, start), items.before(taker, takers_start), items.of(taker, listing)
+        unheard = Owed(marks=given.ended & before.held).lacking(after)
+        findings.require(not unheard, SAME, meeting, f"{taker.device} lacks {items.describe(unheard)}")

@@ -6,7 +6,8 @@ from typing import Any
 from ..judge.durability import droppable
 from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh
-from ..judge.history import DAMAGE, FULL_DISK_BYTES, Call, History, Run
+from ..judge.harm import BOTH, harmed_by, has_had_room, has_had_time_and_room
+from ..judge.history import DAMAGE, Call, History, Run
 from .lines import CONVERGES, FINAL, FRESH, KEPT
 
 Timeline = list[Run | dict[str, Any]]
@@ -86,16 +87,21 @@ def check_waits(findings: Findings, run: Run, since: float = 0) -> bool:
 
 def check_revocations(history: History, findings: Findings, timeline: Timeline) -> None:
     """The recorder harms either the store's folder or the other. Limit C needs both, with no time and room to mend between."""
-    catalog, revoked, harmed = history.catalog, dict[str, float](), set[str]()
+    catalog, revoked, harmed = history.catalog, dict[str, float](), frozenset[str]()
+    # For each revoked key, the folders that may lack its revocation.
+    unsafe = dict[str, frozenset[str]]()
     for item in timeline:
         if isinstance(item, Run):
             owed = set(revoked)
+            # With room it can make two new copies, whatever has been harmed before.
+            lacking_new = frozenset() if has_had_room(item) and not item.on_damage else harmed
             for call in item.all_calls:
-                for id in catalog.revoked_by.keys() & call.acknowledged():
-                    revoked[catalog.revoked_by[id]] = min(call.end, revoked.get(catalog.revoked_by[id], math.inf))
+                for key in keys_acknowledged_revoked(history, call):
+                    revoked[key] = min(call.end, revoked.get(key, math.inf))
+                    unsafe.setdefault(key, harmed if call.op == "arrivals" else lacking_new)
             if item.listings and not item.on_damage:
                 first = item.trust(item.listings[0].length, item.listings[0].notices)
-                forgotten = sorted(key for key in owed if not first.revoked(key))
+                forgotten = sorted(key for key in owed if not first.revoked(key) and key in catalog.revocations)
                 findings.count("contract: revocations owed at a start", len(owed))
                 findings.require(not forgotten, FINAL, item, f"has forgotten that {len(forgotten)} keys are revoked, such as {forgotten[:3]}")
             for call in item.all_calls:
@@ -103,36 +109,29 @@ def check_revocations(history: History, findings: Findings, timeline: Timeline) 
                     has_fallen = all(any(revoked.get(key, math.inf) < call.start for key in lineage) for lineage in lineages)
                     findings.require(not has_fallen, FINAL, call, f"answered {call.body}")
             if has_had_time_and_room(item):
-                harmed.clear()
-        elif item["event"] == "fault":
-            harmed |= harmed_by(item)
-            if len(harmed) == 2:
-                findings.count("contract, limit C: revocations whose every copy was harmed", len(revoked))
-                revoked.clear()
+                harmed, unsafe = frozenset(), dict.fromkeys(unsafe, frozenset())
+        elif harm := harmed_by(item):
+            harmed, count = harmed | harm, len(revoked)
+            unsafe = {key: folders | harm for key, folders in unsafe.items() if folders | harm != BOTH}
+            revoked = {key: revoked[key] for key in unsafe}
+            findings.count("contract, limit C: revocations whose every copy was harmed", count - len(revoked))
+
+
+def keys_acknowledged_revoked(history: History, call: Call) -> list[str]:
+    if call.op == "hears" and call.body and call.body["result"] in ("revoked", "already_revoked"):
+        return [call.body["key"]]
+    return [history.catalog.revoked_by[id] for id in history.catalog.revoked_by.keys() & call.acknowledged()]
 
 
 def is_yes(call: Call) -> bool:
     return call.op in ("trusted", "allowed") and bool(call.body) and call.body["answer"] in ("trusted", "allowed")
 
 
-def has_had_time_and_room(run: Run) -> bool:
-    is_idle = any(not call.body["maintaining"] for call in run.statuses())
-    return is_idle and not run.on_damage and all(call.free >= FULL_DISK_BYTES for call in run.all_calls)
-
-
-def harmed_by(fault: dict[str, Any]) -> set[str]:
-    if fault["kind"] == "new disk" or fault["kind"] == "restore" and not fault.get("store_only"):
-        return {"store", "other"}
-    if fault["kind"] in ("wipe", "restore", *DAMAGE):
-        return {"store"}
-    return {"other"} if fault["kind"] == "second copy" else set()
-
-
 def check_operator(findings: Findings, timeline: Timeline) -> None:
     """The recorder acts as an operator only where meetings have not helped."""
     has_lost_its_past = False
     for event in (item for item in timeline if not isinstance(item, Run)):
-        has_lost_its_past |= event["event"] == "emptied" or event["event"] == "fault" and "store" in harmed_by(event)
+        has_lost_its_past |= event["event"] == "emptied" or "store" in harmed_by(event)
         if event["event"] == "provisioned":
             findings.count("contract, limit C: devices that needed an operator")
             findings.require(has_lost_its_past, CONVERGES, event["device"], "needed an operator, though it had lost nothing")

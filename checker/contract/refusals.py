@@ -3,6 +3,7 @@ import math
 
 from ..judge.findings import Findings
 from ..judge.freshness import acts_fresh, may_be_enrolled_since
+from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
 from ..judge.reasons import QUESTIONS, may_be_revoked
 from ..judge.rules import Trust, within
@@ -71,7 +72,9 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
         case "witness_untrusted":
             is_true = any(history.keys[visit.peer.device] == staleness["witness"] for visit in met) and not after.trusted(staleness["witness"])
         case "unconfirmed":
-            is_true = bool(met) or has_lost_something(history, run)
+            peers = {history.keys[visit.peer.device] for visit in met}
+            on_their_chains = peers.union(*(lineage for key in peers for lineage in history.catalog.lineages(key)))
+            is_true = staleness["branch"] in on_their_chains or has_lost_something(history, run)
         case "revocation_declined":
             is_true = lacked_room and may_be_revoked(history, staleness["key"])
         case "enrolled_since":
@@ -88,7 +91,13 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
 
 
 def had_disk_trouble(history: History, run: Run, time: float) -> bool:
-    return any(each.tight_since <= time or each.on_damage for each in history.runs_of[run.device] if each.start <= run.start)
+    """In this run, or in an earlier one with no time and room to mend since."""
+    for each in reversed([each for each in history.runs_of[run.device] if each.start <= run.start]):
+        if each.tight_since <= time or each.on_damage:
+            return True
+        if each is not run and has_had_time_and_room(each):
+            break
+    return False
 
 
 def has_lost_something(history: History, run: Run) -> bool:

@@ -1,5 +1,5 @@
 """Holds a history against the promises of docs/behaviour.md. It knows the documents, and nothing of the code."""
-from . import agreement, datagrams, durability, ending, facts, feeds, freshness, meetings, readiness, reasons, replays, requests, revocations, second_copy, travel, verdicts, visits
+from . import agreement, datagrams, durability, ending, facts, feeds, freshness, meetings, quiet, readiness, reasons, replays, requests, revocations, second_copy, travel, verdicts, visits
 from .findings import Findings
 from .history import History, read_folder
 from .items import Items
@@ -13,6 +13,7 @@ def judge(files, skew, groups=GROUPS):
     travel.note_waiting_notices(history)
     visits.work_out(history)
     travel.note_waiting_notices(history)  # the visits need the notices, and show which others a repair may have stranded
+    quiet.note(history)
     readiness.work_out(history)
     for group in groups:
         group.check(history, findings)

@@ -79,7 +79,7 @@ def check_answer(history, findings, call, visits):
     findings.count("answers held against their witnesses")
     if not visits:
         return findings.require(False, AGREED, call, "every recent witness is known to be revoked or cut off")
-    if is_yes and not run.is_old:
+    if is_yes:
         findings.require(not all(knew_revoked(history, visit, key) for visit in visits), AGREED, call, "every witness held the key's revocation")
     common = reduce(and_, (visit.owed for visit in visits))
     state = listing and history.items.of(run, listing)

@@ -1,7 +1,7 @@
 """What a device acknowledged it keeps. Only a wipe, an old copy or damage loses it, and damage is never silent."""
 import math
 from dataclasses import dataclass, field
-from itertools import islice, pairwise
+from itertools import pairwise
 
 from . import unread
 from .history import DAMAGE, FULL_DISK_BYTES, SIGNING, TIGHT_DISK_BYTES, Run
@@ -92,7 +92,7 @@ def check_run(history, findings, run, debt, following):
     check_pending(history, findings, run, debt)
     check_notices(history, findings, run, debt)
     debt.facts |= run.acks[-1].mask
-    for call in () if run.is_old else run.answers(*SIGNING):  # a conversion packs what was signed before it
+    for call in run.answers(*SIGNING):
         debt.signed.update(history.numbering.members(history.numbering.mask(call.acknowledged()) & ~run.acknowledged_before(call.start).mask))
     if run.compacted_at < math.inf:
         findings.count("compactions")
@@ -133,8 +133,7 @@ def check_start(history, findings, run, debt):
         findings.require(not lost, DURABLE, run, f"lost {len(lost)} acknowledged facts in silence, such as {sorted(lost)[:3]}{hint}")
     elif set(debt.damage) == {"flip"}:
         findings.count("repairs of flipped bits, with their losses counted")
-        may_be_unconverted = any(each.is_old for each in history.runs_of[run.device])
-        needed = (flips_needed_in_format_13 if may_be_unconverted else flips_needed)(history.catalog, lost, debt.signed)
+        needed = flips_needed(history.catalog, lost, debt.signed)
         findings.require(needed <= len(debt.damage), REPAIR, run, f"{len(debt.damage)} flipped bits cost what takes {needed}: {sorted(lost)[:3]}")
     if not run.on_damage:
         lost = set(history.numbering.members(debt.since_repair & ~run.listings[0].mask)) - {history.catalog.charter}
@@ -149,33 +148,6 @@ def flips_needed(catalog, lost, signed_here=frozenset()):
     members = {catalog.body(id)["key"] for id in lost if id in catalog.views and catalog.kind(id) == "enrollment" and catalog.body(id)["role"] != "subkey"}
     resting = {id for id in hit - signed_here if catalog.kind(id) == "roster" and members.intersection(catalog.body(id)["members"])}
     return 2 * len(hit - resting) + bool(resting)
-
-
-def flips_needed_in_format_13(catalog, lost, signed_here=frozenset()):
-    """One for each fact that still has what it names. But a flip in a subkey's record also takes its sponsor's revocation of it,
-    and a second one in the record of an admin or a device takes all that rests on that. Neither takes what was signed here."""
-    enrollments = [id for id in lost if id in catalog.views and catalog.kind(id) == "enrollment"]
-    subkeys = [id for id in enrollments if catalog.body(id)["role"] == "subkey"]
-    hit = {id for id in lost if id in catalog.views and not catalog.names(id) & lost}
-
-    def revocation_of(subkey):
-        by_sponsor = (id for id in catalog.revocations.get(catalog.body(subkey)["key"], ()) if id in hit - signed_here and catalog.kind(id) == "revocation"
-                      and catalog.views[id]["author"] == catalog.views[subkey]["author"] and len(catalog.body(id)["proof"].get("path", ())) == 1)
-        return set(islice(by_sponsor, 1))
-
-    def resting_on(member):
-        rosters = {id for id in hit - signed_here if catalog.kind(id) == "roster" and catalog.body(member)["key"] in catalog.body(id)["members"]}
-        return rosters.union(*(revocation_of(id) for id in subkeys if member in catalog.names(id)))
-
-    for subkey in hit.intersection(subkeys):
-        hit -= revocation_of(subkey)
-    second_flips = 0
-    for member in sorted(set(enrollments) - set(subkeys), key=lambda id: (-len(resting_on(id)), id)):
-        # One that is lost with its `via` has had no flip counted yet.
-        flips, resting = 1 if member in hit else 2, resting_on(member)
-        if len(resting) > flips:
-            hit, second_flips = hit - resting, second_flips + flips
-    return len(hit) + second_flips
 
 
 def droppable(history, run, ids):
@@ -217,9 +189,9 @@ def check_pending(history, findings, run, debt):
 
 
 def is_cut_short(history, run, place):
-    """Whether the arrival at `place` came with as much as one commit releases. The earlier release had no such bound."""
+    """Whether the arrival at `place` came with as much as one commit releases."""
     came = (run.arrivals[earlier.length:later.length] for earlier, later in pairwise(run.listings) if earlier.length <= place < later.length)
-    return not run.is_old and sum(history.catalog.size(id) for ids in came for id in ids if id in history.views) >= RELEASED_BYTES
+    return sum(history.catalog.size(id) for ids in came for id in ids if id in history.views) >= RELEASED_BYTES
 
 
 def listed_after_question(run, time):
@@ -230,7 +202,7 @@ def listed_after_question(run, time):
 
 def check_notices(history, findings, run, debt):
     """A notice that waits still revokes its key after a restart. No listing shows that, so the answers must."""
-    if run.is_old or run.on_damage:
+    if run.on_damage:
         debt.notices = set()
         return
     keys = {history.catalog.revoked_by[id] for id in debt.notices}

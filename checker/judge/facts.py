@@ -1,6 +1,7 @@
 """Facts come back byte for byte, and only valid ones are ever used."""
 from .history import SIGNING
 from .revocations import needs_notice
+from .unread import may_have_unread_edit
 
 EXACT, VALID, CONSENT = "byte-exact", "only valid facts", "a second consent needs the owner and a trusted admin"
 
@@ -82,7 +83,7 @@ def check_results(findings, call, genuine):
 
 
 def check_arrivals(history, findings):
-    """An id whose content nobody saw can only come from a signing request that lost its reply, or be a notice that nobody read."""
+    """An id whose content nobody saw can only come from a signing request that lost its reply, or be a notice or an edit that nobody read."""
     catalog, unseen = history.catalog, set()
     names = {id: catalog.names(id) for id in history.views if id != catalog.charter}
     for run in history.runs:
@@ -97,6 +98,7 @@ def check_arrivals(history, findings):
     announced = {catalog.revocation_in(id) for id in catalog.revoked_by if catalog.kind(id) == "notice"}
     unread = [call for call in calls if call.op == "revocations" and needs_notice(catalog, call.args["key"])
               and (call.body["id"] not in announced if call.body else call.error in (None, "failed"))]
+    unread += [call for call in calls if may_have_unread_edit(history, call) or call.op == "rosters" and not call.body and call.error in (None, "failed")]
     refused = {each["id"] for call in calls if call.op == "facts" and call.body for each in call.body["results"]}
     findings.require(not unseen & refused, VALID, "arrivals", f"refused facts are in force: {unseen & refused}")
     findings.require(len(unseen) <= unanswered + len(unread), VALID, "arrivals", f"nobody signed some of {unseen}")

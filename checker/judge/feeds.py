@@ -36,12 +36,12 @@ def notices_that_may_have_waited(history):
         last_listed, log_was_damaged, copies = None, False, {}
         for item in timeline:
             if isinstance(item, Run):
-                in_log |= pending_in[item] & revoking
+                in_log |= pending_in[item] & revoking | history.numbering.mask(item.may_be_quiet)
                 if item.listings:
                     if last_listed and log_was_damaged:
                         in_log |= history.numbering.mask(notices_whose_via_came_back(history, last_listed, item))
                     last_listed, log_was_damaged = item, log_was_damaged and item.on_damage
-                waited[item] = set() if item.is_old else set(history.numbering.members(in_log))
+                waited[item] = set(history.numbering.members(in_log))
             elif item["event"] == "emptied" or item.get("kind") == "new disk":
                 in_log, last_listed = 0, None
             elif item.get("kind") == "backup":

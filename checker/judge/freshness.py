@@ -5,7 +5,6 @@ from bisect import bisect_left
 from .history import DAMAGE, TIGHT_DISK_BYTES, Run
 from .readiness import doubted, lineage, provided_by, sources
 from .rules import within
-from .second_copy import SPARE_REVOCATIONS
 
 STALE, CATCH_UP, AVAILABLE = "stale devices refuse", "an empty disk catches up first", "only stale devices refuse"
 CONFIRM, FRESH_KEY = "one witness does not vouch for its own branch", "a fresh key needs no confirming"
@@ -81,7 +80,7 @@ def check_answers(history, findings, run):
         if acts_fresh(call):
             findings.require(recent_visits(history, call), STALE, call, "answered with no meeting that could have made it fresh")
             findings.require(call.end >= run.readiness.caught_up, CATCH_UP, call, "answered before it had caught up")
-            if not run.is_old and (trusts := run.trusts_around(call)):  # the earlier release has bug 19
+            if trusts := run.trusts_around(call):
                 findings.require(not trusts[0].finished(history.keys[run.device]), STALE, call, "answered, though it knew itself to be revoked or cut off")
         elif call.error == "stale" and not recent_visits(history, call):
             findings.count("refusals that were certainly due" + (", by expiry" if any(visit.end < call.start for visit in run.visits) else ""))
@@ -187,7 +186,7 @@ def may_wait_for_second_word(history, run):
     timeline = history.timelines[run.device]
     for item in reversed(timeline[:timeline.index(run)]):
         if isinstance(item, Run):
-            is_sound = not item.is_old and not item.on_damage and item.tight_since == math.inf and any(call.body["confirmed"] for call in item.statuses())
+            is_sound = not item.on_damage and item.tight_since == math.inf and any(call.body["confirmed"] for call in item.statuses())
             return not (run.is_sealed and is_sound) or any(item.start < boot["t"] <= run.start for boot in history.boots)
         if item.get("kind") not in ("kill", "stop", "pause", "cut", "backup"):
             break
@@ -210,19 +209,8 @@ def certain_witness(history, meeting):
     return None
 
 
-def overflowed_before(history, run):
-    """The earlier runs whose spare may have kept only the keys of some revocations. Those wait until they come again."""
-    earlier = (each for each in history.runs_of[run.device] if each.start < run.start)
-    is_crowd = len(history.catalog.revocations) > SPARE_REVOCATIONS
-    return [each for each in earlier if is_crowd and not each.is_old and each.tight_since < math.inf]
-
-
 def may_owe_revocation(history, run, meeting):
     """A device whose disk has declined a revocation is no witness until it has stored it, which its status then shows."""
-    if overflowed_before(history, run):
-        shown = [call.body for call in run.statuses() if call.end < meeting.start - history.skew]
-        if all(status["stale"] or (status["partly_stale"] or {}).get("reason") == "revocation_declined" for status in shown):
-            return True
     if run.tight_since == math.inf:
         return False
     next_look = min((call.start for call in run.all_calls if call.start > meeting.end + history.skew), default=math.inf)

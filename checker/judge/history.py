@@ -44,6 +44,10 @@ class Call:
         return f"{self.run.device} {self.op} {str(self.args)[:120]} at {self.start:.6f}"
 
     def asks_for(self, view):
+        if edit := view["body"].get("edit"):
+            members, version = set(self.args.get("members", ())), self.body["body"].get("version") if self.body else self.args.get("version")
+            is_its_roster = self.op == "rosters" and self.args["team"] == edit["team"] and version in (None, edit["version"])
+            return is_its_roster and members.issuperset(edit["added"]) and members.isdisjoint(edit["dropped"])
         asked = {**self.args, **({"key": self.args["consent"]["key"]} if "consent" in self.args else {})}
         fields = asked.keys() & {"key", "role", "team", "members", "version"}
         return self.op == view["body"]["kind"] + "s" and all(view["body"][field] == asked[field] for field in fields)
@@ -90,14 +94,14 @@ class Holding:
     time: float
     mask: int
     length: int
-    notices: frozenset = frozenset()  # pending ones, which revoke though they are no arrivals
+    notices: frozenset = frozenset()  # pending ones, and quiet revocations: they revoke, though they are no arrivals
 
 
 class Run:
     """One process of one device."""
 
-    def __init__(self, device, start, is_old):
-        self.device, self.start, self.end, self.is_old = device, start, start, is_old
+    def __init__(self, device, start):
+        self.device, self.start, self.end = device, start, start
         self.all_calls = []
         self.death = self.stop = None
         self.linked_at = math.inf
@@ -107,6 +111,7 @@ class Run:
         self.hearings = []  # from when until when a peer that it refused may have named revoked keys to it
         self.readiness = None
         self.may_wait = frozenset()  # the notices that may be pending at some time in it
+        self.may_be_quiet = set()  # the same for quiet revocations
 
     def __str__(self):
         return f"{self.device}, started at {self.start:.6f}"
@@ -139,8 +144,7 @@ class Run:
         self.acks = [Holding(0, 0, 0)]
         for call in self.calls:
             ids = [id for id in call.acknowledged() if id != catalog.charter]
-            # A pending notice revoked nothing in the old release.
-            notices = set() if self.is_old else call.pending() & catalog.revoked_by.keys()
+            notices = call.pending() & catalog.revoked_by.keys()
             if ids or notices:
                 last = self.acks[-1]
                 length = max([last.length, *(self.place.get(id, len(self.arrivals) - 1) + 1 for id in ids)])
@@ -169,7 +173,7 @@ class Run:
     def most_trust(self, time=math.inf):
         """The verdicts of the most that it is known to have held until then."""
         listing = self.listed_after(time)
-        return self.trust(listing.length, listing.notices) if listing else self.trust(len(self.arrivals), self.may_wait)
+        return self.trust(listing.length, listing.notices) if listing else self.trust(len(self.arrivals), self.may_wait | self.may_be_quiet)
 
     def trust(self, length, notices=()):
         """`notices` are pending ones. Their revocations count, though no listing has them."""
@@ -204,6 +208,7 @@ class History:
         for id in self.catalog.revoked_by.keys() - self.signed_at.keys():  # a notice is signed with its revocation
             if (inner := self.catalog.revocation_in(id)) in self.signed_at and self.views[inner]["author"] == self.views[id]["author"]:
                 self.signed_at[id] = self.signed_at[inner]
+        self.date_edits()
         self.runs_of = {}
         for device, timeline in self.timelines.items():
             timeline.sort(key=lambda item: item.start if isinstance(item, Run) else item["t"])
@@ -211,6 +216,16 @@ class History:
             mark_damage(timeline)
         for run in self.runs:
             run.work_out(self.numbering, self.catalog)
+
+    def date_edits(self):
+        """An edit is signed with its roster. One that matches no request stays without a time."""
+        requests = defaultdict(list)
+        for call in (call for run in self.runs + self.couriers for call in run.all_calls if call.op == "rosters" and call.body):
+            requests[call.body["author"], call.args["team"]].append(call)
+        for view in map(self.views.get, self.catalog.edits):
+            asked = [call for call in requests[view["author"], view["body"]["edit"]["team"]] if call.asks_for(view)]
+            if asked:
+                self.signed_at[view["id"]] = min(call.start for call in asked + self.lost_requests_for(view))
 
     def read(self, events):
         runs, latest, calls, last = {}, {}, {}, 0
@@ -231,7 +246,7 @@ class History:
                 if call.op in ("access", "verifications") and (call.body or {}).get("why") not in BAD_REQUESTS:
                     call.op, call.asked_as = "allowed", call.op
             elif kind == "start":
-                run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"], event.get("is_old", False))
+                run = runs[event["run"]] = latest[event["device"]] = Run(event["device"], event["t"])
                 run.is_sealed = event.get("is_sealed", False)
                 (self.runs if run.device else self.couriers).append(run)
                 if run.device:

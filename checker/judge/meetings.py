@@ -44,7 +44,7 @@ def check_side(history, findings, meeting, giver, taker):
         for key in meeting.body["unsettled"]:
             lacking = lacking.outside(items.below.get(key, 0))
     findings.require(not lacking, SAME if outcome == "complete" else PARTIAL, meeting, f"{taker.device} lacks {items.describe(lacking)}")
-    if outcome == "complete" and not giver.is_old and not taker.is_old and giver.sound_until >= end:
+    if outcome == "complete" and giver.sound_until >= end:
         check_orphans(history, findings, meeting, taker, given, taken)
 
 
@@ -98,7 +98,5 @@ def check_outsider(history, findings, run):
         shown = {catalog.revocation_in(id) for each in set().union(*catalog.lineages(called)) for id in catalog.revocations.get(each, ())}
         extra = got - catalog.with_names([*enrollments, *deciding, *catalog.enrollments[called], *shown])
         findings.require(not extra, OUTSIDERS, meeting, f"got {len(extra)} facts, such as {sorted(extra)[:3]}")
-        # In earlier releases, a tight disk kept out the device's own chain, and with it the revocation.
-        has_no_room = meeting.free < FULL_DISK_BYTES or run.is_old and meeting.free < TIGHT_DISK_BYTES and not got & set(enrollments)
-        if is_member and meeting.body["outcome"] == "refused" and listings and not has_no_room:
+        if is_member and meeting.body["outcome"] == "refused" and listings and meeting.free >= FULL_DISK_BYTES:
             findings.require(got & deciding, TOLD, meeting, "did not get the revocation that decides it")

@@ -119,9 +119,6 @@ def signers_before(history, device, time):
                 keys |= signers_before(history, signer, item["t"]).union(lineage(history.catalog, history.keys[signer]))
             else:
                 keys.update(history.catalog.roots)
-        elif not isinstance(item, Run) and item["t"] < time and item["event"] == "upgraded":
-            # Every store of the kit begins with its own chain, like one that an earlier release confirmed after a wipe.
-            keys.update(lineage(history.catalog, history.keys[device]))
     return keys
 
 
@@ -137,7 +134,7 @@ def may_remember(history, run):
         if isinstance(item, Run):
             remembers |= item.readiness.confirmed < math.inf
             if item is run:
-                return remembers and not run.is_old
+                return remembers
         elif item["event"] == "provisioned" or item.get("kind") == "new disk":
             remembers = True
 
@@ -150,7 +147,7 @@ def surely_remembers(history, run):
             return remembers
         if not isinstance(item, Run):
             remembers &= item.get("kind") not in ("new disk", "restore", "second copy")
-        elif item.is_old or item.tight_since < math.inf:
+        elif item.tight_since < math.inf:
             remembers = False
         else:  # it is sealed at the start, and written in full by maintenance
             statuses = [call.body for call in item.statuses()]

@@ -3,7 +3,7 @@ import math
 from bisect import bisect_left
 from itertools import accumulate
 
-from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, overflowed_before, recent_visits
+from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
 from .history import Run
 from .rules import within
 
@@ -65,9 +65,8 @@ def may_be_true(history, call, said, before, after):
             concerns_it = call.op != "trusted" or any(staleness["key"] in lineage for lineage in rests_on)
             # What a run declines waits for the next, which can begin before the disk has room.
             earlier = [each for each in history.runs_of[run.device] if each.start < run.start][-1:]
-            earlier += overflowed_before(history, run)
             # What a damaged store was handed waits for its key's enrollment, and is stored a moment after that is back.
-            return any(each.tight_since <= call.end or each.on_damage and not each.is_old for each in (run, *earlier)) and concerns_it and may_be_revoked(history, staleness["key"])
+            return any(each.tight_since <= call.end or each.on_damage for each in (run, *earlier)) and concerns_it and may_be_revoked(history, staleness["key"])
         case "enrolled_since":
             return any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in run.visits if visit.start <= call.end)
         case "no_room" | "fact_awaited":
@@ -110,8 +109,8 @@ def may_lack_room(history, call, before, after):
 
 
 def may_miss_revocation(history, call, key, signer, held):
-    """A yes below `signer` may wait if a subtree around it can fill, and a peer may have named a revoked key between the two,
-    or this device has met one of an earlier release, which gives no account. Or if that subtree has many revoked keys, and one is below `signer`."""
+    """A yes below `signer` may wait if a subtree around it can fill, and a peer may have named a revoked key between the two.
+    Or if that subtree has many revoked keys, and one is below `signer`."""
     def above(each):
         return set().union(*history.catalog.lineages(each)) - {each}
     # A device counts a key once under each of its sponsors, whether or not it holds theirs.
@@ -121,12 +120,10 @@ def may_miss_revocation(history, call, key, signer, held):
     is_flooded = any(sum(top in chain for chain in revoked) >= SAMPLE_FACTS for top in tops)
     between = (each for each in {key} | above(key) if signer in above(each))
     may_be_named = any(history.catalog.revocations.get(each) for each in between)
-    met = (visit.peer for run in history.runs_of[call.run.device] for visit in run.contacts if visit.start <= call.end)
-    may_be_untold = signer in tops and any(peer.is_old for peer in met)
     may_be_unnamed = is_flooded and any(signer in chain for chain in revoked)
     sponsors = {history.views[id]["author"] for id in history.catalog.enrollments.get(key, ()) if held.holds(id)}
     is_held_below = any(signer == sponsor or signer in above(sponsor) for sponsor in sponsors)
-    return bool(tops) and signer in above(key) and (may_be_unnamed or (is_held_below and (may_be_named or may_be_untold)))
+    return bool(tops) and signer in above(key) and (may_be_unnamed or is_held_below and may_be_named)
 
 
 def could_fill(history, key):

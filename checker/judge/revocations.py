@@ -1,6 +1,5 @@
 """A revocation is always taken, and one of an admin or a device comes with a notice. If a full disk declines one, the yes ends anyway."""
-import math
-
+from .harm import BOTH, harmed_by, has_had_time_and_room
 from .history import FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
 
 ALWAYS, RESERVE = "a revocation is always taken", "room is kept for revocations"
@@ -26,18 +25,17 @@ def check(history, findings):
 
 
 def with_declined(history):
-    """Each run, with the keys whose revocations its device has declined, and since when. Those outlast a restart, while
-    the spare room beside the second copy is unharmed."""
+    """Each run, with the keys whose revocations its device has declined, and since when. Those outlast a restart, unless
+    both folders have been harmed (limit C), or neither has had room since (limit A)."""
     for timeline in history.timelines.values():
-        declined, has_spare = {}, True
+        declined, harmed = {}, frozenset()
         for item in timeline:
             if isinstance(item, Run):
-                declined = {} if item.is_old else declined
                 yield item, declined
-                has_spare = not item.is_old and (has_spare or item.tight_since == math.inf)
-                declined = declined if has_spare else {}
-            elif item.get("kind") in ("new disk", "restore", "second copy") and not item.get("store_only"):
-                declined, has_spare = {}, False
+                harmed = frozenset() if has_had_time_and_room(item) else harmed
+            else:
+                harmed |= harmed_by(item)
+            declined = {} if harmed == BOTH else declined
 
 
 def offered(history, call):

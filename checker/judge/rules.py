@@ -34,7 +34,7 @@ class Catalog:
         self.charter = next(id for id, view in views.items() if view["body"]["kind"] == "charter")
         self.roots = set(views[self.charter]["body"]["roots"])
         self.tree = [id for id in views if self.chain(id)]
-        self.enrollments, self.rosters = defaultdict(list), defaultdict(list)
+        self.enrollments, self.rosters, self.edits = defaultdict(list), defaultdict(list), []
         self.revocations, self.revoked_by = defaultdict(list), {}  # both count a notice as its revocation
         for id in filter(self.is_valid, views):
             body = self.body(id)
@@ -42,6 +42,8 @@ class Catalog:
                 self.rosters[body["team"]].append(id)
             elif body["kind"] == "enrollment":
                 self.enrollments[body["key"]].append(id)
+            elif "edit" in body:
+                self.edits.append(id)
             else:
                 self.revoked_by[id] = self.body(self.revocation_in(id))["key"]
                 self.revocations[self.revoked_by[id]].append(id)
@@ -90,8 +92,9 @@ class Catalog:
         if author is None:
             return None
         chain = (view["author"], *author.above)
-        if body["kind"] == "roster":
-            valid = author.role == "admin" and within(body["team"], author.scope)
+        if body["kind"] in ("roster", "unknown"):  # the clients ask for no other unknown kind than a roster's edit
+            signed = body.get("edit", body)
+            valid = author.role == "admin" and "team" in signed and within(signed["team"], author.scope)
         elif body["kind"] == "enrollment":
             guardians = body["guardians"]
             valid = body["role"] in MAY_ENROLL[author.role] and within(body["scope"], author.scope)
@@ -160,12 +163,12 @@ class Trust:
         in_force = max(versions.keys() - conflicts, default=None)
         return in_force, set().union(*versions.get(in_force, ())), conflicts
 
-    def next_version(self, team, is_old=False):
-        """It follows the highest live version, and any cut-off ones up to 256 above that. The earlier release follows none of those."""
+    def next_version(self, team):
+        """It follows the highest live version, and any cut-off ones up to 256 above that."""
         rosters = self.catalog.rosters.get(team, ())
         live = max((self.catalog.body(id)["version"] for id in self.live(rosters)), default=0)
         held = (self.catalog.body(id)["version"] for id in rosters if self.holds(id))
-        return 1 + max((version for version in held if version <= live + (0 if is_old else 256)), default=0)
+        return 1 + max((version for version in held if version <= live + 256), default=0)
 
     def allowed(self, key, team):
         if not self.trusted(key):

@@ -89,8 +89,6 @@ def note_waiting_notices(history):
 
     for timeline in history.timelines.values():
         for run, _, pending, _, at_start in runs_with_own_facts(history, timeline):
-            if run.is_old:
-                continue
             run.may_wait, so_far = notices(pending), notices(at_start)
             offers = [(call.start, history.id_of.get(fact)) for call in run.all_calls if call.op == "facts" for fact in call.args["facts"]]
             offers = sorted((offer for offer in offers if offer[1] in run.may_wait), reverse=True)
@@ -148,7 +146,7 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             findings.require(not others, TAKEN, run, f"took {id} from a peer, though it had another revocation of that key: {others}")
             # One that a full disk passed over with its key's enrollment, or declined, is stored once there is room.
             # One that was handed to a damaged store is stored after the repair, if its key has any enrollment by then.
-            may_have_waited = not run.is_old and items.enrollments[key] and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
+            may_have_waited = items.enrollments[key] and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
             if not (items.enrollments[key] & enrolled or may_have_waited):
                 findings.require(not before.revoked(key), TAKEN, run, f"took {id} from a peer, though it held that in a notice")
                 orphans.append(id)
@@ -156,7 +154,7 @@ def check_taken(history, findings, run, earlier, later, from_peers):
 
 
 def check_orphans(history, findings, run, earlier, later, orphans):
-    """The revocation of a key with no live enrollment comes only in a full meeting, which the old release has no words for.
+    """The revocation of a key with no live enrollment comes only in a full meeting.
     If no enrollment of its key is held, it needs room. If one is, or one of a signer that has fallen, a refused peer may hand it over too."""
     if any(start <= later.time and earlier.time <= end for start, end in run.hearings):
         def is_by_fallen(id):
@@ -164,11 +162,7 @@ def check_orphans(history, findings, run, earlier, later, orphans):
             is_known = history.numbering.mask(history.catalog.enrollments.get(signer, ())) & later.mask
             return is_known and any(history.catalog.revocations.get(key) for lineage in history.catalog.lineages(signer) for key in lineage)
         orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask and not is_by_fallen(id)]
-    peers = (visit.peer for visit in run.contacts if visit.start <= later.time and earlier.time <= visit.end)
-    may_swap = not run.is_old and any(not peer.is_old for peer in peers)
-    # One that waited in the spare came in such a meeting too.
-    has_swapped = any(not visit.peer.is_old and visit.start <= later.time for each in history.runs_of[run.device] if not each.is_old for visit in each.contacts)
-    may_swap |= not run.is_old and has_swapped and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
+    may_swap = any(visit.start <= later.time and earlier.time <= visit.end for visit in run.contacts)
     findings.count("orphans taken from peers", len(orphans))
     findings.require(may_swap or not orphans, TAKEN, run, f"took {orphans[:3]} from a peer, though their keys had no live enrollment")
     enrollments, mask = history.catalog.enrollments, history.numbering.mask

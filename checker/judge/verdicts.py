@@ -134,7 +134,7 @@ def claims(call):
     if call.op == "explain":
         return [lambda trust: call.body["standing"] == trust.standing(key) and (not team or call.body["team"]["allowed"] == trust.allowed(key, team))]
     if call.op == "rosters":
-        return [lambda trust: "version" in call.args or call.body["body"]["version"] == trust.next_version(team, call.run.is_old)]
+        return [lambda trust: "version" in call.args or call.body["body"]["version"] == trust.next_version(team)]
     conflicts = [each["version"] for each in call.body["conflicts"]]
     flagged = [lambda trust: trust.roster(team)[2][:100] == conflicts]
     if call.op == "conflicts":

@@ -31,7 +31,7 @@ def work_out(history):
                 awake = awake_by(peer, peer.listed_after(meeting.end + history.skew))
                 end = max(meeting.end + history.skew + history.boots[0]["patience"], awake)
                 refuses, is_refused = is_shut_out(history, run, peer, meeting), is_shut_out(history, peer, run, meeting)
-                if refuses != is_refused and not (run.is_old or peer.is_old):
+                if refuses != is_refused:
                     (run if refuses else peer).hearings.append((meeting.start - history.skew, meeting.end if refuses else end))
                 if refuses or is_refused:
                     continue

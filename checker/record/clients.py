@@ -59,16 +59,13 @@ class Clients:
         for team in SMALL_SCOPE, self.team():
             with contextlib.suppress(NoAnswer):
                 api.get("allowed", key=device.key, team=team)
-        if not api.is_old:
-            api.get("coverage")
+        api.get("coverage")
 
     def ask_by_request(self, device):
         """A neighbour signs a request, often just after it has put itself on the roster. Then that or an older one is delivered again."""
         api, signer, team = device.api(), random.choice(self.machine.devices), self.team()
-        if api.is_old or signer.api().is_old:
-            return
         if random.random() < 0.6:
-            api.post("rosters", team=team, members=sorted({signer.key, *self.members()}), even_if_stale=True)
+            api.sign_roster(team=team, members=sorted({signer.key, *self.members()}), even_if_stale=True)
         body, challenge = random.randbytes(8).hex(), api.post("challenges")["challenge"]
         request = signer.api().post("signed-requests", verifier=device.key, challenge=challenge, team=team, body=body)["request"]
         self.requests.append(signed := {"request": request, "team": team, "key": signer.key, "body": body, "verifier": device.key, "challenge": challenge})
@@ -114,7 +111,7 @@ class Clients:
         """Admins on all machines sign the same teams, so versions collide. Devices try too, and must be refused."""
         team = self.team()
         version = {"version": random.randint(1, 8)} if random.random() < 0.3 else {}
-        device.api().post("rosters", team=team, members=self.members(), even_if_stale=random.random() < 0.5, **version)
+        device.api().sign_roster(team=team, members=self.members(), even_if_stale=random.random() < 0.5, **version)
         self.ask(device, team=team)
 
     def newcomer(self, folder, sponsor):
@@ -164,10 +161,9 @@ class Clients:
             self.send_datagram(key, author.api(), random.choice(self.machine.devices).api())
 
     def send_datagram(self, key, sender, hearer):
-        if not sender.is_old and not hearer.is_old:
-            body = json.dumps({"datagram": sender.get("datagram", key=key, max_bytes=2000)["datagram"]}).encode()
-            hearer.call("hears", {"key": key}, lambda: hearer.exchange("POST", "datagram", body))
-            hearer.follow()
+        body = json.dumps({"datagram": sender.get("datagram", key=key, max_bytes=2000)["datagram"]}).encode()
+        hearer.call("hears", {"key": key}, lambda: hearer.exchange("POST", "datagram", body))
+        hearer.follow()
 
     def spoil(self, device):
         """Bad facts beside a good one, which they must not affect."""

@@ -27,7 +27,7 @@ class Daemon(Api):
         recorder = machine.recorder
         super().__init__(recorder, next(recorder.numbers), folder)
         self.cursors, self.ids = collections.deque([0], maxlen=20), []
-        self.is_old, self.deaf_reader = is_old, None
+        self.deaf_reader = None
         self.following = threading.Lock()
         recorder.write("start", run=self.run, device=device, is_old=is_old, is_sealed=names_a_mount(folder / "store" / "seal"))
         free = self.free_bytes()
@@ -65,6 +65,15 @@ class Daemon(Api):
             while (page := self.get("arrivals", after=self.cursors[-1]))["ids"]:
                 self.ids += page["ids"]
                 self.cursors.append(page["next"])
+
+    def sign_roster(self, **args):
+        """Its edit, if it has one, arrives just before it. No reply names that, so it is read back."""
+        known = len(self.ids)
+        roster = self.post("rosters", **args)
+        with contextlib.suppress(NoAnswer, ValueError):  # the same roster may have been signed before
+            self.follow()
+            self.get("fact", id=self.ids[self.ids.index(roster["id"], known) - 1])
+        return roster
 
     def revoke(self, **args):
         """The revocation and its notice, if it has one. No reply names that, so it is looked for among the arrivals."""

@@ -43,7 +43,6 @@ class Device:
         self.daemon = None
         self.linked = False
         self.old_cursor = None  # from the last run, unless the disk has been changed since
-        self.was_put_off = False  # whether its conversion was still due in that run
 
     def api(self):
         if (daemon := self.daemon) is None:
@@ -98,8 +97,6 @@ class Device:
             with contextlib.suppress(NoAnswer, subprocess.CalledProcessError):
                 send_newcomer(self.machine, self.daemon)
             self.ask_everything()
-        if self.was_put_off and not self.is_conversion_put_off():
-            self.old_cursor = None
         if self.old_cursor:
             self.daemon.resume(self.old_cursor)
             self.daemon.events(self.old_cursor)
@@ -129,11 +126,6 @@ class Device:
             (self.folder / UPGRADED).touch(0o600)
             disk.sync(self.folder)
             self.old_cursor = None
-
-    def is_conversion_put_off(self):
-        """With too little room a start leaves the facts unpacked. The later start that packs them ends the cursors."""
-        log = (self.machine.history / f"{self.name}.log").read_bytes() if self.machine.old_program else b""
-        return log.rfind(b"its facts are not converted yet") > log.rfind(b"the store is converted")
 
     def downgrade(self):
         """Of a wiped device, which keeps its second copy. That keeps both releases in the fleet to the end."""
@@ -210,7 +202,7 @@ class Device:
                 self.wipe_after_maintenance()
         else:
             self.note("fault", kind="stop" if kind == "stop" else "kill")
-            self.old_cursor, self.was_put_off = cursor, self.is_conversion_put_off()
+            self.old_cursor = cursor
         if random.random() < UPGRADE_SHARE:
             self.upgrade()
 
@@ -222,8 +214,7 @@ class Device:
         self.inject("wipe")
 
     def damage(self, kind, path, how):
-        size = path.stat().st_size
-        offset = random.choice([random.randrange(size), max(0, size - random.randint(1, 300))])
+        size, offset = path.stat().st_size, disk.pick_offset(path)
         self.note("fault", kind=kind, how=how, file=path.name, size=size, offset=offset)
         disk.damage(path, how, offset)
 

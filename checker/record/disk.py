@@ -62,11 +62,25 @@ def fill(path, left_bytes, seconds):
         path.unlink(missing_ok=True)
 
 
+def used_bytes(path):
+    """Without the zeros of room that is allocated ahead, where damage would harm nothing."""
+    return max(1, len(path.read_bytes().rstrip(b"\0")))
+
+
 def pick_file(store):
-    """Half the time by size, or the facts themselves would seldom be hit."""
+    """Half the time by what they hold, or the facts themselves would seldom be hit. A fifth of the time it is the home."""
     files = [path for path in store.rglob("*") if path.is_file() and path.stat().st_size]
-    weights = [path.stat().st_size for path in files] if random.random() < 0.5 else None
+    if random.random() < 0.2:
+        files = [path for path in files if path.name.startswith("home-") and path.name != "home-made"] or files
+    weights = list(map(used_bytes, files)) if random.random() < 0.5 else None
     return random.choices(files, weights)[0] if files else None
+
+
+def pick_offset(path):
+    """Anywhere, or in what it holds, or in the last of that, or in the first, where a file has its label."""
+    used = used_bytes(path)
+    anywhere, within, near = random.randrange(path.stat().st_size), random.randrange(used), min(used, random.randint(1, 300))
+    return random.choices([anywhere, within, used - near, random.randrange(min(used, 40))], [1, 3, 4, 1])[0]
 
 
 def damage(path, kind, offset):

@@ -110,7 +110,7 @@ class Machine:
 
     def barrier(self, hub, hubs, stage, keys=()):
         """Waits until every machine has come to this stage, and returns all the keys that they brought to it."""
-        hub.api().post("rosters", team=f"{SCOPE}/{stage}-{self.index}", members=sorted(keys), version=1, even_if_stale=True)
+        hub.api().sign_roster(team=f"{SCOPE}/{stage}-{self.index}", members=sorted(keys), version=1, even_if_stale=True)
         teams = [f"{SCOPE}/{stage}-{machine}" for machine in range(self.kit["machines"])]
         while True:
             with contextlib.suppress(NoAnswer):

@@ -15,6 +15,7 @@ from urllib.parse import urlencode
 LONG_HEX = re.compile(r"[0-9a-f]{64,}")
 # A reply says how much room the disk had, if that was less than this.
 AMPLE_BYTES = 64 << 20
+ROSTER_EDIT = 9
 
 
 def abridge(match):
@@ -54,6 +55,18 @@ def fact_file(facts):
     return b"".join((len(fact) // 2).to_bytes(4, "little") + bytes.fromhex(fact) for fact in facts)
 
 
+def with_edit_spelt_out(view):
+    """The API gives a roster edit as bytes, of which the history would keep only a fingerprint."""
+    if view.get("body", {}).get("number") == ROSTER_EDIT:
+        team, rest = bytes.fromhex(view["body"]["bytes"]).split(b"\0", 1)
+        edit, rest = {"team": team.decode(), "version": int.from_bytes(rest[:8], "big"), "added": [], "dropped": []}, rest[8:]
+        while rest:
+            edit["added" if rest[0] else "dropped"].append(rest[1:33].hex())
+            rest = rest[65 if rest[0] == 2 else 33:]
+        view["body"]["edit"] = edit
+    return view
+
+
 class Api:
     """The local API of one run of one daemon."""
 
@@ -64,8 +77,9 @@ class Api:
         self.closed = False
 
     def get(self, op, **args):
-        path = f"facts/{args['id']}" if op == "fact" else f"{op}?{urlencode(args)}".rstrip("?")
-        return self.call(op, args, lambda: self.exchange("GET", path))
+        if op == "fact":
+            return self.call(op, args, lambda: with_edit_spelt_out(self.exchange("GET", f"facts/{args['id']}")))
+        return self.call(op, args, lambda: self.exchange("GET", f"{op}?{urlencode(args)}".rstrip("?")))
 
     def post(self, op, **args):
         body = json.dumps(args).encode() if args else None

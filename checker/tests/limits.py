@@ -246,10 +246,6 @@ class AwaitedRevocations(Limits):
         for device in "ab":
             self.start(device, *FIRST, "eh", "ei", *self.said("held", []))
             self.link(device)
-        if old := self.said("of the old release", None):
-            if old != "b":
-                self.start(old, *FIRST)
-            self.events[self.runs[old]]["is_old"] = True
         self.call("a", "meetings", COMPLETE, address="b")
         self.ask("a", "trusted", stale("fact_awaited", signer=self.said("signer", "H")), None, key=self.said("key", "I"))
 

@@ -2,7 +2,7 @@
 import unittest
 
 from .. import contract
-from ..contract.lines import ANSWERS, CONVERGES, FINAL, HONEST
+from ..contract.lines import ANSWERS, CONVERGES, FINAL, HONEST, SAME
 from ..judge import agreement, durability, feeds, freshness, judge, meetings, replays, revocations, travel
 from . import test_doctored, test_limits, test_witnesses
 from .limits import Limits
@@ -26,11 +26,17 @@ OTHER_LIES = {
     "explanation", "a key beside it", "no for a revoked key", "no for a cut-off key", "another branch", "once confirmed",
 }
 
+# What the documents' judge lets a partial meeting do in an honest story, and the contract does not.
+LOOSER = {Limits: "b lacks 0 live facts, such as [], and 1 revocations, such as of ['G']", Witnesses: "left out the subtrees of {'T'}"}
+
 
 def violations(story, lies):
     """Only one of the stories has an ending."""
-    found = judge([story(lies).events], 0.001, [contract]).violations
-    return {promise for promise in found if promise != CONVERGES or story is Story}
+    return {promise for promise, complaint in complaints(story, lies) if (promise != CONVERGES or story is Story) and LOOSER.get(story, "?") not in complaint}
+
+
+def complaints(story, lies):
+    return [(promise, each) for promise, found in judge([story(lies).events], 0.001, [contract]).violations.items() for each in found]
 
 
 class Refuser(Story):
@@ -61,6 +67,10 @@ class Contract(unittest.TestCase):
     def test_the_honest_stories_pass(self):
         for story, _ in TABLES:
             self.assertEqual(violations(story, {}), set())
+
+    def test_a_partial_meeting_leaves_out_only_a_thiefs_subtree_and_no_revocation_of_a_trusted_key(self):
+        for story, words in LOOSER.items():
+            self.assertEqual([promise for promise, complaint in complaints(story, {}) if words in complaint], [SAME])
 
     def test_each_lie_against_the_contract_is_caught(self):
         missed = [(promise, label) for story, lies in TABLES for promise, label, lie in lies if not violations(story, {label: lie})]

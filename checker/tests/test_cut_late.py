@@ -19,8 +19,6 @@ class CutLate(Witnesses):
         if is_wiped := self.said("b is wiped", False):
             self.note("emptied", device="b")
         self.start("b", *FIRST, caught_up=not is_wiped)
-        if self.said("b is of the old release", False):
-            self.events[self.runs["b"]]["is_old"] = True
         self.call("b", "meetings", {**CUT, "witnessed": True}, "the meeting", address="a")
         self.follow("b", *self.said("it brings", ["r1"]))
         self.time += 1
@@ -37,7 +35,6 @@ class CutAmongOrphans(unittest.TestCase):
             {"the witness has more": [], "it brings": []},
             {"the meeting": CUT},
             {"the meeting": {**partial("T"), "witnessed": True}},
-            {"b is of the old release": True},
         ):
             with self.subTest(lies=lies):
                 self.assertIn(UNHEARD, violations(lies, CutLate))

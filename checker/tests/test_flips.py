@@ -2,7 +2,7 @@
 import unittest
 from types import SimpleNamespace
 
-from ..judge.durability import flips_needed, flips_needed_in_format_13
+from ..judge.durability import flips_needed
 
 
 def view(author, via, kind, **body):
@@ -46,24 +46,3 @@ class Flips(unittest.TestCase):
             with self.subTest(lost):
                 self.assertEqual(flips_needed(CATALOG, set(lost)), flips)
         self.assertEqual(flips_needed(CATALOG, {"device", "roster 1"}, {"roster 1"}), 4)
-
-
-class FlipsInAnEarlierRelease(unittest.TestCase):
-    def test_only_what_rests_on_a_record_goes_with_it(self):
-        for flips, *lost in [
-            (1, "subkey", "subkey revoked"),
-            (1, "device", "subkey"),
-            (2, "subkey", "subkey revoked", "revoked again"),
-            (2, "subkey", "revoked from above"),
-            (2, "device", "device revoked"),
-            (2, "device", "subkey", "subkey revoked"),
-            (2, "device", "roster 1"),
-            (2, "device", "subkey", "subkey revoked", "roster 1", "roster 2"),
-            (3, "device", "roster 1", "roster 2", "other roster"),
-        ]:
-            with self.subTest(lost):
-                self.assertEqual(flips_needed_in_format_13(CATALOG, set(lost)), flips)
-
-    def test_what_the_device_signed_itself_rests_on_nothing(self):
-        self.assertEqual(flips_needed_in_format_13(CATALOG, {"subkey", "subkey revoked"}, {"subkey revoked"}), 2)
-        self.assertEqual(flips_needed_in_format_13(CATALOG, {"device", "roster 1", "roster 2"}, {"roster 1", "roster 2"}), 3)

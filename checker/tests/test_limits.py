@@ -133,10 +133,8 @@ class Doctored(unittest.TestCase):
         self.assertEqual(violations({"never signed": ["rp6"], "key": "P1", "held": ["ep1"]}, AwaitedRevocations), {})
         self.assertIn(REASON, violations({"never signed": ["rp6"], "key": "P6", "held": ["ep6"]}, AwaitedRevocations))
 
-    def test_any_key_of_a_subtree_that_can_be_full_may_wait_only_after_a_meeting_with_an_earlier_release(self):
-        few = {"never signed": ["rp6"], "signer": "F"}
-        self.assertNotIn(REASON, violations({**few, "of the old release": "b"}, AwaitedRevocations))
-        self.assertIn(REASON, violations({**few, "of the old release": "d"}, AwaitedRevocations))
+    def test_a_key_of_a_subtree_that_can_be_full_may_not_wait_for_that_alone(self):
+        self.assertIn(REASON, violations({"never signed": ["rp6"], "signer": "F"}, AwaitedRevocations))
 
     def test_a_complete_meeting_outside_a_subtree_that_can_be_full_ends_the_doubt_about_it(self):
         self.assertEqual(violations({}, WitnessInSmallTeam), {})
