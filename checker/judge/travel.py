@@ -159,8 +159,8 @@ def check_orphans(history, findings, run, earlier, later, orphans):
     if any(start <= later.time and earlier.time <= end for start, end in run.hearings):
         def is_by_fallen(id):
             signer = history.views[id]["author"] if id in history.views else None
-            is_known = history.numbering.mask(history.catalog.enrollments.get(signer, ())) & later.mask
-            return is_known and any(history.catalog.revocations.get(key) for lineage in history.catalog.lineages(signer) for key in lineage)
+            state = history.items.of(run, later)
+            return history.numbering.mask(history.catalog.enrollments.get(signer, ())) & later.mask & (state.cut_off | state.ended)
         orphans = [id for id in orphans if not history.items.enrollments[history.catalog.revoked_by[id]] & later.mask and not is_by_fallen(id)]
     may_swap = any(visit.start <= later.time and earlier.time <= visit.end for visit in run.contacts)
     findings.count("orphans taken from peers", len(orphans))

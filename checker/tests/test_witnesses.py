@@ -10,7 +10,7 @@ from ..judge.meetings import OUTSIDERS, PARTIAL, SAME, SHUT_OUT, TOLD
 from ..judge.replays import HIDDEN, REPLAY
 from ..judge.second_copy import TWICE
 from ..judge.travel import SENT, TAKEN
-from .story import COMPLETE, CUT, error, in_force, page, stale, status
+from .story import COMPLETE, CUT, enrollment, error, in_force, page, revocation, stale, status
 from .witnesses import FIRST, NOT_AGREED, TRUSTED, UNCONFIRMED, UNTRUSTED, Keeping, LateRefusal, Repair, UnseenRepair, Witnesses, partial
 
 # (the promise, the label of a reply in the story, what is said instead)
@@ -82,9 +82,14 @@ class Doctored(unittest.TestCase):
             self.assertIn(STALE, violations({**meeting, **claim, "after meeting no witness": TRUSTED}))
             self.assertIn(CATCH_UP, violations({**meeting, **claim, "status after meeting no witness": status(confirmed=False)}))
 
-    def test_a_refused_peer_may_bring_the_revocation_of_a_cut_off_key_but_not_of_an_unknown_one(self):
+    def test_a_refused_peer_may_bring_the_revocation_of_a_cut_off_key_but_of_an_unknown_one_only_if_its_signer_has_fallen(self):
         self.assertNotIn(TAKEN, violations({"a cut-off peer brings": page("ru")}))
-        self.assertIn(TAKEN, violations({"a cut-off peer brings": page("rv")}))
+        self.assertNotIn(TAKEN, violations({"a cut-off peer brings": page("rv")}))
+
+        class MoreKeys(Witnesses):
+            KIT = [*Witnesses.KIT, enrollment("ew", "B", "eb", "W", "device"), revocation("rw", "B", "W")]
+
+        self.assertIn(TAKEN, violations({"a cut-off peer brings": page("rw")}, MoreKeys))
 
     def test_a_repair_explains_only_facts_that_were_held_and_lost_what_they_name(self):
         self.assertEqual(violations({}, Repair), {})
