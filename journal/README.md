@@ -120,6 +120,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [attacks](attacks.md) | What got in when each design was attacked, and what held |
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
+| [home](home.md) | Every revocation goes through one write-ahead file, kept twice, so a full disk needs no special path |
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
@@ -134,8 +135,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | bug | what happened | state |
 | --- | --- | --- |
 | [1](bugs/bug-01-every-revocation-is-kept-twice.md) | One fault brought a revoked key back | fixed up to the spare's bounds (bug 2) |
-| [2](bugs/bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed up to the spare's bounds; some bound is forced |
-| [3](bugs/bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed up to a bound; some bound is forced |
+| [2](bugs/bug-02-declined-revocations-wait-in-the-spare.md) | A declined revocation was forgotten at a restart | fixed by the home, up to its room for names |
+| [3](bugs/bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed by the home up to a bound, which is limit D |
 | [4](bugs/bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
 | [5](bugs/bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
 | [6](bugs/bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
@@ -391,14 +392,14 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [441](bugs/bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
 | [442](bugs/bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | ended: [such a peer gets no exchange](older-peers.md) |
 | [443](bugs/bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` was not tried |
-| [481](bugs/bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed up to a bound, beyond which a teammate's is shelved. **Open** on a tight disk, if the shelf is lost, and for neighbours: not tried |
+| [481](bugs/bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed; a quiet revocation is not offered to neighbours, which is limit D |
 | [490](bugs/bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bugs/bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
 | [492](bugs/bug-492-a-carrier-that-is-also-a-subkey.md) | A cut-off carrier that was also a subkey handed over nothing | fixed |
 | [493](bugs/bug-493-refused-for-a-declined-revocation.md) | A peer that was refused for a declined revocation was told nothing | fixed |
 | [494](bugs/bug-494-a-declined-revocation-ends-no-meeting.md) | A declined revocation did not end the thief's meeting | fixed |
 | [495](bugs/bug-495-cut-off-without-the-secret.md) | A cut-off device that lacked the members' secret was never told | fixed |
-| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | **open**: forced, since no proof is left to send. A fix was tried and undone |
+| [496](bugs/bug-496-a-refusal-without-proof.md) | A peer that is refused for a dropped revocation goes on saying yes | fixed by the home, up to its room |
 | [497](bugs/bug-497-strangers-without-the-secret.md) | A cut-off device without the secret is not told by a carrier that it does not know | ended: a device without the secret answers nothing |
 | [500](bugs/bug-500-a-rescued-subkey-acts-as-its-rescuer.md) | A rescued subkey acted as its rescuer | fixed |
 | [501](bugs/bug-501-a-rescue-in-the-console-grants-more.md) | A rescue in the console granted more than the old key had | fixed |
@@ -481,7 +482,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [683](bugs/bug-683-an-opening-that-was-timed-late.md) | The judge began to time an opening too late | fixed, in the judge |
 | [684](bugs/bug-684-the-spare-of-a-failed-provisioning.md) | The judge did not know that a failed provisioning fills the spare | fixed, in the judge |
 | [685](bugs/bug-685-a-full-tablet-speaks-for-its-team.md) | One full tablet ends a wiped device's doubt about its whole team | fixed |
-| [686](bugs/bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | partly fixed; while the stores differ, not tried, and no test |
+| [686](bugs/bug-686-an-honest-spare-is-slow.md) | An honest spare crosses too slowly for a short meeting | fixed by the home |
 | [687](bugs/bug-687-one-long-frame.md) | A handover to an unreadable dialer is one long frame | fixed |
 | [700](bugs/bug-700-a-live-thiefs-junk-goes-first.md) | A live thief's junk in the spare holds up stored revocations on a poor link | fixed |
 | [715](bugs/bug-715-a-word-that-comes-after-the-accept.md) | A leaver's word on a move is left behind if it comes after the accept | fixed |
@@ -516,22 +517,22 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [762](bugs/bug-762-a-second-rescue-undoes-a-removal.md) | A second rescue puts a removed device back in its team | fixed |
 | [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
-| [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | partly fixed. What the fix caused is **open**: not tried. Nor was a single bad sector, which has no test |
-| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a bound: the latest 224. The rest, and what the fix caused, are **open**: not tried |
-| [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed up to the spare's bounds: not for a bare key, which has no test |
+| [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed by the home |
+| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a carrier's latest 480; older ones come after the repair (limit A) |
+| [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed by the home, up to its room |
 | [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
 | [776](bugs/bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
-| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials, **open**: not tried |
+| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials it is limit D |
 | [786](bugs/bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
-| [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed up to the spare's bounds |
+| [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed by the home, up to its room |
 | [800](bugs/bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
 | [801](bugs/bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
 | [802](bugs/bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
 | [803](bugs/bug-803-the-judge-misses-a-long-handover.md) | The simulator missed the end of a long handover | fixed in the judge |
 | [804](bugs/bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
-| [805](bugs/bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | **open**: not tried |
+| [805](bugs/bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | fixed by the home |
 | [806](bugs/bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed |
 | [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
 | [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
@@ -552,12 +553,10 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | bug | what is left |
 | --- | --- |
 | | **A revoked key can be trusted** |
-| [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md#what-is-left) | One bad sector of the log cuts each meeting that needs it, perhaps before a revocation has crossed |
-| [686](bugs/bug-686-an-honest-spare-is-slow.md#what-it-cost) | While two stores differ, a short meeting on a poor link brings only part of a carrier's spare |
-| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 224 later ones behind it |
-| [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's spare has only the bare key |
-| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A revocation that waits for an enrollment reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
-| [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the spare has only the old key, and not its revocation |
+| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 480 later ones behind it |
+| [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's home has only the key's name |
+| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
+| [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the home has only the old key's name, and not its revocation |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |

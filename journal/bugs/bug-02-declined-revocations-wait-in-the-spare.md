@@ -136,3 +136,7 @@ A key under the mark still gets a meeting:
 A real daemon on a full disk declined the revocations of 4,400 tablets and then a thief's, and was killed. The thief got no meeting and an honest tablet did, over three starts and a `compact`. Without the fix the thief got one.
 So it was after `provision --same-machine`, with the twin lost, and with the first file's list cut off or overwritten by noise and the twin lost after the next start.
 On the library, in 600 histories with failing writes and power losses, a key that had been kept got a meeting only where files had been removed while the store stayed full (62). A file that is made again takes no room for the list until the disk has some.
+
+## With the home
+
+The home keeps whole revocations, and then names. What is left is an unknown key beyond an eighth of the room for names, which is limit D. See [the home](../home.md).

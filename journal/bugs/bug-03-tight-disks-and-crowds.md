@@ -80,3 +80,7 @@ By reading, it found no honest set-up that refuses for good: the wait ends one p
 - `may_miss_revocation` in `checker/judge/reasons.py` does not undercount below a declined sponsor, since it goes by all that was signed. It did count a key with two sponsors once, where a device counts it twice. That is mended, and `test_a_yes_may_wait_only_below_…` has both. A run of real daemons revokes at most four keys below a thief that fills its allowance, so it does not reach this rule.
 - The refitted `yes-without-agreement` is caught in 22 of 200 seeds.
 - 3,000 fresh seeds passed before the mends, and 7,998 of 8,000 others after them. The two fail with the same trace without the mends, have no full subtree in their last meeting, and were not mended. In 351001913 (`Lapse`) a device answers during an open meeting, hears that its peer's disk is full, and then refuses; the judge seems to know only of a witness that takes back a subtree. In 351007300 (`Work`) a device with a flood of revocations makes 10,245 reads in a meeting in which it names its orphans. That cause was not found.
+
+## With the home
+
+A full disk now takes the revocation, and one that comes with a full subtree's enrollment is stored as quiet. The bounds that are left are limit D. See [the home](../home.md).

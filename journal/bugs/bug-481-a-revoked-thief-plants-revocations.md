@@ -47,3 +47,7 @@ Once the room is used, by the thief or by many honest revocations in a fallen re
   They could cross from shelf to shelf after all else, outside what makes a meeting complete. That would narrow the gap, and not close it while a thief's junk goes first. It is a new exchange, and was not tried.
 
 The room is each device's own. A thief can leave other revocations on each device that has none of them yet, up to 64 on each, and those cross as orphans ([bug 145](bug-145-a-flood-of-names.md)).
+
+## With the home
+
+The shelf is gone. Those beyond 64 are quiet: in force, kept twice, and not offered. A tight disk keeps their names. A neighbour can still say yes, which is limit D. See [the home](../home.md).

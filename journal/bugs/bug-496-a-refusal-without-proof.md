@@ -21,3 +21,7 @@ The spare drops the deepest keys of the busiest subtree first, so an admin's rev
 
 ## Test
 `thieves/wrong_yes/refused.rs`: `a_peer_whose_revocation_the_spare_has_dropped_…`, expected to fail. `a_thiefs_refusal_without_proof_…` shows the answers that believing would cost.
+
+## With the home
+
+A full disk has the revocation itself, and shows it. Only beyond thousands in one subtree is there just a name, which is limit A for the peer. See [the home](../home.md).

@@ -23,3 +23,7 @@ The pace is there so that junk cannot hold up the search for stored revocations.
 A revocation that reaches the carrier after that moment can wait behind those 22 KiB.
 
 **Left:** while the stores still differ, or a subtree is left out, the spare keeps its slow pace. The carrier cannot tell it from junk, and a window that grows would bring bug 700 back.
+
+## With the home
+
+What a full disk has taken is in the sums, and crosses like any other revocation. See [the home](../home.md).

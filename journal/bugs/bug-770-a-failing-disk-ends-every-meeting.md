@@ -25,3 +25,7 @@ Both sides report "a disk is full or fails", and only the log names the error. A
 The meeting in which the first read fails is still cut. So is each that needs a single bad sector of the log, unless only a commit does. Listening after any failed read was rejected: a thief could have that sector read at will, and so keep the device from all full meetings.
 
 An independent check found one case that is worse than before the fix. After such a cut, a carrier hands over only its latest 224 revocations, although its memory may hold all that a full meeting needs. An older one then stays behind, and the peer says yes. The fix was kept: without it a hearer whose reads fail said 7 of 12 yeses (now none), and a carrier short of memory left 195 of 200 (now 94). Taking turns among the revocations was not tried. Both cases in `test_after_a_cut_read.py` are expected to fail.
+
+## With the home
+
+A device that cannot read its store names the revocations of its second copy, and the peer asks for them. A sector that stays bad is repaired (bug 90). See [the home](../home.md).

@@ -24,3 +24,7 @@ The fix also lets old revocations of subkeys fill the hearer's spare. A new one 
 
 ## With the home
 A device under repair now keeps whole revocations in the home, where 224 old ones leave room for the new. The test passes: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
+
+## With the home
+
+Old revocations no longer crowd out a new one. A device under repair is still handed only a carrier's latest, in a meeting that is cut and makes no agreement. See [the home](../home.md).

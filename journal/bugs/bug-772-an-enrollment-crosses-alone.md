@@ -19,3 +19,7 @@ Such a revocation goes unpacked. A device with one on its only chain is refused 
 
 ## What is left
 Of a bare key there is no revocation to send, and its enrollment still crosses. The carrier is no witness for that key.
+
+## With the home
+
+A full disk has the revocation itself. One that has only the name is no witness for that key. See [the home](../home.md).

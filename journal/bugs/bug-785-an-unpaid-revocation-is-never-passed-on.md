@@ -27,3 +27,7 @@ A peer that neither probes for the key nor sends its enrollment is not told, and
 
 An independent check showed that a depot with a tight disk, which calls a tablet, answers for only 48 of 100 shelved keys however often it calls. They cross when the tablet calls. No fix was tried, and `test_more_keys_than_come_before_the_disk_declines_one` is expected to fail.
 It also found the simulator's `CutOffSent` looser than the rule: for a key that was asked about and has no live enrollment, it does not check that the sender was ever given the revocation.
+
+## With the home
+
+Such a revocation is quiet, and in force. It is still not offered, so a tight disk that dials may not be asked for it. That meeting is cut. See [the home](../home.md).

@@ -21,3 +21,7 @@ It gives the revocation in the spare too.
 ## What it cost
 
 Nothing. If the spare has only the bare key, the rescue still goes ahead; that has no test.
+
+## With the home
+
+A full disk has the revocation itself, so the rescue warns. See [the home](../home.md).

@@ -15,3 +15,7 @@ Once the carrier has stored the admin's revocation, the key's is an orphan, and 
 
 ## Test
 `no_meeting_is_complete_in_which_the_spare_cuts_off_a_revocation_on_its_way` in the simulator's `found/disks.rs`, marked, with a control. The judge has no excuse for it, so a rare fresh seed fails with `Complete`.
+
+## With the home
+
+The carrier's revocation is in its sums, so the meeting treats it like any other. See [the home](../home.md).
