@@ -47,7 +47,7 @@ A coordinator that also revokes its deputies is forgiven a second allowance, and
 | --- | --- |
 | A revoked thief's revocations beyond 64 counted as held, and those that came with declined enrollments exceeded the allowance | Both are **quiet**: a pending record, in force but not held, which is added again when its key gets a live enrollment. A notice's revocation already worked so. The second kind has a room of its own, 256 for a signer and 512 for a team, where the list had 256 in all. To share the orphans' room would have lowered that bound. To keep them in the home would have been the list again |
 | The thief's 64 used the reserve | The log does not enter the reserve for orphans alone. They still go along with a later, honest revocation |
-| One admin took 129,986 of 131,072 bytes of reserve, since emptying the home renewed its share | In the reserve, what has no share in the home is declined, and the home is emptied only beyond a region's share |
+| One admin took 129,986 of 131,072 bytes of reserve, since emptying the home renewed its share | In the reserve, what has no share in the home is declined, and the home is emptied only beyond a region's share. That costs room: a team gets 4,800 whole revocations there and then names, where it had about 19,000 |
 | A full disk passed on 218 of a thief's longest revocations, not 256 | 4 MiB in place of 1 |
 | A meeting was complete although a side had not stored what it sent | That side sends an `Ack` of nothing that says its disk fails. Release 0.1.0 understands it |
 
@@ -103,3 +103,5 @@ For a disk that takes no write we weighed putting revocations in force from memo
 | `cli/no_room.rs`: `one_lost_or_damaged_file…`, `…while_the_list_was_out_of_sight` | the same, `…while_its_other_copies_were_out_of_sight` | The home and the second copy are harmed in place of the list. The log stays |
 | `cli/stores.rs`: `a_request_says_why_the_second_copy…` | the same | It picks the second copy by name, not the folder's first file |
 | `store/damage.rs` | the same | The harmless files begin with `home-`, not `spare-`. The note `home-made` is among them: its content is never read |
+| `backlog.rs`: `a_sum_does_not_cost_a_read…` | the same | It has a device's usual home, not the test kit's smaller one |
+| `declined.rs`: `the_operators_declined_revocation_is_remembered…` | the same | A disk that was read-only stores it when the meeting opens, so the answer is a no, not a refusal |

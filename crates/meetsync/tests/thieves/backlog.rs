@@ -66,7 +66,10 @@ fn a_list_of_items_does_not_cost_a_read_for_each_dead_subtree_between_them() {
 fn a_sum_does_not_cost_a_read_for_each_subtree_that_waits_for_maintenance() {
     let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
     let (facts, revocations) = puppets(&net, SUBTREES);
-    let victim = net.device_on(disk.clone(), &net.teams[21][4], &facts);
+    drop(net.device_on(disk.clone(), &net.teams[21][4], &facts));
+    // The test kit's home is smaller than a device's, and so are its shares of the reserve.
+    let victim =
+        net.restart(disk.clone(), &net.teams[21][4], Settings { caps: Default::default(), ..settings() });
     disk.leave_free(settings().disk_reserve_bytes - 1);
     give(&victim, &revocations);
     let reads = work_of_an_answer(&net, &victim);

@@ -399,7 +399,11 @@ fn the_operators_declined_revocation_is_remembered_although_its_key_is_enrolled_
         disk.hand_in_meanwhile(&victim, &[net.revoke(admin, &stolen)]);
         // An honest peer would take the revocation from the victim, and hand it back.
         tell(&net.teams[22][4], &victim, vec![vec![raw(&[stolen.enrollment()])]]);
-        disk.assert_revoked_or_doubted(&victim, &stolen);
+        match trouble {
+            // The disk works again, so that meeting has stored it.
+            Trouble::ReadOnly => assert!(!victim.is_trusted(&stolen.key()).unwrap()),
+            _ => disk.assert_revoked_or_doubted(&victim, &stolen),
+        }
         assert!(says_yes(&victim, admin));
         maintain(&victim);
         assert_eq!(is_revoked(&victim, &stolen), trouble != Trouble::FullHome);
