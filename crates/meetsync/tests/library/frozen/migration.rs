@@ -46,15 +46,17 @@ impl<'a> Old<'a> {
         self.disks.each_ref().map(FaultyDisk::image)
     }
 
-    fn try_start(&self) -> Result<Device, Error> {
+    fn open(&self) -> Result<Device, Error> {
         let [disk, second] = self.disks.clone().map(|disk| Arc::new(disk) as Arc<dyn Disk>);
         let platform = Platform { disk, second_disk: Some(second), ..self.net.platform() };
         let mut settings = settings();
         // Each crash state is a copy of all the files.
         (settings.caps.home_bytes, settings.caps.name_bytes) = (32 << 10, 16 << 10);
-        let device = Device::open(platform, self.net.teams[21][4].identity(), settings)?;
-        self.wait(&device);
-        Ok(device)
+        Device::open(platform, self.net.teams[21][4].identity(), settings)
+    }
+
+    fn try_start(&self) -> Result<Device, Error> {
+        self.open().inspect(|device| self.wait(device))
     }
 
     fn start(&self) -> Device {
@@ -317,4 +319,33 @@ fn an_invalid_roster_that_was_in_force_never_allows_anybody() {
     assert!(device.audit(&mut |_, _| {}).unwrap().is_sound());
     meet(&device, &net.device(&net.root, &[]));
     assert!(!device.verdict(&old.keys[0], Some(team)).unwrap().value);
+}
+
+/// The spare had room for it, and the upgrade must not take that away.
+#[test]
+fn a_phone_that_is_upgraded_with_no_room_still_keeps_a_new_revocation() {
+    let net = Network::new();
+    for story in ["full", "bare"] {
+        let old = Old::of(&net, story);
+        old.disks.iter().for_each(|disk| disk.leave_free(0));
+        drop(old.start().add_facts(&[net.depose(12)]));
+        old.disks.iter().for_each(|disk| disk.recover_from(DiskFault::PowerLoss));
+        assert!(old.start().trust().unwrap().is_revoked(&net.teams[12][0].key()).unwrap(), "{story}");
+    }
+}
+
+#[test]
+fn a_store_that_is_not_suspect_answers_at_once_and_is_checked_once_in_maintenance() {
+    let net = Network::new();
+    let old = Old::of(&net, "full");
+    let log_bytes_read = || {
+        let device = old.open().unwrap();
+        assert_eq!(old.count_revoked(&device), old.keys.len());
+        old.disks[0].reset_usage();
+        while device.ledger().store().maintain().unwrap() {}
+        old.disks[0].usage().log_bytes_read
+    };
+    let log = old.disks[0].image()["facts-000000000000"].len();
+    let [first, second] = [(); 2].map(|()| log_bytes_read());
+    assert!(first > log / 2 && second == 0, "{first} and {second} bytes of {log}");
 }
