@@ -56,3 +56,4 @@ Edits made the third way possible: copy the roster, but without that member. It 
 | `a_removal_that_is_undone_later_is_flagged_and_a_new_member_is_not`, `a_flag_stays_up_when_the_successor_is_the_other_admin`, `a_member_who_was_put_back_knowingly_is_not_flagged`, `a_member_whom_the_successor_dropped_and_put_back_himself_is_not_flagged` | the rosters have their edits |
 | `test_the_teams_admin_has_since_removed_a_member` and its control; `an_admin_who_moves_keeps_her_team_and_can_hand_it_over_to_her_new_key` | `--yes` is refused, and `--seen` takes the plan |
 | `test_after_a_flipped_bit_in_the_note`, now `test_beside_a_damaged_note_of_the_last_release` | the note is no longer written, so a damaged one is put there |
+| `test_roster_edits.py`, the two rescues | they also decline to revoke the old key |
