@@ -114,6 +114,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [test-kit](test-kit.md) | The tests share one model, signer, radio and disk, and which copies stay |
 | [small-caps](small-caps.md) | The simulator overflows every list, and counts work |
 | [flood-search](flood-search.md) | A search for the most harmful flood |
+| [contract-judge](contract-judge.md) | A judge that knows only the contract, what it catches by itself, and how the simulator judges the home |
 | [real-faults](real-faults.md) | An independent checker of real machines that lose power |
 | [contract-judge-of-real-runs](contract-judge-of-real-runs.md) | A second judge of the same record, which knows only the contract and counts refusals |
 | [checking-agreement](checking-agreement.md) | Judging from requests and replies alone whether a yes was allowed |
@@ -534,9 +535,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [804](bugs/bug-804-the-judge-misses-a-liar-that-is-full.md) | The simulator missed one way in which a liar passes for an earlier release | fixed in the judge |
 | [805](bugs/bug-805-the-spare-cuts-off-a-revocation-on-its-way.md) | A revocation from the spare cuts off another on its way, and the meeting is called complete | fixed by the home |
 | [806](bugs/bug-806-an-invalid-enrollment-is-cached.md) | An invalid enrollment that was pending is cached, and what its key signs is stored as valid | fixed |
-| [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | **open**: not tried |
-| [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | **open**: not tried |
-| [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | **open**: not tried |
+| [807](bugs/bug-807-two-seeds-that-stay-open.md) | A device catches up while a revocation stays in its spare; a wait after a liar has no known cause | traced: one fixed by the home, one a fault of the judge |
+| [808](bugs/bug-808-orphans-that-are-still-moving.md) | Orphans are still moving after the last sweep | traced: the simulator's fault |
+| [809](bugs/bug-809-two-more-seeds.md) | Two more seeds fail beside a disk that declines facts | traced: one fixed by the home, one a fault of the judge |
 | [810](bugs/bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
 | [811](bugs/bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
 | [840](bugs/bug-840-a-restore-without-birth-times.md) | Without times of birth, a backup that was put back in place trusted a revoked thief | fixed |
@@ -562,5 +563,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
-| [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md), [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md), [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | The simulator's checks `Progress`, `Room` and `CutOffSent` excuse more than these rules allow |
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |

@@ -29,3 +29,5 @@ The simulator's `Progress` is looser than the rule: it excuses an incomplete mee
 
 ## With the home
 A revocation that the log lacks is now in force, so such a meeting is rightly complete. Both marked tests pass: see [the restated tests](../home-tests.md#the-tests-of-real-processes).
+
+The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).

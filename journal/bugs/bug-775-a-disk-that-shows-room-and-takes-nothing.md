@@ -23,3 +23,5 @@ After one failed write, answers about teams and unknown keys wait for the next m
 A later meeting with a peer that lacks the removals too lets it answer again, but for the 64 awaited facts. It is then behind like that witness, as after room is made on a full disk.
 
 An independent check found the simulator's `Room` looser than the rule: once facts were offered to a full or faulty disk, it allows `no_room` until the next start, and it never demands that refusal.
+
+The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).

@@ -10,3 +10,12 @@ Seed 75020181. A liar garbles its empty `RevokedIn`, and its peer later refuses 
 
 ## Test
 Both are marked in the simulator's `open_seeds.rs`, by their seeds, so any change of the library can flip them. A script for the first did not reproduce it, and none was written for the second.
+
+## Traced
+On the sources of `867e3b94`. Each guess was tried by one change to that judge, which made the seed pass.
+
+**The first was the product's fault.** Both seeds pass once the judge overlooks a revocation in the device's own spare. So in 75022797 the judge had only taken a later witness for the first. The device gave no yes, but it caught up without a revocation that its witness held. The home ends the cause: a revocation that waited for its key's enrollment is in force before the device takes part in a meeting's end.
+
+**The second was the judge's.** The liar's account was garbled, and the device filled the subtree, saved its wait and lost power in one call. The judge noted such a wait only after a call that returned. The cause is gone too: a peer that gives no account no longer makes a device wait, and the judge's excuse for that is deleted.
+
+The scripts are the first and the third of `found/unstored.rs`.

@@ -45,6 +45,7 @@ pub struct DiskState {
     pub is_short_of_room: bool,
     /// How many reads and writes have failed, other than for want of room.
     pub failures: u64,
+    pub has_failed_write: bool,
     /// Grows with those, and whenever the room changes.
     pub faults: u64,
 }

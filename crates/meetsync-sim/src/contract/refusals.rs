@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use meetsync::fact::Key;
-use meetsync::{Error, Staleness};
+use meetsync::{DiskError, Error, Staleness};
 use meetsync_testkit::Model;
 
 use super::meeting::Met;
@@ -31,6 +31,9 @@ impl Record {
     pub(super) fn refused(&mut self, question: &Question, error: &Error) -> Kept {
         let (what, is_true, limit) = match error {
             Error::Stale(why) => self.weigh(why),
+            Error::Disk(DiskError::Damaged(_)) => {
+                ("refused: damaged", self.may_have_lost_past || self.disks.has_failed_write, None)
+            }
             _ => ("refused: disk", self.has_had_disk_trouble || self.may_have_lost_past, None),
         };
         self.recorder.count(what);

@@ -48,6 +48,7 @@ impl Node {
         self.record.disks_are(DiskState {
             is_short_of_room: counts.is_none(),
             failures,
+            has_failed_write: self.disks().any(|disk| disk.errors() > 0),
             faults: counts.unwrap_or(0),
         });
     }

@@ -61,20 +61,30 @@ fn revocations_of_unknown_keys_that_a_damaged_store_was_handed_go_no_further() -
 #[test]
 fn a_liar_that_drops_its_account_causes_no_wait_in_the_call_that_a_device_dies_in() -> Checked {
     let mut deaths = 0;
-    for (seed, operations) in itertools::iproduct!(0..24, 0..6) {
+    for (seed, operations) in itertools::iproduct!(0..40, 0..4) {
         let mut script = Script::new(seed);
         let small = Allowances { team_bytes: 1000, ..Allowances::default() };
         let mut nodes = [script.node_with("root-0", small)?, script.node_with("root-1", small)?];
         let admin = GENESIS.member("admin-a");
-        nodes[0].add(&script.ballast(admin, 1200))?;
-        nodes[1].add(&admin.chain)?;
-        nodes[1].disk.fail_after(operations, DiskFault::Kill);
+        let lost = script.enroll(admin, "lost", Role::Device);
+        nodes[0].add(&[script.ballast(admin, 1200), script.revocation("admin-a", &lost)].concat())?;
+        nodes[0].add(&[script.roster("admin-a", 1)])?;
+        // So that the liar knows the subtree to be full.
+        nodes[1].add(&script.ballast(admin, 1201))?;
+        script.meet(&mut nodes, |_| Ok(()))?;
+        nodes[1] = script.node_with("root-1", small)?;
+        nodes[1].add(&script.ballast(admin, 750))?;
+        nodes[1].stop(DiskFault::Kill);
+        let second_disk = nodes[1].second_disk.insert(FaultyDisk::new(script.rng.fork())).clone();
+        nodes[1].start(Device::open)?;
+        nodes[1].maintain(10)?;
+        second_disk.fail_after(operations, DiskFault::Kill);
         let faults = LinkFaults { lie: Lie::Disorder, lying_end: Some(0), ..LinkFaults::default() };
         let mut link = Link::open(&mut nodes, [0, 1], faults, &script.env, script.rng.fork())?.unwrap();
         while link.is_open() && link.step(&mut nodes)? {}
         drop(link);
         deaths += usize::from(nodes[1].device.is_none());
-        nodes[1].disk.stop_failing();
+        second_disk.stop_failing();
         nodes[1].stop(DiskFault::Kill);
         (nodes[1].settings.allowances, nodes[1].observer.allowances) = Default::default();
         nodes[1].start(Device::open)?;
