@@ -270,7 +270,14 @@ impl Record {
                     .sum::<u64>()
                     .saturating_sub(taken)
             };
-            let is_bounded = taken / 2 <= allowance || taken / 2 <= rest() / 3;
+            let has_cut_off = || {
+                self.held
+                    .revoked
+                    .iter()
+                    .any(|key| self.held.grants_of(*key).any(|it| it.chain_to(*key).starts_with(subtree)))
+            };
+            let most = || allowance.max(rest() / 5).saturating_mul(1 + u64::from(has_cut_off()));
+            let is_bounded = taken <= allowance || taken <= most();
             promise!(
                 self,
                 NoFloodUnbounded,

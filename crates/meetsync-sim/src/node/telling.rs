@@ -45,10 +45,11 @@ impl Node {
         // small home keeps a trace of it.
         self.deaths += u64::from(self.halted().is_some() && self.has_small_home());
         let failures = self.disks().map(FaultyDisk::failures).sum::<u64>() + self.deaths;
+        let has_failed_write = self.disks().any(|disk| disk.errors() > 0);
         self.record.disks_are(DiskState {
             is_short_of_room: counts.is_none(),
             failures,
-            has_failed_write: self.disks().any(|disk| disk.errors() > 0),
+            has_failed_write,
             faults: counts.unwrap_or(0),
         });
     }

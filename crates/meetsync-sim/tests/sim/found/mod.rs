@@ -12,12 +12,14 @@ mod unstored;
 use std::io::ErrorKind;
 use std::time::Duration;
 
+use clap::ValueEnum;
 use fastrand::Rng;
 use meetsync::fact::{Body, Fact, Guardians, Role, Roster, Scope};
 use meetsync::platform::Disk;
 use meetsync::{Allowances, Caps, Device, Outcome, Settings};
 use meetsync_sim::checks::{Checked, Question};
 use meetsync_sim::contract::Harm;
+use meetsync_sim::judges::Judges;
 use meetsync_sim::link::{Link, LinkFaults};
 use meetsync_sim::machine::Corruption;
 use meetsync_sim::node::{Environment, Node};
@@ -38,6 +40,10 @@ struct Script {
 
 impl Script {
     fn new(seed: u64) -> Self {
+        // For scripts/plant-bugs.
+        if let Ok(judge) = std::env::var("SIMULATOR_JUDGE") {
+            Judges::from_str(&judge, false).unwrap().appoint();
+        }
         let env = Environment::new(Recorder::new(false));
         env.registry.register(GENESIS.members.iter().chain(&*COLLIDING).flat_map(|member| &member.chain));
         Self { env, rng: Rng::with_seed(seed), date: seed as u32, caps: Caps::default() }
