@@ -21,7 +21,8 @@ impl Observer {
     }
 
     pub(super) fn check_kept_twice(&self) -> Checked {
-        let forgotten = self.kept_twice.difference(&self.model.revoked).next();
+        let forgotten =
+            self.kept_twice.difference(&self.model.revoked).find(|key| !self.unapplied.contains(key));
         ensure!(RevocationKept, forgotten.is_none(), "it has forgotten the revocation of {forgotten:?}");
         Ok(())
     }

@@ -88,6 +88,15 @@ impl Record {
             return Ok(());
         }
         if answer.value {
+            let is_live = live_chains(held, key)
+                .iter()
+                .any(|chain| chain.iter().all(|key| !self.revoked.contains(key)));
+            promise!(
+                self,
+                NoRevocationForgotten,
+                is_live,
+                "says yes for {key:?}, whose fall it has acknowledged"
+            );
             let is_clear = |key: &Key| self.has_word(&witnesses, |met| !met.peer_held.revoked.contains(key));
             let is_borne_out = live_chains(held, key).iter().any(|chain| chain.iter().all(is_clear));
             promise!(

@@ -52,6 +52,11 @@ impl Record {
         self.is_store_damaged() || self.may_have_lost_every_copy()
     }
 
+    /// Promise 3 follows such a revocation until the disk works.
+    fn may_be_unlisted(&self, fact: &Fact) -> bool {
+        self.has_unmended_failure && fact.as_revocation().is_some()
+    }
+
     fn is_store_damaged(&self) -> bool {
         let harm = &self.unmended[0];
         !harm.is_empty() && (harm != &[Harm::FlippedBit] || self.harms > 1)
@@ -63,7 +68,8 @@ impl Record {
         let is_accepted =
             |fact: &Fact| before.is_live(fact) && before.chain(fact).all(|key| !held.revoked.contains(&key));
         let mut lost = before.valid.values().filter(|fact| !held.holds(fact));
-        let first = lost.clone().find(|fact| !may_be_compacted || is_accepted(fact));
+        let first =
+            lost.clone().find(|fact| (!may_be_compacted || is_accepted(fact)) && !self.may_be_unlisted(fact));
         // After damage it still lists as pending what waits for a lost enrollment.
         promise!(
             self,
@@ -74,7 +80,7 @@ impl Record {
         let harm = std::mem::take(&mut self.unlisted_harm);
         let has_lost_only_revocations = !self.is_behind
             && lost.clone().filter(|fact| is_accepted(fact)).all(|fact| fact.as_revocation().is_some());
-        if lost.any(is_accepted) {
+        if lost.any(|fact| is_accepted(fact) && !self.may_be_unlisted(fact)) {
             self.lose_past();
         }
         // An old file and other harm can add up to a store as it once was.
@@ -102,7 +108,7 @@ impl Record {
             return Ok(());
         }
         let due = self.held.with(self.owed.values());
-        let missing = missing.find(|fact| due.holds(fact));
+        let missing = missing.find(|fact| due.holds(fact) && !self.may_be_unlisted(fact));
         promise!(self, NoFactLost, missing.is_none(), "has acknowledged {missing:?}, and does not hold it");
         // A fact that has waited for its `via` may turn out not to be valid.
         self.owed.retain(|id, _| due.valid.contains_key(id) || due.pending.contains_key(id));
@@ -112,6 +118,10 @@ impl Record {
     fn check_revoked(&mut self) -> Kept {
         let Some(key) = self.revoked.difference(&self.held.revoked).next() else { return Ok(()) };
         let is_excused = self.excuse(Limit::C, self.may_have_lost_every_copy(), key);
+        // A failing disk may keep it from being listed for a while. It is still held against every yes.
+        if self.has_unmended_failure && !is_excused {
+            return Ok(());
+        }
         promise!(self, NoRevocationForgotten, is_excused, "has forgotten the revocation of {key:?}");
         self.revoked.clone_from(&self.held.revoked);
         Ok(())
