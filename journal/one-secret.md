@@ -54,12 +54,16 @@ In every row, `revoke` named each secret that the thief still had. One secret by
 
 ## The stories
 
-STORIES
+`stories.py` now also fails if a folder has two secrets, if a key is revoked that nobody agreed to, if a trusted earlier key is not shown, or if a confirmed edit is undone with no flag.
+We ran 371 fresh stories, of the 500 that we wanted. None broke a rule about keys. The last 287 judged edits too, and four found [bug 890](bugs/bug-890-roots-share-one-via.md).
+They judge only edits whose signer is live on every chain, so not those that a handover has copied.
+
+On a store of 3 million facts with no moves, in a test build on a busy machine, `replaced-keys` took 0.37 s and the review of a request 0.16 s.
 
 ## Tests that were restated
 
 The old outcome of each was one that this change removes: a secret put aside, a key that revokes itself, a sealed revocation, or a file that is gone. The faults and sizes are the same unless a row says otherwise.
-Many other tests only gained `--give-up-key` where they move an admin or ask an unknown sponsor, and one gained `--even-if-known` for a `--keep-key` request.
+Many other tests only gained `--give-up-key` where they move an admin or ask an unknown sponsor, two gained `--even-if-known` for a `--keep-key` request, and `test_roster_edits.py` answers no to the new question of `enroll`.
 
 | where | old name | new name, and what differs |
 | --- | --- | --- |

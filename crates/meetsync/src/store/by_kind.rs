@@ -14,7 +14,7 @@ pub struct Mention {
     pub key: Key,
     pub version: u64,
     pub what: Mentioned,
-    /// The start of the edit's `via`, so edits that share it are live or cut off together.
+    /// The [mark](View::signed_under) of its edit, so edits that share it are live or cut off together.
     pub via: [u8; SHORT_BYTES],
     pub at: Position,
 }
@@ -88,7 +88,7 @@ impl View {
     }
 
     /// What the admins of `team` have said in their edits, cut off or not: by key, and then highest version first. With
-    /// `only`, it is about that one key. It reads only the index.
+    /// `only`, it is about that one key. It reads only the index, and the roots' edits.
     pub fn mentions(
         &self,
         team: &Scope,
@@ -101,10 +101,19 @@ impl View {
             let Some((fields, at)) = scan.entry().map(super::index::entry::split) else { return Ok(None) };
             let mention = fields.get(team_len..).and_then(|fields| Mention::parse(fields, at));
             let mention = mention.ok_or_else(|| damaged("an index entry is malformed"));
-            let mention = self.context.health.watch(mention)?;
+            let mut mention = self.context.health.watch(mention)?;
+            if self.network().0.starts_with(&mention.via) {
+                mention.via = self.signed_under(&self.read(at)?.fact);
+            }
             scan.advance().map(|()| Some(mention))
         };
         Ok(std::iter::from_fn(move || next().transpose()))
+    }
+
+    /// The start of the fact's `via`. All roots have the same one, so for them it is the start of the key.
+    pub(crate) fn signed_under(&self, fact: &Fact) -> [u8; SHORT_BYTES] {
+        let bytes = fact.via().filter(|via| *via != self.network()).map_or(fact.author().0, |via| via.0);
+        std::array::from_fn(|at| bytes[at])
     }
 
     /// The entries by which those find a valid `fact` that is signed under `chain`.

@@ -37,7 +37,7 @@ impl Trust<'_> {
                     return Ok(true);
                 }
                 let (roster, fact) = self.view.roster_at(at)?;
-                let via = fact.via().and_then(|via| via.0.first_chunk().copied()).unwrap_or_default();
+                let via = self.view.signed_under(&fact);
                 if keys.iter().any(|key| roster.lists(key)) {
                     first_listed = Some(first_listed.map_or(version, |first| first.min(version)));
                 } else if !edited.contains(&(via, version)) {

@@ -112,3 +112,23 @@ fn a_removal_stays_flagged_when_its_admin_has_edited_a_roster_that_is_then_cut_o
 fn and_when_that_edit_is_in_conflict() {
     assert!([7437, 13531, 15794].into_iter().all(|seed| story(seed, true)));
 }
+
+#[test]
+fn one_roots_revocation_neither_hides_anothers_undone_edit_nor_leaves_its_own_flagged() {
+    let [root, stolen, _] = roots();
+    let [ben, dan] = ["ben", "dan"].map(|name| root.enroll(name, Role::Device, "t"));
+    // The edits are read in the order of their keys.
+    for (kept, fallen) in [(&ben, &dan), (&dan, &ben)] {
+        let phone = Phone::of(&root).holding(&[
+            root.edit("t", 1, &[kept.key()], &[]),
+            root.roster("t", 1, &[kept]),
+            stolen.edit("t", 2, &[fallen.key()], &[]),
+            stolen.roster("t", 2, &[kept, fallen]),
+            root.roster("t", 3, &[]),
+            stolen.revoke(&stolen),
+        ]);
+        let flagged =
+            phone.inspect().unwrap().unsettled_conflicts(Some(&scope("t")), None, 10).unwrap().conflicts;
+        assert_eq!(Vec::from_iter(flagged.into_iter().flat_map(|flag| flag.left_out)), [kept.key()]);
+    }
+}
