@@ -55,7 +55,7 @@ In every row, `revoke` named each secret that the thief still had. One secret by
 ## The stories
 
 `stories.py` now also fails if a folder has two secrets, if a key is revoked that nobody agreed to, if a trusted earlier key is not shown, or if a confirmed edit is undone with no flag.
-We ran 371 fresh stories, of the 500 that we wanted. None broke a rule about keys. The last 287 judged edits too, and four found [bug 890](bugs/bug-890-roots-share-one-via.md).
+We ran 371 fresh stories, of the 500 that we wanted. None broke a rule about keys. The last 287 judged edits too, and four found [bug 890](bugs/bug-890-roots-share-one-via.md). After its fix, 35 more found nothing.
 They judge only edits whose signer is live on every chain, so not those that a handover has copied.
 
 On a store of 3 million facts with no moves, in a test build on a busy machine, `replaced-keys` took 0.37 s and the review of a request 0.16 s.
