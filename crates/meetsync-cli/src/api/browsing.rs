@@ -53,6 +53,9 @@ pub struct TeamView {
     pub team: Scope,
     /// Set if the device would refuse to say which roster is in force. All the rest may then be out of date.
     pub stale: Option<Staleness>,
+    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
+    #[serde(default)]
+    pub member_stale: Option<Staleness>,
     /// Otherwise, what its answer would rest on.
     pub agreed: Option<Agreed>,
     pub roster: Option<InForce>,

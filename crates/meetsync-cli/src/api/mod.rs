@@ -35,7 +35,7 @@ pub use listing::{
     SummariesRequest, TeamList,
 };
 pub use meetsync::EarlierKeys;
-pub use outlook::{Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
+pub use outlook::{Coverage, CutOff, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,

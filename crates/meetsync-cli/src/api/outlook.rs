@@ -29,7 +29,7 @@ pub struct Reach {
     /// The trusted admins and devices of this device's team and the key's team or region, of which no meeting has shown that.
     /// They may have it from someone else.
     pub yet_to_meet: Vec<Key>,
-    /// Those of the same teams that it has cut off. They get no meeting, so nothing shows whether they have heard.
+    /// Those of the same teams that it has cut off, and that are not rescued yet. They get no meeting, so nothing shows whether they have heard.
     pub cut_off: Vec<Key>,
 }
 
@@ -56,4 +56,12 @@ pub struct TeamCoverage {
     pub team: Scope,
     pub agreed: Option<Agreed>,
     pub stale: Option<Staleness>,
+    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
+    #[serde(default)]
+    pub member_stale: Option<Staleness>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CutOff {
+    pub keys: Vec<Key>,
 }

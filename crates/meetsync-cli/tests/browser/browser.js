@@ -9,6 +9,7 @@ import axe from "axe-core";
 import { chromium } from "playwright-core";
 
 const SCREENS = { desktop: { width: 1200, height: 760 }, phone: { width: 360, height: 740 } };
+const SMALLEST_PHONE = { width: 320, height: 568 };
 const description = JSON.parse(readFileSync(new URL("../../../../docs/openapi.json", import.meta.url)));
 const ajv = new Ajv({ strict: false, validateFormats: false }).addSchema({ components: description.components }, "api");
 
@@ -63,10 +64,13 @@ export async function inspect(page, name) {
         `${name}, ${screen}, ${colorScheme}`,
       );
     }
+  }
+  for (const size of [SCREENS.desktop, SMALLEST_PHONE, SCREENS.phone]) {
+    await page.setViewportSize(size);
     const overflows = await page.$$eval("html, dialog", (boxes) =>
       boxes.some((box) => box.scrollWidth > box.clientWidth),
     );
-    assert.ok(!overflows, `${name} is too wide for a ${screen}`);
+    assert.ok(!overflows, `${name} is too wide for ${size.width} pixels`);
   }
 }
 

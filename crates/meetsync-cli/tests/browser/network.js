@@ -59,6 +59,7 @@ export class Device {
     const args = ["--json", "--dir", this.dir, "--log", "error", "serve", "--listen", "127.0.0.1:0"];
     const daemon = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] });
     daemons.push(daemon);
+    this.daemon = daemon;
     const [line] = await once(createInterface(daemon.stdout), "line");
     this.address = JSON.parse(line).listen;
   }

@@ -98,7 +98,7 @@ enum ConsoleAction {
         even_if: Option<Standing>,
     },
     Export {
-        key: Key,
+        keys: Vec<Key>,
     },
     Import {
         ticket: String,
@@ -144,7 +144,10 @@ impl ConsoleAction {
                 );
                 (line, ticket)
             }
-            Self::Export { key } => (words(&format!("export --urgent --key {key}")), String::new()),
+            Self::Export { keys } => {
+                let named = keys.iter().map(|key| format!("--key={key}"));
+                (words("export --urgent").into_iter().chain(named).collect(), String::new())
+            }
             Self::Import { ticket } => (words("import - --yes"), ticket),
         }
     }

@@ -14,6 +14,7 @@ const READS: &[&str] = &[
     "activity",
     "conflicts",
     "coverage",
+    "cut-off",
     "devices",
     "earlier-keys",
     "events",

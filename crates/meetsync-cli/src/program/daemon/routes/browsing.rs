@@ -60,13 +60,13 @@ fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
 #[utoipa::path(get, path = "/v1/team", params(TeamQuery), responses((status = OK, body = TeamView)))]
 pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
     answer(node, move |node| {
-        let TeamCoverage { team, stale, agreed } = outlook::team_coverage(&node.device, team)?;
+        let TeamCoverage { team, stale, agreed, member_stale } = outlook::team_coverage(&node.device, team)?;
         let inspector = node.device.inspect()?;
         let RosterToEdit { in_force: roster, basis, .. } = inspector.roster_to_edit(&team)?;
         let members =
             directory::summaries(&inspector, roster.as_ref().map_or(&[], |roster| &roster.members))?;
         let conflicts = inspector.conflicts(&team, CONFLICTS_IN_TEAM)?;
-        Ok(TeamView { team, stale, agreed, roster, members, conflicts, basis })
+        Ok(TeamView { team, stale, member_stale, agreed, roster, members, conflicts, basis })
     })
     .await
 }

@@ -113,6 +113,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(lists::devices))
         .routes(routes!(lists::teams))
         .routes(routes!(outlook::reach))
+        .routes(routes!(outlook::cut_off))
         .routes(routes!(outlook::coverage))
         .routes(routes!(browsing::search))
         .routes(routes!(browsing::names))

@@ -3,15 +3,17 @@
 use axum::extract::State;
 use itertools::Itertools;
 use meetsync::fact::{Key, Role, Scope};
-use meetsync::{Device, Error, Standing};
+use meetsync::{Device, Error, Staleness, Standing};
 use meetsync_admin::{DeviceExt, Inspector, UrgentChoice};
-use meetsync_cli::api::{Agreed, Coverage, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
+use meetsync_cli::api::{
+    Agreed, Coverage, CutOff, Reach, ReachQuery, Reached, Reaches, TeamCoverage, TeamQuery,
+};
 
 use super::Shared;
 use super::plumbing::{Query, Reply, answer};
 use crate::daemon::directory;
 
-const REVOCATIONS_LISTED: usize = 3;
+const REVOCATIONS_LISTED: usize = 32;
 /// The latest few hundred revocations are searched for those that concern this device.
 const REVOCATION_BYTES_READ: usize = 64 << 10;
 const TEAMS_LISTED: usize = 24;
@@ -56,7 +58,7 @@ fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
     }
     mates.extend(members_of_region(&inspector, &key)?);
     let (mut yet_to_meet, mut cut_off) = (Vec::new(), Vec::new());
-    for mate in mates.into_iter().unique().filter(|mate| *mate != device.key()) {
+    for &mate in mates.iter().unique().filter(|mate| **mate != device.key()) {
         let Some(placement) = inspector.placement(&mate)?.filter(|placement| placement.role != Role::Subkey)
         else {
             continue;
@@ -67,7 +69,39 @@ fn reach_of(device: &Device, key: Key) -> Result<Option<Reach>, Error> {
             _ => {}
         }
     }
+    let cut_off = not_rescued(device, &inspector, cut_off, &mates)?;
     Ok(Some(Reach { key, reached, yet_to_meet, cut_off }))
+}
+
+/// The cut-off admins and devices of a team that have no trusted new key in it.
+#[utoipa::path(get, path = "/v1/cut-off", params(TeamQuery), responses((status = OK, body = CutOff)))]
+pub async fn cut_off(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
+    answer(node, move |node| {
+        let inspector = node.device.inspect()?;
+        let enrolled = directory::members(&inspector, &team, |enrollment| enrollment.scope == team)?.keys;
+        let mut fallen = Vec::new();
+        for key in &enrolled {
+            fallen.extend((inspector.standing(key)? == Standing::CutOff).then_some(*key));
+        }
+        Ok(CutOff { keys: not_rescued(&node.device, &inspector, fallen, &enrolled)? })
+    })
+    .await
+}
+
+/// Those of `fallen` that have signed for no trusted key among `others`. A label proves nothing: two can have the same.
+fn not_rescued(
+    device: &Device,
+    inspector: &Inspector,
+    mut fallen: Vec<Key>,
+    others: &[Key],
+) -> Result<Vec<Key>, Error> {
+    for other in others {
+        if !fallen.is_empty() && inspector.standing(other)? == Standing::Trusted {
+            let earlier = device.earlier_keys(*other)?;
+            fallen.retain(|key| earlier.iter().all(|old| old.key != *key));
+        }
+    }
+    Ok(fallen)
 }
 
 /// Those on a team's roster or enrolled in it. The roster may have fallen with the revoked key.
@@ -120,9 +154,27 @@ fn coverage_of(device: &Device) -> Result<Coverage, Error> {
 
 pub fn team_coverage(device: &Device, team: Scope) -> Result<TeamCoverage, Error> {
     Ok(match device.roster_in_force(&team) {
-        Err(Error::Stale(why)) => TeamCoverage { team, agreed: None, stale: Some(why) },
-        answer => TeamCoverage { team, agreed: Some(Agreed::from(&answer?)), stale: None },
+        Err(Error::Stale(why)) => TeamCoverage { team, agreed: None, stale: Some(why), member_stale: None },
+        answer => {
+            let (agreed, member_stale) = (Some(Agreed::from(&answer?)), first_refusal(device, &team)?);
+            TeamCoverage { team, agreed, stale: None, member_stale }
+        }
     })
+}
+
+/// The roster can be agreed while a member's own enrollment is not, as just after it was signed.
+fn first_refusal(device: &Device, team: &Scope) -> Result<Option<Staleness>, Error> {
+    if device.status()?.partly_stale.is_none() {
+        return Ok(None);
+    }
+    let roster = device.inspect()?.apparent_roster(team)?;
+    for member in roster.iter().flat_map(|roster| &roster.members) {
+        match device.verdict(member, Some(team)) {
+            Err(Error::Stale(why)) => return Ok(Some(why)),
+            answer => _ = answer?,
+        }
+    }
+    Ok(None)
 }
 
 fn agreed_on_everything(device: &Device) -> Result<Option<Agreed>, Error> {

@@ -6,6 +6,8 @@ const GONE = isOnPhone
   ? "The device does not answer. See that this phone is on its Wi-Fi. If the link has ended, scan a new code on the device."
   : "The device does not answer. See that `meetsync serve` runs, then run `meetsync console` for a new link.";
 
+const SILENCE_MS = 5000;
+
 let entered;
 
 // A phone's link holds a code, which gives the token once. Calls wait for that, and fail if it does.
@@ -17,12 +19,23 @@ export function takeToken() {
   entered = Promise.resolve(given).then(({ token }) => sessionStorage.setItem("token", token));
 }
 
-async function send(path, options, secret) {
-  const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${secret}` } }).catch(() => {
+// A call may take long, but a device that is frozen would leave it open for ever, and the page as it was.
+async function whileAnswering(work) {
+  const isDone = work.then(() => true);
+  const pause = () => new Promise((resolve) => setTimeout(resolve, SILENCE_MS));
+  const ping = () => fetch("/icon.svg", { cache: "no-store", signal: AbortSignal.timeout(SILENCE_MS) }).then(() => false);
+  try {
+    while (!(await Promise.race([isDone, pause()]))) await Promise.race([isDone, ping()]);
+    return await work;
+  } catch {
     throw Object.assign(new Error(GONE), { code: "gone" });
-  });
+  }
+}
+
+async function send(path, options, secret) {
+  const response = await whileAnswering(fetch(path, { ...options, headers: { authorization: `Bearer ${secret}` } }));
   if (response.ok) return response;
-  const { error } = await response.json();
+  const { error } = await whileAnswering(response.json());
   throw Object.assign(new Error(error.message), { code: error.code, stale: error.stale });
 }
 
@@ -36,7 +49,7 @@ async function call(path, options) {
 const exactVersions = (name, value, context) => (name === "version" && context?.source) || value;
 
 async function json(response) {
-  return JSON.parse(await (await response).text(), exactVersions);
+  return JSON.parse(await whileAnswering((await response).text()), exactVersions);
 }
 
 export const get = (path, query = {}) => json(call(`${path}?${new URLSearchParams(query)}`));

@@ -45,8 +45,9 @@ export const checkbox = (text, options = {}) =>
   el("label.consent", el("input", { type: "checkbox", ...options }), el("span", text));
 
 // The last part of a step that signs. Its button wakes once every one of `statements` is ticked. If the device is
-// stale, it says so and offers to call `work` again, with `even_if_stale`.
-export function confirmation({ statements = [], tone = "link", verb, work }) {
+// stale, it says so and offers to call `work` again, with `even_if_stale`. If the answer is lost, `ifLost` looks the result
+// up, and is true if it has moved on.
+export function confirmation({ statements = [], tone = "link", verb, work, ifLost }) {
   const ticks = present(statements).map((text) => checkbox(text, { onchange: wake }));
   const [outcome, go] = [el("div.outcome"), button(`${tone}.solid`, verb, sign)];
   let evenIfStale = false;
@@ -70,10 +71,12 @@ export function confirmation({ statements = [], tone = "link", verb, work }) {
     try {
       await work({ even_if_stale: evenIfStale });
     } catch (error) {
-      const isStale = error.code === "stale";
+      const [isStale, isLost] = [error.code === "stale", error.code === "gone"];
+      if (isLost && (await ifLost?.().catch(() => false))) return;
+      const title = isLost ? "No answer came, so it may or may not have gone through" : "That did not go through";
       if (isStale) [evenIfStale, go.textContent] = [true, `${verb} anyway`];
       outcome.replaceChildren(
-        ...(await nameKeys([isStale ? staleWarning(error) : failure("That did not go through", error)])),
+        ...(await nameKeys([isStale ? staleWarning(error) : failure(title, error)])),
       );
       go.scrollIntoView({ block: "nearest" });
     }

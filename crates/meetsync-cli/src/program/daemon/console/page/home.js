@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { troubles } from "./device.js";
 import { addDevice } from "./enroll.js";
 import { banner, button, card, columns, el, holds, rows, scopeName, staleNote, teamLink } from "./parts.js";
-import { reachCard } from "./reach.js";
+import { reachCards } from "./reach.js";
 import { replacedKeys } from "./replaced.js";
 import { untrusted } from "./rescue.js";
 import { chooseStolen } from "./revoke.js";
@@ -39,8 +39,7 @@ export async function home(_, status) {
     status.allowances.length > 0 &&
       el("p.quiet", el("a", { href: "#/device/" }, "Someone is near their allowance of storage.")),
     columns(
-      // Those that have reached every teammate are on their keys' pages.
-      isTrusted && revocations.filter((reach, index) => index === 0 || reach.yet_to_meet.length).map(reachCard),
+      isTrusted && reachCards(revocations),
       [
         isTeam && (await memberCards(team, own)),
         below.length > 0 &&

@@ -3,16 +3,34 @@
 import { get, run } from "./api.js";
 import { actions, cancel, close, confirmation, step } from "./flow.js";
 import { summaries } from "./names.js";
-import { age, badge, banner, button, count, el, keyLink, keyList, number, row, rows, steps, who } from "./parts.js";
+import { age, badge, banner, button, card, count, el, keyLink, keyList, number, row, rows, steps, who } from "./parts.js";
 import { showTicket } from "./qr.js";
 import { askToRevoke, whatFalls } from "./revoke.js";
 
 const PEERS_SHOWN = 30;
+const CARDS_SHOWN = 6;
+// Of the shortest revocations.
+const MOST_IN_CODE = 7;
 
 const firstOf = (peers, toRow) => [
   rows(peers.slice(0, PEERS_SHOWN).map(toRow)),
   peers.length > PEERS_SHOWN && el("p.quiet", `… and ${number(peers.length - PEERS_SHOWN)} more`),
 ];
+
+// Those that have reached every teammate are on their keys' pages.
+export function reachCards(revocations) {
+  const open = revocations.filter(({ yet_to_meet, reached }, index) => index === 0 || yet_to_meet.length || !reached.length);
+  const keys = open.map(({ key }) => key);
+  return [
+    open.length > 1 &&
+      card(
+        `${count(open.length, "revocation")} to pass on`,
+        button("link", "Show them all as a QR code", () => showBundle(...keys)),
+      ),
+    open.slice(0, CARDS_SHOWN).map(reachCard),
+    open.length > CARDS_SHOWN && card("Revoked earlier", rows(keys.slice(CARDS_SHOWN).map((key) => row(keyLink(key))))),
+  ];
+}
 
 export function reachCard({ key, reached, yet_to_meet, cut_off }) {
   const hasIt = ({ key, age_seconds }) => row(keyLink(key), `Met ${age(age_seconds)}`, badge("good", "Knows"));
@@ -27,7 +45,7 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
         ]
       : !cut_off.length && el("p", "No teammate is left to meet."),
     cut_off.length > 0 && [
-      el("h3", `${count(cut_off.length, "teammate")} cut off with it`),
+      el("h3", `${count(cut_off.length, "teammate")} cut off with it, and not rescued yet`),
       el(
         "p.quiet",
         "Each trusts the revoked device until it hears the news, and then needs a rescue. This page cannot tell which have heard.",
@@ -93,13 +111,27 @@ export const showRevoked = (key, earlierKeys) =>
     ];
   });
 
-const showBundle = (key) =>
-  step("Pass the revocation on", async () => [
-    keyList([key]),
-    el("p", "On any other device, tap “Scan a code”. It is no secret, so a photo of it can go by any messenger."),
-    await showTicket((await run("export", { key })).bundle),
-    actions(cancel("Done")),
-  ]);
+// As many of the keys as one code holds, with that code.
+async function firstBundle(keys) {
+  try {
+    return [keys, (await run("export", { keys })).bundle];
+  } catch (error) {
+    if (error.code !== "usage" || keys.length === 1) throw error;
+    return firstBundle(keys.slice(0, Math.min(keys.length - 1, MOST_IN_CODE)));
+  }
+}
+
+const showBundle = (...keys) =>
+  step(keys.length > 1 ? "Pass the revocations on" : "Pass the revocation on", async () => {
+    const [held, bundle] = await firstBundle(keys);
+    const rest = keys.slice(held.length);
+    return [
+      keyList(held),
+      el("p", "On any other device, tap “Scan a code”. It is no secret, so a photo of it can go by any messenger."),
+      await showTicket(bundle),
+      actions(cancel("Done"), rest.length > 0 && button("link.solid", `Next code (${number(rest.length)} left)`, () => showBundle(...rest))),
+    ];
+  });
 
 export const askToImport = ({ kind, revokes, ticket }) =>
   step(kind === "paper" ? "Revoke it for good?" : "Take this revocation?", async () => {

@@ -28,7 +28,9 @@ const KEYS_SHOWN = 9;
 const choice = ({ key, standing }) =>
   el(
     "li",
-    button("choice", [who(key), standing !== "trusted" && [" ", standingBadge(standing)]], () => askToRevoke(key)),
+    button("choice", [who(key), standing !== "trusted" && [" ", standingBadge(standing)]], () =>
+      standing === "revoked" ? showRevoked(key) : askToRevoke(key),
+    ),
   );
 
 export const chooseStolen = () =>
@@ -38,12 +40,12 @@ export const chooseStolen = () =>
       ? [(await get("team", { team: own.scope })).members, await devicesOf(own.scope, own.key)].flat()
       : [];
     const choices = (devices, ifNone) => {
-      const others = devices.filter(({ key, role, standing }) => role && standing !== "revoked" && key !== own.key);
+      const others = devices.filter(({ key, role }) => role && key !== own.key);
       // A rescued device is listed twice, and its old key must not be the one that comes to hand.
       const listed = byLabel(others).sort((a, b) => (b.standing === "trusted") - (a.standing === "trusted"));
       return rows([...new Map(listed.map((device) => [device.key, device])).values()].map(choice), ifNone);
     };
-    const teammates = () => choices(team, "Type its name, or the first digits of its key.");
+    const teammates = () => choices(team.filter(({ standing }) => standing !== "revoked"), "Type its name, or the first digits of its key.");
     const list = el("div", teammates());
     const field = el("input", {
       type: "search",
@@ -86,6 +88,11 @@ export async function confirmRevocation(plan, cosignatures) {
       : earlier;
     showRevoked(key, [...to_end, ...left]);
   }
+  async function ifLost() {
+    const isRevoked = (await summaries([key]))[0].standing === "revoked";
+    if (isRevoked) showRevoked(key);
+    return isRevoked;
+  }
   return [
     earlier?.to_end.length > 0 && [el("h3", "Its earlier keys are revoked with it"), keyList(earlier.to_end)],
     confirmation({
@@ -93,6 +100,7 @@ export async function confirmRevocation(plan, cosignatures) {
       tone: "bad",
       verb: "Revoke for good",
       work,
+      ifLost,
     }),
   ];
 }
@@ -100,9 +108,10 @@ export async function confirmRevocation(plan, cosignatures) {
 async function cannotRevoke(key, error) {
   if (error.code !== "not_entitled") return failure("This device cannot revoke it", error);
   const { chains } = await get("explain", { key });
-  const above = (chains[0]?.links ?? []).slice(0, -1).map((link) => link.key);
+  const sponsors = chains.flatMap(({ links }) => links.slice(0, -1).reverse()).map((link) => link.key);
+  const above = (await summaries([...new Set(sponsors)])).filter(({ standing }) => standing === "trusted");
   const advice = above.length ? "Tell one of these at once. Each of them can:" : "Only its own key or its paper can.";
-  return [banner("bad", "This device cannot revoke it", advice), keyList(above.reverse())];
+  return [banner("bad", "This device cannot revoke it", advice), keyList(above.map(({ key }) => key))];
 }
 
 const subject = (key) => el("div.subject", who(key), wholeKey(key));

@@ -3,7 +3,7 @@
 import { get, post } from "./api.js";
 import { actions, cancel, checkbox, confirmation, failure, step } from "./flow.js";
 import { nameKeys, summaries } from "./names.js";
-import { banner, button, byLabel, count, el, keyList, standingBadge, who } from "./parts.js";
+import { banner, button, byLabel, count, el, keyList, row, rows, standingBadge, who } from "./parts.js";
 import { devicesOf } from "./search.js";
 
 const unsettled = ({ roster, conflicts }) =>
@@ -27,9 +27,10 @@ export const overridden = ({ version, brought_back, left_out, made_by }) =>
       )
     : el("div", undone("A removal was undone", brought_back), undone("An addition was undone", left_out));
 
-export const editRoster = (team) =>
+// `earlier` is what the admin had seen and ticked, if she comes back from the review.
+export const editRoster = (team, earlier) =>
   step(`Who is in ${team}?`, async () => {
-    const view = await get("team", { team });
+    const view = earlier?.view ?? (await get("team", { team }));
     const inForce = view.roster?.members ?? [];
     const documents = unsettled(view).flatMap(({ documents }) => documents);
     const lists = await Promise.all(documents.map(async ({ id }) => (await get(`facts/${id}`)).body.members));
@@ -43,14 +44,15 @@ export const editRoster = (team) =>
       const isAgreed = !toDecide.includes(key) && (lists[0] ?? inForce).includes(key);
       const note =
         toDecide.includes(key) && el("small", inForce.includes(key) ? "One admin took it off" : "One admin added it");
-      const box = checkbox([who(key), note], { checked: isAgreed });
+      const box = checkbox([who(key), note], { checked: earlier?.members.includes(key) ?? isAgreed });
       boxes.set(key, box.control);
       return el("li", box, standing !== "trusted" && standingBadge(standing));
     };
-    const list = el("ul.rows", byLabel(await summaries([...new Set([inForce, lists, flagged, enrolled].flat(2))])).map(line));
+    const list = el("ul.rows", byLabel(await summaries([...new Set([inForce, lists, flagged, enrolled, earlier?.members ?? []].flat(2))])).map(line));
     const add = async (device) => {
       if (!boxes.has(device.key)) list.append(...(await nameKeys([line(device)])));
       boxes.get(device.key).checked = true;
+      boxes.get(device.key).scrollIntoView({ block: "nearest" });
     };
     const review = () =>
       askToSign(
@@ -80,25 +82,22 @@ function finder(add) {
   async function oninput() {
     const text = field.value.trim();
     const choose = (device) => add(device).then(() => ((field.value = ""), found.replaceChildren()));
-    const choices = ({ keys }) =>
-      el(
-        "ul.rows",
-        keys
-          .filter(({ standing }) => standing === "trusted")
-          .map((device) =>
-            el(
-              "li",
-              button("choice", who(device.key), () => choose(device)),
-            ),
-          ),
-      );
+    const choice = (device) =>
+      device.standing === "trusted"
+        ? el("li", button("choice", who(device.key), () => choose(device)))
+        : row(who(device.key), undefined, standingBadge(device.standing));
+    const choices = ({ keys }) => rows(keys.map(choice), "Nothing is called that.");
     const nodes = text
       ? await nameKeys([await get("search", { text }).then(choices, (error) => failure("The search failed", error))])
       : [];
     if (text === field.value.trim()) found.replaceChildren(...nodes);
+    field.scrollIntoView({ block: "start" });
   }
   return [field, found];
 }
+
+const showSigned = () =>
+  step("The roster is signed", () => [el("p", "Other devices learn of it as they meet."), actions(cancel("Done"))]);
 
 // `confirmed` is given only if the team is flagged: the keys about which the admin was asked to decide.
 const askToSign = (view, members, confirmed) =>
@@ -109,7 +108,8 @@ const askToSign = (view, members, confirmed) =>
       before.filter((key) => !members.includes(key)),
     ];
     const isUnchanged = !added.length && !removed.length;
-    if (isUnchanged && !confirmed) return [el("p", "Nothing would change."), actions(cancel("Close"))];
+    const back = button("link", "Back", () => editRoster(view.team, { view, members }));
+    if (isUnchanged && !confirmed) return [el("p", "Nothing would change."), actions(cancel("Close"), back)];
     const unchanged = (confirmed ?? []).filter((key) => !added.includes(key) && !removed.includes(key));
     const [kept, keptOut] = [true, false].map((isIn) => unchanged.filter((key) => members.includes(key) === isIn));
     async function work({ even_if_stale }) {
@@ -118,9 +118,18 @@ const askToSign = (view, members, confirmed) =>
         if (error.code !== "changed") throw error;
         throw new Error("another admin has changed the roster meanwhile. Cancel, and edit it again");
       });
-      step("The roster is signed", () => [el("p", "Other devices learn of it as they meet."), actions(cancel("Done"))]);
+      showSigned();
+    }
+    async function ifLost() {
+      const [{ roster }, { key }] = await Promise.all([get("team", { team: view.team }), get("status")]);
+      const isNew = roster?.signer === key && roster.version !== view.roster?.version;
+      const isSigned = isNew && roster.members.length === members.length && members.every((one) => roster.members.includes(one));
+      if (isSigned) showSigned();
+      return isSigned;
     }
     return [
+      back,
+      !members.length && banner("bad", "The roster will be empty", "Nobody may then act for this team."),
       added.length > 0 && [el("h3", "Let in"), keyList(added)],
       removed.length > 0 && [el("h3", "Taken off"), keyList(removed)],
       kept.length > 0 && [el("h3", "Stays on"), keyList(kept)],
@@ -133,6 +142,6 @@ const askToSign = (view, members, confirmed) =>
           "Was one of them stolen?",
           "Then revoke it instead. A device that is only taken off can come back.",
         ),
-      confirmation({ verb: "Sign the roster", work }),
+      confirmation({ verb: "Sign the roster", work, ifLost }),
     ];
   });

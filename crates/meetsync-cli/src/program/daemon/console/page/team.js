@@ -44,31 +44,24 @@ export async function teamView(team, status) {
   ];
 }
 
-export const knowledge = ({ stale, agreed }) =>
-  agreed
-    ? el("p.quiet", `This device can answer for this team. Last synced ${age(agreed.age_seconds)}.`)
-    : staleNote({ stale });
+export function knowledge({ stale, agreed, member_stale }) {
+  if (!agreed) return staleNote({ stale });
+  if (member_stale) return banner("warn", "This device cannot answer for every member yet", whyStale(member_stale));
+  return el("p.quiet", `This device can answer for this team. Last synced ${age(agreed.age_seconds)}.`);
+}
 
 export async function memberCards({ team, roster, members }, own) {
   const enrolled = await devicesOf(team);
   const unlisted = enrolled.filter(({ key, standing }) => standing === "trusted" && !roster?.members.includes(key));
-  // No fact ties a rescued device to its old key, but it keeps its name.
-  const hasSuccessor = ({ label }) =>
-    label && enrolled.some((other) => other.standing === "trusted" && other.label === label);
-  const cutOff = enrolled.filter(({ standing }) => standing === "cut_off");
+  const cutOff = isAdmin(own) ? (await get("cut-off", { team })).keys : [];
   const list = (devices) =>
     rows(byLabel(devices).map((device) => keyRow(device, device.key === own.key && "This device")));
   return [
-    isAdmin(own) &&
-      cutOff.some((device) => !hasSuccessor(device)) &&
+    cutOff.length > 0 &&
       card(
         "Cut off",
         el("p.quiet", "These fell with an admin. Rescue each one in person, if you know its owner."),
-        rows(
-          cutOff.map((device) =>
-            row(keyLink(device.key), hasSuccessor(device) && "A trusted device has this name now"),
-          ),
-        ),
+        rows(cutOff.map((key) => row(keyLink(key)))),
       ),
     card(
       roster ? count(members.length, "member") : "No roster is in force",
@@ -81,7 +74,8 @@ export async function memberCards({ team, roster, members }, own) {
   ];
 }
 
-export function teamRow({ team, agreed }) {
+export function teamRow({ team, agreed, member_stale }) {
+  if (member_stale) return row(teamLink(team), undefined, badge("warn", "Not for every member"));
   return agreed
     ? row(teamLink(team), `Last synced ${age(agreed.age_seconds)}`, badge("good", "Can answer"))
     : row(teamLink(team), undefined, badge("warn", "Cannot answer"));

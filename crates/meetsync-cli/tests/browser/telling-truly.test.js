@@ -1,0 +1,134 @@
+// The page says what is so: who is left to rescue or to tell, what it can answer, and what became of a lost reply.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import { goTo, inspect, launch, section, sees, tap, visit } from "./browser.js";
+import { Device, tearDown } from "./network.js";
+
+const TEAM = "north/water";
+let browser;
+
+before(async () => {
+  browser = await launch();
+});
+
+after(() => Promise.all([browser?.close(), tearDown()]));
+
+const screenOf = (device) => visit(browser, device.run("console").url);
+const dialogOf = (page) => page.getByRole("dialog");
+
+// Sam and Alma are admins of one team. Alma has enrolled a device for each label.
+async function team(...labels) {
+  const root = new Device();
+  root.run("found");
+  const [sam, alma] = ["Sam", "Alma"].map((label) => root.sponsor("admin", TEAM, { label }));
+  const devices = labels.map((label) => alma.sponsor("device", TEAM, { label }));
+  alma.signRoster(TEAM, 1, [sam, alma, ...devices]);
+  await Promise.all([root, sam, alma].map((device) => device.serve()));
+  for (const device of [alma, sam, alma, sam]) device.run("meet", root.address);
+  return { root, sam, alma, devices };
+}
+
+test("a rescue takes its own device off the list, whatever the labels say", async () => {
+  const { root, sam, alma, devices } = await team("Tablet", "Tablet", undefined);
+  const [twin, other, unlabelled] = devices;
+  root.run("revoke", alma.key, "--yes");
+  sam.run("meet", root.address);
+  const page = await screenOf(sam);
+  await sees(page, "3 teammates cut off");
+  for (const device of [twin, unlabelled]) {
+    const { request } = device.run("rescue", sam.run("invite").invitation, "--yes", "--give-up-key");
+    sam.run("enroll", request, "--yes", "--even-if-stale", "--scope", TEAM, "--role", "device", "--no-team");
+  }
+  await sees(page, "1 teammate cut off");
+  const listed = page.locator("section", { has: page.getByRole("heading", { name: "Cut off", exact: true }) });
+  await listed.getByRole("listitem").nth(1).waitFor({ state: "detached" });
+  await sees(listed, other.short);
+
+  await tap(page, "A device was stolen");
+  await tap(dialogOf(page), other.short);
+  await sees(page, "Tell one of these at once");
+  const toTell = await dialogOf(page).getByRole("list").last().textContent();
+  assert.ok(toTell.includes(root.short) && !toTell.includes(alma.short), toTell);
+  await page.finish();
+});
+
+test("every revocation that has reached nobody is shown, and the codes hold them all", async () => {
+  const { root, alma, devices } = await team(...Array.from({ length: 9 }, (_, number) => `Tablet ${number}`));
+  for (const { key } of devices) alma.run("revoke", key, "--yes");
+  const page = await screenOf(alma);
+  await sees(page, "9 revocations to pass on");
+  for (const { short } of devices) await sees(page.locator(".column").first(), short);
+  await inspect(page, "many-revoked");
+  for (const button of ["Show them all as a QR code", "Next code (2 left)"]) {
+    await tap(page, button);
+    await dialogOf(page).getByRole("img", { name: "QR code" }).waitFor();
+    root.run("import", await dialogOf(page).locator(".command").textContent());
+  }
+  const revoked = root.run("list", "devices").devices.filter(({ standing }) => standing === "revoked");
+  assert.deepEqual(revoked.map(({ key }) => key).sort(), devices.map(({ key }) => key).sort());
+
+  await tap(page, "Done");
+  await tap(page, "A device was stolen");
+  await page.getByLabel("Search all teams").fill("Tablet 4");
+  await tap(dialogOf(page), /Tablet 4.*Revoked/);
+  await sees(page, "This device no longer trusts it");
+  await tap(page, "See who knows");
+  await goTo(page, "Find");
+  await page.getByLabel("Find a device or team").fill("Tablet 4");
+  await sees(section(page, "Devices"), "Revoked");
+  await page.finish();
+});
+
+test("it does not claim to answer for a member about whom it refuses", async () => {
+  const { root, alma } = await team();
+  const newcomer = alma.sponsor("device", TEAM);
+  alma.run("roster", "add", TEAM, newcomer.key, "--yes");
+  newcomer.run("meet", alma.address);
+  const page = await screenOf(alma);
+  assert.throws(() => alma.run("check", newcomer.key, "--team", TEAM), { status: 3 });
+  await sees(page, "cannot answer for every member yet");
+  alma.run("meet", root.address);
+  assert.equal(alma.run("check", newcomer.key, "--team", TEAM).answer, "allowed");
+  await sees(page, "This device can answer for this team");
+  await page.finish();
+});
+
+test("a review can be left again, and a lost reply is looked up", async () => {
+  const { root, alma, devices } = await team(...Array.from({ length: 8 }, (_, number) => `Tablet ${number}`));
+  const guest = root.sponsor("device", "south", { label: "Guest" });
+  alma.run("meet", root.address);
+  const page = await screenOf(alma);
+  await tap(page, "Edit the roster");
+  await page.getByLabel("Add someone from another team").waitFor();
+  for (const box of await page.getByRole("checkbox").all()) await box.uncheck();
+  await tap(page, "Review");
+  await sees(page, "The roster will be empty");
+  await inspect(page, "empty-roster");
+  await tap(page, "Back");
+  await page.getByLabel(devices[0].short).check();
+  await page.getByLabel("Add someone from another team").fill("Guest");
+  const found = page.getByRole("button", { name: "Guest" });
+  const [{ y, height }, bar] = [await found.boundingBox(), await page.locator(".actions").boundingBox()];
+  assert.ok(y >= 0 && y + height <= bar.y + 1, "the result is out of sight");
+  await found.click();
+  await page.getByRole("checkbox", { name: "Guest" }).waitFor();
+  await tap(page, "Review");
+
+  await page.route("**/v1/rosters", (route) => route.fetch().then(() => route.abort()));
+  await tap(page, "Sign the roster");
+  await sees(page, "The roster is signed");
+  assert.deepEqual(alma.run("roster", "show", TEAM, "--even-if-stale").roster.members, [devices[0].key, guest.key].sort());
+  await page.finish();
+});
+
+test("a frozen device is not shown as fresh", async () => {
+  const { alma } = await team();
+  const page = await screenOf(alma);
+  await sees(page.locator("#freshness"), "Fresh");
+  alma.daemon.kill("SIGSTOP");
+  await sees(page.locator("#freshness"), "No answer").finally(() => alma.daemon.kill("SIGCONT"));
+  await sees(page.locator("#freshness"), "Fresh");
+  await page.finish();
+});
