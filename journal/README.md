@@ -119,6 +119,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [contract-judge-of-real-runs](contract-judge-of-real-runs.md) | A second judge of the same record, which knows only the contract and counts refusals |
 | [checking-agreement](checking-agreement.md) | Judging from requests and replies alone whether a yes was allowed |
 | [attacks](attacks.md) | What got in when each design was attacked, and what held |
+| [not-converging](not-converging.md) | Why half of 403 bugs came from earlier fixes, and what we do instead |
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
 | [home](home.md) | Every revocation goes through one write-ahead file, kept twice, so a full disk needs no special path |
