@@ -77,7 +77,8 @@ impl Allowance {
         };
         let own = match thief.seat {
             Seat::Admin { .. } if thief.seat.sponsor().map(Seat::member).is_some_and(is_for_the_region) => {
-                self.region_bytes()
+                // It is then the coordinator's deputy.
+                self.region_bytes() / 2
             }
             Seat::Coordinator { .. } => self.region_bytes(),
             Seat::Admin { .. } => self.team_bytes(),

@@ -173,6 +173,20 @@ fn the_worst_flood_does_not_hold_up_a_revocation_below_it() {
     assert_the_worst_is_within_its_limit("revocation-below-thief", Objective::RevocationBelowThief);
 }
 
+/// The salt decides in which order the thieves' subtrees are probed. With these two it took a second meeting.
+#[test]
+fn nor_does_it_with_other_salts() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../results/floods/revocation-below-thief.json");
+    ["18", "19"].par_iter().for_each(|salt| {
+        let mut replay = std::process::Command::new(env!("CARGO_BIN_EXE_meetsync-sim"));
+        let said =
+            replay.args(["floods", "--replay", file]).env("MEETSYNC_SEED", salt).output().unwrap().stdout;
+        let said = String::from_utf8(said).unwrap();
+        let finding = said.lines().find(|line| line.contains("round trips (limit 60)")).expect(&said);
+        assert!(!finding.contains("BROKEN"), "{finding}");
+    });
+}
+
 #[test]
 #[should_panic(expected = "the worst flood: slowdown-once-revoked")] // Known issue: bug 54.
 fn the_worst_flood_costs_no_time_once_its_thieves_are_revoked() {

@@ -26,6 +26,8 @@ pub struct Probes {
     keys_seen: usize,
     /// Whether a cap may have made the walks pass over a key.
     pub has_skipped: bool,
+    /// The size of the keys that have been asked about.
+    pub bytes: u64,
 }
 
 /// Goes through a subtree breadth first.
@@ -46,6 +48,7 @@ impl Probes {
             asked: BTreeSet::new(),
             keys_seen: 0,
             has_skipped: false,
+            bytes: 0,
         }
     }
 
@@ -122,6 +125,7 @@ impl Probes {
         if self.walks.is_empty() {
             keys.extend(self.wanted.drain(..self.wanted.len().min(PROBES_PER_SPONSOR)));
         }
+        self.bytes += size_of_val(&keys[..]) as u64;
         Ok(keys)
     }
 }

@@ -266,7 +266,7 @@ fn an_admin_has_a_regions_allowance_only_once_its_own_coordinator_has_enrolled_i
         Allowance::LEAST.bytes_for(&shape.thieves[0], [seat.member().enrollment(), again].iter())
     };
     let (own, other) = (seat.sponsor().unwrap(), Seat::Coordinator { region: seat.region() - 1 });
-    assert_eq!(bytes(own, seat), Allowance::LEAST.region_bytes());
+    assert_eq!(bytes(own, seat), Allowance::LEAST.region_bytes() / 2);
     assert_eq!(bytes(other, seat), Allowance::LEAST.team_bytes());
     assert_eq!(bytes(own, Seat::Admin { team: 2 }), Allowance::LEAST.team_bytes());
 }
