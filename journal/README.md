@@ -64,6 +64,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [allowances](allowances.md) | Each subtree has a bounded share of the disk |
 | [caps](caps.md) | A full list never changes an answer, and a peer pays in bytes for the work that it causes |
 | [datagrams](datagrams.md) | A revocation fits 106 bytes, with no connection |
+| [salts](salts.md) | Probes ask about no sponsor twice and are paced, so that floods' limits do not hang on a salt |
 | [older-peers](older-peers.md) | A peer from before release 0.1.0 only swaps revocations |
 | [bluetooth](bluetooth.md) | A beacon of 13 bytes, and one schedule and one loop for every kind of link |
 | [revocation-first](revocation-first.md), [floods](floods.md) | The first design's handshake, and its recognition of floods (*superseded*) |

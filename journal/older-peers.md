@@ -38,3 +38,4 @@ The Python client was an older peer. It now swaps orphans and gives accounts, an
 | `frozen/wire/old_peer` | the same names | It offers bit 0, its fingerprint covers the revoked keys, and it answers an empty round of orphans. No assertion has changed |
 | every peer that is played by hand | the same names | It offered no features, and so was an old peer. It now offers bit 0. `Call::new` as the leader first says `Same`, and `leading::follow` answers an empty round. No assertion has changed. A stranger may queue 21 messages of any kind, where it was 20 and two of given kinds, and in `waiting_messages` that `Same` is the one more |
 | the Python client's `test_a_notice_carries_the_revocation_of_an_unenrolled_key` | the same | The revocation without a notice stayed behind, and its key was trusted. It now crosses as an orphan |
+| the unit test `a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement` | the same | Its peer first says `Same` |

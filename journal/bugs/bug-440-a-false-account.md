@@ -21,3 +21,7 @@ No proof can be demanded while earlier releases are met. Take an honest deputy o
 ## Test
 
 `a_deputys_own_false_account_…` in `thieves/revoked_in.rs` is expected to fail. `it_counts_only_where_the_device_has_no_room` holds the bound.
+
+## Since release 0.1.0
+
+Nobody can pass for an earlier release any more, and one deputy can no longer fill its team unless its sponsor has stated a figure for it. A false account in a subtree that is full still makes keys wait. An account of 0.1.0 carries no proof either, so the argument above holds for it.

@@ -25,6 +25,8 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
         let (host, mut meeting) = (fixture.host(), meeting(&fixture, Side::Dialer));
         meeting.stage =
             Stage::Exchanging(Box::new(Exchange::new(&host, fixture.parameters(Side::Dialer)).unwrap()));
+        meeting.waiting.push_back(Message::Orphans(message::OrphanMessage::Same));
+        meeting.handle_next(&host).unwrap();
         meeting
             .waiting
             .push_back(Message::Agreed { span: WireSpan::of(&address::everything()), vouches: true });

@@ -1,0 +1,42 @@
+# The floods' limits must hold at any salt
+
+## The problem
+
+A meeting's salt breaks the scheduler's ties. The flood tests ran with one salt each, and offering an unused feature bit failed three of them. `MEETSYNC_SEED` now changes the salts of the flood search too, as it does those of the test kit.
+
+## A revocation below thieves
+
+The worst saved case has eleven thieves, and a limit of 60 round trips. A trace showed the same crowd of 384 keys being probed by three walks, each a probe of two round trips, and each charged to the meeting's 4,096 keys.
+
+| | salts | round trips |
+| --- | --- | --- |
+| before | 24 | 17 to 58, and twice 108 |
+| a crowd is sent once but still counted, and a walk goes on until its probe is full | 24 | 16 to 192, and over 60 for half. The count mattered more than the bytes |
+| **no sponsor is asked about or counted twice** | 12 | 11 to 35 |
+| that, and turns of 32 or 128 keys | 12 | 13 to 34; 16 to 39. Not kept |
+| that, turns of 128, and probes of 512 keys | 12 | 16 to 26. Not kept, since its cost to honest facts was not measured |
+| the chosen row, with the two changes below | 24 | 10 to 38 |
+
+## Honest facts beside floods
+
+Two saved cases missed at some salts. Probes took 13% of the first two seconds, and their answers were nearly all a thief's.
+
+| | `own-team-takes-all-spans` (limit 2 s) | `own-revocation` (a known miss, held to 2.7 s) |
+| --- | --- | --- |
+| after the change above | over 2 s at 3 of 7 salts | 2.5 to 2.9 s, and 12 refusals at 2 of 6 |
+| **while facts wait, a byte of probes for 8 of facts** | 1.3 to 1.4 s at 8 salts | no change |
+| for 16; for 24 | 1.2 to 1.4 s | up to 3.5; 3.6 s |
+| for 8, and answers are charged 5 times their size, not 3 | | 2.4 to 2.9 s |
+| **7 times** | | 2.3 to 2.4 s at 9 salts, with no refusal |
+| 15 times | | 2.1 to 2.8 s |
+
+These two figures were fitted to the saved cases, and no new search for floods was run. With them, all 26 cases kept within their limits or known misses at five salts.
+
+## What is left
+
+- `keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_facts` failed at 4 of 7 other salts before the pacing, always with 7,256 reads where 7,185 are allowed. Of those, 5,535 are the follower's cuts and sums for `Parts`, so the salt seems to decide whether one more span of a flood is divided before the honest facts cross. It passes at its own salt. **This is not mended.**
+- At some salts `huge-facts` has no refusal, and its test would then ask for the known miss to be taken off the list.
+
+## Tests
+
+`nor_does_it_with_other_salts` replays the two salts that failed. The flood search's judge now gives half a region's allowance to an admin whom its coordinator enrolls for the whole region, as [a deputy has](bugs/bug-54-floods-hold-up-honest-facts.md#the-deputys-allowance-is-halved). That is a lower limit than before.
