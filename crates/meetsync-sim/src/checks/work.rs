@@ -6,6 +6,7 @@ use super::{Checked, Observer, ensure};
 
 /// A packed revocation has 72 bytes, and up to nine signatures once it is rebuilt.
 const BYTES_PER_SIGNATURE: u64 = 8;
+const SIGNATURES_IN_REVOCATION: u64 = 9;
 const READS_PER_BYTE: u64 = 4;
 /// For what is done once for a stored fact, such as admitting one that was pending, marking a slot or passing a dead enrollment.
 const READS_PER_STORED_FACT: u64 = 20;
@@ -16,6 +17,8 @@ pub struct WorkBudget {
     pub bytes_received: u64,
     /// Of messages that carry facts. The peer pays for those with its airtime.
     pub bytes_served: u64,
+    /// How many revocations its calls have put in force that it was not sent.
+    pub from_home: u64,
     done: Work,
     /// The reads that have been put down to stored facts.
     credited: u64,
@@ -32,10 +35,18 @@ impl WorkBudget {
 
 impl Observer {
     pub fn settle(&mut self, budget: &mut WorkBudget) -> Checked {
-        let WorkBudget { bytes_received, bytes_served, done: Work { reads, signatures }, credited } = budget;
+        let WorkBudget {
+            bytes_received,
+            bytes_served,
+            from_home,
+            done: Work { reads, signatures },
+            credited,
+        } = budget;
+        // A meeting first tries again what waits in the home.
+        let of_home = SIGNATURES_IN_REVOCATION * *from_home;
         ensure!(
             Work,
-            *signatures <= *bytes_received / BYTES_PER_SIGNATURE,
+            *signatures <= *bytes_received / BYTES_PER_SIGNATURE + of_home,
             "it checked {signatures} signatures for {bytes_received} bytes"
         );
         let paid = READS_PER_BYTE * (*bytes_received + *bytes_served + HANDSHAKE_BYTES);

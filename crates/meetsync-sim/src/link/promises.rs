@@ -79,6 +79,9 @@ impl Link {
             if was_unreadable { &[] } else { &node.arrived },
             &end.report,
         )?;
+        let is_from_home =
+            |fact: &&Fact| fact.as_revocation().is_some() && !end.traffic.offered.contains(fact);
+        end.budget.from_home += node.arrived.iter().filter(is_from_home).count() as u64;
         if node.disk.errors() > errors {
             node.observer.note_failed_write();
         }

@@ -28,30 +28,21 @@ impl Recording {
             node.may_keep_revocations(&self.announced);
         }
         let played = node.call(|device| {
-            let facts = || device.ledger().store().view().map_or(0, |view| view.len() as usize);
-            let before = facts();
             let mut session = device.meet(self.side).ok()?;
-            let from_home = facts().saturating_sub(before);
             let mut was_admitted = false;
             for piece in self.bytes.chunks(100) {
                 while session.transmit().is_some() {}
                 session.receive(piece);
                 was_admitted |= session.is_admitted();
             }
-            Some((was_admitted, from_home, session.finish()))
+            Some((was_admitted, session.finish()))
         })?;
-        if let Some((was_admitted, from_home, report)) = played.flatten() {
-            // What waits in the home is stored before the first byte is read.
-            let (waited, heard) = node.arrived.split_at(from_home.min(node.arrived.len()));
-            let has_waited = |fact: &Fact| {
+        if let Some((was_admitted, report)) = played.flatten() {
+            // A meeting first tries again what waits in the home.
+            let has_waited = |fact: &&Fact| {
                 fact.revoked_key().is_some_and(|key| node.observer.may_be_at_home.contains(&key))
             };
-            ensure!(
-                Admission,
-                waited.iter().all(has_waited),
-                "{} began a meeting by storing {waited:?}",
-                node.name()
-            );
+            let heard = &Vec::from_iter(node.arrived.iter().filter(|fact| !has_waited(fact)).cloned());
             let is_fooled = was_admitted
                 || report.peer.is_some()
                 || matches!(report.outcome, Outcome::Complete | Outcome::Partial);

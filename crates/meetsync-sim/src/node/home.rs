@@ -84,9 +84,11 @@ impl Node {
 
     /// One file of the home has been harmed. If the other cannot stand in, nobody knows whose revocations are gone.
     pub(super) fn review_alarm(&mut self) {
+        self.has_died_in_second_disk |= self.second_disk.as_ref().is_some_and(|disk| disk.halted().is_some());
         let may_be_behind = self.disk.has_failed() || self.observer.losses > 0 || !has_home(&self.disk);
         self.observer.may_have_alarm |= match self.harmed_homes {
             [true, _] if self.second_disk.is_none() || self.was_copy_ever_damaged => true,
+            [true, _] if self.has_died_in_second_disk => true,
             [_, true] => may_be_behind || self.is_corrupted,
             _ => false,
         };
