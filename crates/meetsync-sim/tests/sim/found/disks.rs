@@ -321,3 +321,22 @@ fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> C
     script.meet(&mut nodes, |_| Ok(()))?;
     nodes[0].add(&[roster])
 }
+
+/// With one disk the home has one label, and maintenance writes over that.
+#[test]
+#[should_panic(expected = "Stale(NotCaughtUp)")] // Known issue: bug 871.
+fn a_kill_that_tears_the_homes_label_costs_no_catching_up() {
+    let story = |seed, operations| {
+        let mut script = Script::new(seed);
+        let mut node = script.node("root-0")?;
+        node.maintain(10)?;
+        node.add(&script.revocation("root-0", GENESIS.member("north")))?;
+        node.disk.fail_after(operations, DiskFault::Kill);
+        node.maintain(10)?;
+        node.disk.stop_failing();
+        node.start(Device::open)
+    };
+    for (seed, operations) in itertools::iproduct!(0..20, 0..24) {
+        assert_eq!(story(seed, operations), Ok(()), "after {operations}");
+    }
+}
