@@ -185,14 +185,14 @@ class Device:
             self.downgrade()
         elif kind == "restore" and copies:
             if store_only := random.random() < 0.5:
-                disk.copy(self.folder / SECOND_COPY, copies[0] / SECOND_COPY)
+                disk.copy(self.folder / SECOND_COPY, copies[0] / SECOND_COPY, is_backup=True)
             self.note("fault", kind=kind, copy=copies[0].name, store_only=store_only)
             disk.copy(copies[0], self.folder)
             disk.remove(copies[0])
         elif kind in ("backup", "restore"):
             copy = self.backups / f"{time.time_ns()}.copy"
             self.note("fault", kind="backup", copy=copy.name)
-            disk.copy(self.folder, copy)
+            disk.copy(self.folder, copy, is_backup=True)
         elif kind in ("flip", "truncate", "delete") and (path := disk.pick_file(self.folder / "store")):
             self.unexamined.touch()
             self.damage(kind, path, kind)
@@ -243,7 +243,7 @@ class Device:
                 kit.command(self.machine.old_program if self.is_old() else self.machine.program, folder, "provision", snapshot)
             except subprocess.CalledProcessError as failure:
                 return self.note("snapshot refused", error=failure.stdout, free=min(free, self.daemon.free_bytes()))
-            disk.copy(folder, copy)
+            disk.copy(folder, copy, is_backup=True)
 
     def is_confirmed(self):
         return self.api().get("status")["confirmed"]

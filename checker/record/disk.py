@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import time
+from pathlib import Path
 
 
 def sync(path):
@@ -26,10 +27,18 @@ def remove(folder):
         shutil.rmtree(aside)
 
 
-def copy(source, folder, config=None):
+def copy_with_hole(source, target):
+    """The zeros at its end take no room. A backup's would be 20 MB, and a few of those would keep a small disk full for good."""
+    content = Path(source).read_bytes()
+    with open(target, "wb") as file:
+        file.write(content.rstrip(b"\0"))
+        file.truncate(len(content))
+
+
+def copy(source, folder, config=None, is_backup=False):
     aside = folder.with_name(folder.name + ".new")
     shutil.rmtree(aside, ignore_errors=True)
-    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock"), copy_function=shutil.copy)  # files that keep their times would show a kit to be a copy
+    shutil.copytree(source, aside, ignore=shutil.ignore_patterns("api.sock"), copy_function=copy_with_hole if is_backup else shutil.copy)  # files that keep their times would show a kit to be a copy
     if config:
         (aside / "config.toml").write_text(config)
     for path in [*aside.rglob("*"), aside]:
