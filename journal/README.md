@@ -546,6 +546,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [870](bugs/bug-870-a-quiet-revocation-stays-quiet.md) | A quiet revocation is not offered after the operator has handed it in | **open**: not tried |
 | [871](bugs/bug-871-a-kill-costs-a-catching-up.md) | A kill in maintenance makes a device with one disk catch up again | **open**: not tried |
 | [872](bugs/bug-872-a-revocation-in-the-log-alone.md) | A revocation is in force with its only copy in the log, and an old store takes it back | **open**: not tried |
+| [873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md) | A revocation that an operator handed to a failing disk is never stored | **open**: not traced to the end |
 | [890](bugs/bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
 | [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
 | [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |

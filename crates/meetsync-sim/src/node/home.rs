@@ -16,7 +16,7 @@ use crate::checks::{Checked, ensure};
 use crate::machine::Corruption;
 use crate::machine::log::Log;
 
-/// No seed has enough revocations to fill a home of the usual size.
+/// Few seeds have enough revocations to fill a share of a larger one (bug 873).
 const SMALL_HOME_BYTES: usize = 64 << 10;
 /// In a record of its own.
 const NAME_BYTES_AT_MOST: usize = 18;

@@ -41,16 +41,16 @@ impl Node {
         if !self.bad_sectors.is_empty() && self.failed_reads_seen < self.disk.failed_reads() {
             self.record.harmed(Harm::Damage);
         }
-        // A device runs on to the end of the call that it dies in. To its other disk that is as if one had failed, and a
-        // small home keeps a trace of it.
-        self.deaths += u64::from(self.halted().is_some() && self.has_small_home());
-        let failures = self.disks().map(FaultyDisk::failures).sum::<u64>() + self.deaths;
+        // A device runs on to the end of the call that it dies in. So its other disk sees one fail, and keeps a trace of that.
+        self.deaths +=
+            u64::from(self.halted().is_some() && (self.second_disk.is_some() || self.has_small_home()));
+        let failures = self.disks().map(FaultyDisk::failures).sum();
         let has_failed_write = self.disks().any(|disk| disk.errors() > 0);
         self.record.disks_are(DiskState {
             is_short_of_room: counts.is_none(),
             failures,
             has_failed_write,
-            faults: counts.unwrap_or(0),
+            faults: counts.unwrap_or(0) + self.deaths,
         });
     }
 
