@@ -139,6 +139,6 @@ Failures of seeds. The judges and the library both changed between rows.
 | the finished home | 1 of 500 | 1 of 300; 6 of 1,000 fresh | gaps of the judges, and [bug 870](bugs/bug-870-a-quiet-revocation-stays-quiet.md) |
 | the same, judges mended | 4 of 3,000 fresh | | bug 871 three times, and [bug 872](bugs/bug-872-a-revocation-in-the-log-alone.md) |
 | the same | 3 of 2,000 fresh, with `--wide-damage` | | one like bug 871; [bug 873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md); a wait that a dying device noted on its second disk, which the judge now knows |
-| the same | | 4 of 2,000 fresh | two like bug 871; seeds 874000911 and 874001393, in which a device refuses as not agreed after a complete meeting. Those two are not traced |
+| the same | | 4 of 2,000 fresh | two like bug 871; seeds 874000911 and 874001393, in which a device refuses as not agreed after a complete meeting. In both its witness had said that it does not vouch for a subtree. Whether it had cause is not traced |
 
 The aim of 30,000 fresh seeds with no failure was not met.
