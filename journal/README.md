@@ -125,6 +125,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
 | [home](home.md) | Every revocation goes through one write-ahead file, kept twice, so a full disk needs no special path |
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
+| [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
@@ -553,6 +554,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
 | [933](bugs/bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
 | [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
+| [1030](bugs/bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression |
+| [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | **open**: limit A |
 
 ### Limits that have no test
 

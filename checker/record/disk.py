@@ -33,6 +33,7 @@ def copy_with_hole(source, target):
     with open(target, "wb") as file:
         file.write(content.rstrip(b"\0"))
         file.truncate(len(content))
+    shutil.copymode(source, target)
 
 
 def copy(source, folder, config=None, is_backup=False):

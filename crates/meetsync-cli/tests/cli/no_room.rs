@@ -139,6 +139,12 @@ fn one_lost_or_damaged_file_does_not_lose_a_revocation_that_waits_for_its_key() 
     };
     assert_eq!([verdict_after(|_| ()), verdict_after(lose), verdict_after(damage)], [NO; 3]);
     assert_eq!(verdict_after(lose_each_in_turn), NO);
+    let lose_all_in_the_store = |phone: &Device| {
+        files_with_revocations(phone, "store").iter().for_each(|it| std::fs::remove_file(it).unwrap());
+        // Any command repairs the store first.
+        phone.plain(&["status"]);
+    };
+    assert_eq!(verdict_after(lose_all_in_the_store), NO);
 }
 
 /// What the phone says of a subkey whose revocation waits, after it is given a snapshot that has only the enrollment.

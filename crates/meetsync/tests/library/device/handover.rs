@@ -715,6 +715,19 @@ fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
     }
 }
 
+/// Release 0.1.0 signs no edit. Its own late copy left that member out.
+#[test]
+#[should_panic(expected = "the removal is undone")] // Known issue: bug 1030.
+fn nor_a_removal_that_the_last_release_signed() {
+    let region = Region::new();
+    let removal = [region.leaver.roster(TEAM, 3, &[&region.admin, &region.tablet])];
+    let (successor, admin) = hears_of_the_revocation_first(&region, |admin| drop(admin.add(&removal)));
+    for phone in [&admin, &successor] {
+        assert!(phone.is_trusted(&key("tablet")).unwrap());
+        assert!(!phone.is_allowed(&key("stolen"), &scope(TEAM)).unwrap(), "the removal is undone");
+    }
+}
+
 /// She is stale, so she follows with nothing before the next meeting brings the leaver's revocation.
 #[test]
 fn a_key_that_a_stale_admin_enrolls_after_a_handover_needs_no_late_copy() {

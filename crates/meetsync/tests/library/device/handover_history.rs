@@ -271,6 +271,9 @@ fn a_thiefs_edit_clears_no_flag_on_the_successors_roster_unless_the_plan_shows_i
             (Some(3), plan) => {
                 let plan = plan.unwrap();
                 assert_eq!((plan.edits[0].version, &plan.edits[0].added[..]), (3, &[key("a")][..]));
+                let unaccepted = successor.holding(&[fleet.root.revoke(&fleet.leaver)]);
+                assert_eq!(brought_back(&unaccepted), [key("a")]);
+                assert_eq!(brought_back(&fleet.newcomer(&known, false)), []);
             }
             _ => {
                 let newcomer = fleet.newcomer(&known, false).holding(&slip);

@@ -356,6 +356,13 @@ fn a_removal_stays_flagged_when_the_roster_that_was_edited_is_cut_off() {
     assert_eq!(apart_before_a_revocation(true, true), [(3, vec![key("zoe")])]);
 }
 
+/// Release 0.1.0 signs no edit, and flagged this from the rosters alone.
+#[test]
+#[should_panic(expected = "undone in silence")] // Known issue: bug 1030.
+fn a_removal_that_the_last_release_signed_is_flagged() {
+    assert!(!apart_before_a_revocation(true, false).is_empty(), "undone in silence");
+}
+
 /// An earlier release does not say whom it drops, so these are also the facts of cora's adding zoe.
 #[test]
 #[should_panic(expected = "undone in silence")] // Known issue: bug 31.

@@ -269,3 +269,35 @@ fn names_alone_wake_an_app_but_do_not_wait_for_the_disk() {
     maintain(&tablet);
     assert!(tablet.next_check_in() > Duration::from_secs(60), "it goes on waking for nothing");
 }
+
+#[test]
+fn the_alarm_outlasts_a_compaction_and_the_loss_of_each_file_in_turn_and_no_peer_takes_its_word() {
+    let scene = Tablet::with(Room::Tiny);
+    let (net, (keys, enrollments, junk)) = (&scene.net, scene.junk());
+    let moved = net.enroll_again(&net.teams[1][4], &keys[299], Role::Subkey);
+    let history = [enrollments, vec![moved.enrollment()]].concat();
+    let tablet = hand_in_when_full_and_restart(&scene, &history, &junk);
+    give(&tablet, &[net.revoke(&net.teams[0][0], &net.teams[0][4])]);
+    let peer = device(net, &net.teams[20][4], &history);
+    dock(&peer, &tablet);
+    assert!(is_refused(&tablet, &moved) && !says_yes(&peer, &moved));
+
+    tablet.compact(&mut |_, _| {}).unwrap();
+    drop(tablet);
+    for folder in 0..2 {
+        scene.remove_home(folder);
+        maintain(&scene.start());
+    }
+    let tablet = scene.start();
+    scene.meet_witnesses(&tablet, &history);
+    assert!(is_refused(&tablet, &moved));
+}
+
+#[test]
+fn and_a_wipe() {
+    let scene = Tablet::with(Room::Tiny);
+    let (keys, enrollments, junk) = scene.junk();
+    drop(hand_in_when_full_and_restart(&scene, &enrollments, &junk));
+    scene.store.restore(Default::default());
+    scene.assert_no_yes_after_meetings(&scene.start(), &enrollments, &keys);
+}

@@ -11,20 +11,21 @@ use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, is_revoked, maintain};
 
 use crate::bulk::{device, dock, says_yes};
-use crate::tablet::{ROOM_FOR_NAMES, Room, Tablet};
+use crate::tablet::{ANY_ROOM, ROOM_FOR_NAMES, Room, Tablet};
 
 const SECTOR: usize = 4096;
 
-/// A full disk is handed so many that a small home has both revocations and names. `harms` gets one file as it is and as
-/// it was before, and gives what becomes of it in each trial.
+/// A full disk is handed so many that a small home has both revocations and names, and a tiny one the alarm too. `harms`
+/// gets one file as it is and as it was before, and gives what becomes of it in each trial.
 fn assert_no_harm_brings_a_key_back(harms: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>) {
-    for scene in Tablet::with_each(ROOM_FOR_NAMES) {
+    for scene in Tablet::with_each(ANY_ROOM) {
         let (keys, enrollments, revocations) = scene.junk();
-        let (keys, enrollments) = (&keys[..24], &enrollments[..24]);
+        let count = if scene.room == Room::Tiny { 100 } else { 24 };
+        let (keys, enrollments) = (&keys[..count], &enrollments[..count]);
         drop(scene.set_up(enrollments));
         let (tablet, old) = (scene.start(), [0, 1].map(|folder| scene.read_home(folder)));
         scene.store.fill_up();
-        tablet.add_facts(&revocations[..24]).ok();
+        tablet.add_facts(&revocations[..count]).ok();
         drop(tablet);
         scene.store.make_room();
         let (store, copy) = (scene.store.image(), scene.copy.image());
@@ -41,9 +42,10 @@ fn assert_no_harm_brings_a_key_back(harms: impl Fn(&[u8], &[u8]) -> Vec<Vec<u8>>
                     keys.iter().all(|key| !says_yes(&tablet, key)),
                     "a yes after harm {trial} in {folder}"
                 );
-                assert!(
+                assert_eq!(
                     says_yes(&tablet, &scene.net.teams[5][3]),
-                    "a refusal after harm {trial} in {folder}"
+                    scene.room != Room::Tiny,
+                    "the alarm after harm {trial} in {folder}"
                 );
             }
         }

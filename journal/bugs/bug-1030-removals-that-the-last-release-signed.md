@@ -1,0 +1,16 @@
+# Bug 1030: a removal that release 0.1.0 signed is undone unseen
+
+**Found by:** an independent check of the restated tests. **It is a regression:** both tests pass with `867e3b94`.
+
+## How it shows
+1. An admin removes a member under 0.1.0, and another admin's higher version lists that member. 0.1.0 flagged that. Now nothing does, and the upgrade clears a flag that was up.
+2. A leaver removes a member under 0.1.0, and is revoked before the team's admin has followed the handover. That admin's late copy lists the member, who is allowed again. 0.1.0 left those rosters out. The plan lists the member, but does not say that anybody dropped him.
+
+## Cause
+Both now rest on [edits](../roster-edits.md), and 0.1.0 signs none. The journal said so. But some twenty tests were given an edit beside each removal, and none kept the facts that every existing store holds. So the second case had no test, and the first only one for the narrower bug 31.
+
+## Fix
+None was tried. It would be the guess from the lists that was deleted for breeding bugs. For a late copy alone, a roster with no edit could count as dropping all whom it lacks. That only lets in fewer, but it also shuts out whoever was added meanwhile.
+
+## Tests
+`a_removal_that_the_last_release_signed_is_flagged` and `nor_a_removal_that_the_last_release_signed` have the facts of the old tests, and are expected to fail.

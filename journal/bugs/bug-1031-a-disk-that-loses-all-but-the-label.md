@@ -1,0 +1,16 @@
+# Bug 1031: a revocation that a disk loses in both folders leaves no doubt
+
+**Found by:** an independent check of the restated tests. The spare survived the like, so this is a regression, though a narrow one.
+
+## How it shows
+The store is full. Every sync fails, and every write is lost but those to the start of a file. A revocation is handed in and not acknowledged. After a restart its key gets a yes.
+
+## Cause
+The spare answered a failed sync by naming the keys in its first sector. The home's label names none. The old test put that fault on the second disk, which had both files of the spare.
+The restated one does the same, so the store's own file of the home now takes the revocation. But the program keeps both folders on one disk.
+
+## Fix
+None. The device was told that nothing had found room, which is limit A, and the spare's write was no more certain. An alarm after each failed sync would cost all answers where the writes did land.
+
+## Test
+`writes_that_both_disks_lose_bring_no_key_back` is expected to fail.

@@ -1,0 +1,49 @@
+# The restated tests, checked independently
+
+The home, one secret, roster edits, whole handovers and the end of older peers changed several hundred tests. Someone who wrote none of that compared them with `867e3b94`, from the diffs and not from the authors' tables.
+
+## How
+
+A script listed the tests' names before and after: 2,862 became 3,043, and about 150 names went. Each of those has a successor, or pinned only a deleted mechanism: the mark's slot, the entrusted revocation, and the checker's excuses for format 13 and older peers.
+No test that passed has gained a known-issue mark. The search for changed numbers gave four lines, none looser.
+
+**Neither script found anything.** All that follows came from reading, and most has one shape: the assertion is the same, but the workload was changed until it held.
+
+## What had been loosened
+
+| where | how | now |
+| --- | --- | --- |
+| flags and late copies | Each removal gained an edit, so nothing tested what 0.1.0 has signed | **A regression.** Two marked tests have the old facts: [bug 1030](bugs/bug-1030-removals-that-the-last-release-signed.md) |
+| `kept/failed_syncs.rs` | The fault hit both files of the spare, and now one of the home | **A regression** under limit A, and marked: [bug 1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) |
+| `wrong_yes/refused.rs` | Bug 496 lost its mark because 300 now fit. With only a name the yes remains | That case has a marked test, as a limit must |
+| `kept/damage.rs`, `doubted/` | The old tests harmed a spare that had a mark. None harmed a home that had the alarm | Restored, and they pass: a flipped bit, a lost sector, an old or short file, each file lost in turn, a compaction and a wipe |
+| `cli/no_room.rs` | It harmed the home, while the log had the revocation | It loses the log too, and passes |
+| the strict check | Limits B and C excused every answer after a new disk, even on the word of another empty one | They need a word that leads back to a device which has lost nothing. All scenes and 45 s of the fleet still hold |
+| `a_thiefs_edit_clears_no_flag…` | One case asserted only the plan | It asserts both ends: the flag stays unless the plan is accepted |
+
+## Weaker outcomes that were accepted
+
+| what | why |
+| --- | --- |
+| The alarm stops all answers, where the mark stopped a subtree | It takes over a region's allowance, with the usual reserve. With the least reserve it takes about 16,000 keys, which one tablet can enroll. An upgrade turns a mark into the alarm |
+| A handshake read 3,961 times before maintenance | Traced: a meeting does four steps of the marking, in code that has not changed. The reads were the same on a sound disk, a full one, and one that had been full, and 9 after maintenance on each |
+| A thief's edit clears a flag if its plan is accepted | The plan shows it, and until she is revoked she can clear any flag of her teams |
+| A dropped key that no roster lists passes for new; `join` erases the key in use; an old snapshot catches nobody up; a team without the members' secret refuses | Each is the change that was wanted, and is in the changelog |
+| A wiped device beside 96 full tablets stays unconfirmed | It is a refusal, the price of bug 685, and its cure is asserted |
+| The test of bug 756 passes with a weaker assertion | The device is still not told that it is cut off. It answers nothing, and the cure that it names is tested |
+
+## What the simulator now excuses
+
+These were read, and not narrowed.
+
+- **Damage after any bad sector of the log** (`NoFalseDamage`), however few reads have failed. And a fact in a sector that was set aside is no longer owed when the sector is back. Only `store/faults/bad_sectors.rs` holds the store to both.
+- **The alarm** after any harm to a lone home, even one flipped bit, and after harm to one file of a device that ever died in a write to the other. `thieves/home/damage.rs` forbids the first. While it is excused, so is a meeting with a doubted key.
+- After any failed read, a revocation may be sent unasked for the rest of the run.
+- The five seeds of bugs 807 to 809 pass because their stories have changed. The scripts in `found/unstored.rs` are the evidence.
+- Bugs 870 to 873 are marked, and break checks that `867e3b94` was not seen to break. Count them as regressions of the home. Bug 872 is a lost revocation.
+
+## Not checked
+
+- Only the tests named in the first table, and their neighbours, were run. The rest were read. No old test was run again: that they passed is taken from their having had no mark.
+- Tests and judges that are wholly new were not read: `thieves/home/`, `frozen/migration.rs`, and both judges of the contract. Nor were the planted bugs run. One of them, `declined-revocation-forgotten`, has given way to `doubted-key-trusted`.
+- Tests whose text has not changed were not searched for ones that now stage nothing. Three in `test_key_order_limits.py` remove an `ended-*` file that no longer exists, and so repeat their controls.
