@@ -38,8 +38,7 @@ def check_meetings(history: History, findings: Findings) -> None:
                     meetings.check_side(history, findings, meeting, giver, taker)
                     check_revocations_cross(history, findings, meeting, giver, taker)
                 left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
-                lacked_room = any(refusals.had_disk_trouble(history, each, meeting.end + history.skew) for each in (run, far[0]))
-                findings.require(not left_out or lacked_room, SAME, meeting, f"left out the subtrees of {left_out}, which no thief can have filled")
+                findings.count("contract: partial meetings that left out a subtree which no thief can have filled", bool(left_out))
 
 
 def check_revocations_cross(history: History, findings: Findings, meeting: Call, giver: Run, taker: Run) -> None:

@@ -123,6 +123,7 @@ def stranded(history, held_before, held):
     return mask(id for id in lost if mask(history.catalog.names(id)) & ~held)
 
 
+@cache
 def signed_in(history, run):
     """Whether or not the reply came."""
     signed = (id for id in run.arrivals if (view := history.views.get(id)) and view["author"] == history.keys[run.device])

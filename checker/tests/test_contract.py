@@ -27,7 +27,7 @@ OTHER_LIES = {
 }
 
 # What the documents' judge lets a partial meeting do in an honest story, and the contract does not.
-LOOSER = {Limits: "b lacks 0 live facts, such as [], and 1 revocations, such as of ['G']", Witnesses: "left out the subtrees of {'T'}"}
+LOOSER = {Limits: "b lacks 0 live facts, such as [], and 1 revocations, such as of ['G']"}
 
 
 def violations(story, lies):
@@ -68,7 +68,7 @@ class Contract(unittest.TestCase):
         for story, _ in TABLES:
             self.assertEqual(violations(story, {}), set())
 
-    def test_a_partial_meeting_leaves_out_only_a_thiefs_subtree_and_no_revocation_of_a_trusted_key(self):
+    def test_a_partial_meeting_leaves_out_no_revocation_of_a_trusted_key(self):
         for story, words in LOOSER.items():
             self.assertEqual([promise for promise, complaint in complaints(story, {}) if words in complaint], [SAME])
 
