@@ -1,4 +1,4 @@
-"""Power is lost while a store's log is written again: by a conversion, or by a compaction.
+"""Power is lost while a store is written again: by a conversion, or by a compaction.
 
 Either takes about a second, and a real power loss cannot be aimed that well. So the program is frozen at the chosen moment,
 and the power goes a little later. What it had not synced is then lost.
@@ -22,6 +22,8 @@ from .template import TEAM, make_template
 
 MARGIN_SECONDS = 4
 SECOND_CUT_SHARE = 0.3
+# A roster of one member and its edit.
+SIGNED_BYTES = 600
 
 
 class Rewrite:
@@ -52,8 +54,7 @@ class Rewrite:
     def copy_template(self):
         shutil.rmtree(self.folder, ignore_errors=True)
         shutil.copytree(self.template, self.folder, copy_function=shutil.copy)  # files that keep their times would show the copy
-        if not self.starts_old:  # the earlier release has no seals, and so does not take the copy for a backup
-            command(self.options.program, self.folder, "declare-current", "--yes")
+        command(self.options.old_program if self.starts_old else self.options.program, self.folder, "declare-current", "--yes")
         os.sync()
 
     def measure(self):
@@ -108,8 +109,7 @@ class Rewrite:
         daemon.stop(signal.SIGTERM)
         self.options.recorder.write("examined", signed=len(signed), missing=len(missing), audit=audit, status=status, revoked_keys=base["revoked_keys"],
                                     log_bytes=log_bytes(self.folder), old_log_bytes=log_bytes(self.template),
-                                    segments=segments(self.folder), old_segments=segments(self.template), is_joined=is_joined(self.folder),
-                                    grows=self.starts_old and (self.template / "store/manifest").read_bytes()[0] == 13)
+                                    converted=self.starts_old and conversion(self.folder, self.template))
         self.signed.unlink()
 
     def contents(self, daemon):
@@ -130,17 +130,15 @@ class Rewrite:
                 count("facts that were signed just before a loss", event["signed"])
                 for cut in cuts:
                     count("power lost " + ("after it" if cut["was_done"] else f"midway, {cut['when']}"))
-                # What is signed after a conversion begins a file of its own, just after the first.
-                has_tail = any(cut["when"] == "afterwards" for cut in cuts) and event.get("is_joined", False)
                 cuts, audit, status = [], event["audit"], event["status"]
                 is_whole = not event["missing"] and audit["revoked_keys"] == event["revoked_keys"] and status["caught_up"]
                 if not is_whole or audit["disagreements"] or status["mended"]:
                     yield f"lost or damaged: {event}"
-                if event.get("grows"):  # the records of format 13 are smaller than today's
-                    if len(event["segments"]) not in (1, 1 + has_tail) or set(event["segments"]) & set(event["old_segments"]):
-                        yield f"the log was not rewritten, or another is left: {event}"
-                    elif event["log_bytes"] >= 1.1 * event["old_log_bytes"]:
-                        yield f"the log has grown by a tenth: {event}"
+                if converted := event.get("converted"):
+                    if not converted["has_new_format"] or converted["homes"] != 2 or converted["left_over"]:
+                        yield f"the conversion is not finished: {event}"
+                    elif not converted["keeps_log"] or event["log_bytes"] > event["old_log_bytes"] + SIGNED_BYTES * (event["signed"] + 10):
+                        yield f"the log has changed, or has grown by more than was signed: {event}"
                 elif event["log_bytes"] >= event["old_log_bytes"]:
                     yield f"the log has not shrunk, or the old one is left: {event}"
         if cuts:
@@ -198,11 +196,9 @@ def log_bytes(folder):
     return sum(file.stat().st_size for file in folder.glob("store/facts-*"))
 
 
-def segments(folder):
-    return sorted(file.name for file in folder.glob("store/facts-*") if file.stat().st_size)
-
-
-def is_joined(folder):
-    """Whether each file of the log begins one place after the end of the last, as a rewrite leaves them. Its name is its place."""
-    spans = [(int(name.removeprefix("facts-"), 16), (folder / "store" / name).stat().st_size) for name in segments(folder)]
-    return all(start + size + 1 == after for (start, size), (after, _) in itertools.pairwise(spans))
+def conversion(folder, template):
+    """A store of release 0.1.0 gains the home in place of the spare, and keeps its log as it is."""
+    logs = ((old.read_bytes(), folder / "store" / old.name) for old in template.glob("store/facts-*"))
+    return {"has_new_format": (folder / "store/manifest").read_bytes()[0] > (template / "store/manifest").read_bytes()[0],
+            "homes": sum(file.name != "home-made" for file in folder.glob("store*/home-*")), "left_over": [file.name for file in folder.glob("store*/spare-*")],
+            "keeps_log": all(new.exists() and new.read_bytes().startswith(old) for old, new in logs)}

@@ -24,16 +24,15 @@ class Rewrites(unittest.TestCase):
             with self.subTest(harm):
                 self.assertTrue(violations(rewrites.Rewrite.judge, [[self.CUT], [{**self.SOUND, **harm}]]))
 
-    def test_a_converted_log_has_a_second_file_only_for_what_was_signed_afterwards(self):
-        grown = {**self.SOUND, "grows": True, "log_bytes": 101, "old_log_bytes": 100, "segments": ["b", "c"], "old_segments": ["a"],
-                 "is_joined": True}
-        late = {**self.CUT, "when": "afterwards"}
-        self.assertEqual(violations(rewrites.Rewrite.judge, [[late], [grown]]), [])
-        self.assertTrue(violations(rewrites.Rewrite.judge, [[self.CUT], [grown]]))
-        for harm in ({"segments": ["a", "b"]}, {"segments": ["b", "c", "d"]}, {"log_bytes": 150}, {"is_joined": False},
-                     {"segments": ["b"], "log_bytes": 200}):
+    def test_a_conversion_ends_with_the_home_in_place_of_the_spare_and_the_same_log(self):
+        def examined(log_bytes=101, **harm):
+            converted = {"has_new_format": True, "homes": 2, "left_over": [], "keeps_log": True, **harm}
+            return [[self.CUT], [{**self.SOUND, "converted": converted, "log_bytes": log_bytes, "old_log_bytes": 100}]]
+
+        self.assertEqual(violations(rewrites.Rewrite.judge, examined()), [])
+        for harm in {"has_new_format": False}, {"homes": 1}, {"left_over": ["spare"]}, {"keeps_log": False}, {"log_bytes": 20_000}:
             with self.subTest(harm):
-                self.assertTrue(violations(rewrites.Rewrite.judge, [[late], [{**grown, **harm}]]))
+                self.assertTrue(violations(rewrites.Rewrite.judge, examined(**harm)))
 
 
 class Requests(unittest.TestCase):
