@@ -141,19 +141,17 @@ def may_remember(history, run):
 
 def surely_remembers(history, run):
     """Whether its second copy must be whole, and sealed as that of a confirmed device."""
-    remembers = is_home_harmed = False
+    remembers = False
     for item in history.timelines[run.device]:
         if item is run:
             return remembers
         if not isinstance(item, Run):
             remembers &= item.get("kind") not in ("new disk", "restore", "second copy")
-            is_home_harmed |= item.get("kind") == "second copy" and item.get("file", "").startswith("home-")
-        elif item.tight_since < math.inf or item.is_old and is_home_harmed:  # release 0.1.0 does not mend the home
+        elif item.is_old or item.tight_since < math.inf:  # release 0.1.0 leaves no home there
             remembers = False
         else:  # it is sealed at the start, and written in full by maintenance
             statuses = [call.body for call in item.statuses()]
             remembers |= bool(statuses) and statuses[0]["confirmed"] and any(not status.get("maintaining") for status in statuses)
-            is_home_harmed &= not remembers
 
 
 def lineage(catalog, key):
