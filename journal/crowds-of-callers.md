@@ -29,3 +29,7 @@ Behind 6,000 open connections from its own address, a carrier's meeting was comp
 Someone who holds all 128 places with connections that have said something can delay a call by up to a second. Before, that delayed nobody, but 128 connections within a round trip cut the call.
 In a crowd, a caller whose announcement takes over a second to arrive can still be cut, if its address has the most places. What waits in the kernel is bounded by each socket's buffer.
 Beyond `max_meetings`, admitted callers are cut as before. By then their announcements have been read.
+
+## Since then
+
+An independent check showed that the slow caller above is cut in any lasting crowd, whatever the addresses ([bug 1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md)). Now only a caller whose announcement has arrived is ever cut for another.

@@ -68,6 +68,28 @@ fn a_carrier_that_drives_on_while_every_place_is_held() {
 }
 
 #[test]
+fn carriers_that_are_still_speaking_while_a_crowd_takes_turns() {
+    let (depot, daemon, mut calls) = depot_and_calls(4);
+    let (_, replayed) = calls.remove(0);
+    let say = |bytes: &[u8]| {
+        let mut link = TcpStream::connect(&daemon.address).unwrap();
+        link.write_all(bytes).unwrap();
+        link
+    };
+    // Two come before the crowd, and one within it.
+    let mut slow = vec![(say(&[]), 0), (say(&calls[1].1[..500]), 500)];
+    let mut crowd = (0..100).map(|_| say(&replayed)).collect_vec();
+    slow.push((say(&calls[2].1[..500]), 500));
+    crowd.extend((0..200).map(|_| say(&replayed)));
+    // Each is answered once it has a place, so by then the places have gone round.
+    crowd.iter_mut().for_each(|link| link.read_exact(&mut [0]).unwrap());
+    for ((link, sent), (_, said)) in slow.iter_mut().zip(&calls) {
+        link.write_all(&said[*sent..]).unwrap();
+    }
+    eventually(|| calls.iter().all(|(revocation, _)| is_in_force(&depot, revocation)));
+}
+
+#[test]
 fn past_the_limit_callers_are_hung_up_on() {
     let depot = Device::founder();
     let serve = depot.command(&["serve", "--json", "--listen", "127.0.0.1:0"]);

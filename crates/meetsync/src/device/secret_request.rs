@@ -28,7 +28,7 @@ use crate::fact::{Key, MembersSecret, NetworkId, Purpose, Role, SignError, Signa
 use crate::meeting::Side;
 
 /// Comes before a request or an answer, in place of a frame's length, which is never zero.
-const MARKER: [u8; 2] = [0, 0];
+pub(super) const MARKER: [u8; 2] = [0, 0];
 /// A key, 32 bytes, and the key's signature of those.
 const SIGNED_BYTES: usize = 32 + 32 + 64;
 const REQUEST_BYTES: usize = SIGNED_BYTES + OVERHEAD_BYTES;

@@ -11,12 +11,15 @@ use meetsync::{Outcome, Report, Session, Side};
 use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{RecvFlags, recv};
 use socket2::Socket;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// How long to wait for the peer's own hang-up.
 const LINGER: Duration = Duration::from_secs(2);
+/// More than a caller's first words.
+const MOST_PEEKED: usize = 2048;
 
 pub struct Link {
     /// Non-blocking.
@@ -52,14 +55,22 @@ impl Link {
         Some(OpenMeeting { address: self.address.clone(), dialed: self.side == Side::Dialer, report })
     }
 
-    /// Waits until the peer has said something or has gone. If that cannot be watched, it does not wait.
+    /// Waits until what the peer has said `is_enough`, or it has gone. If that cannot be watched, it does not wait.
     #[expect(unsafe_code, reason = "no safe wrapper exists")]
-    pub async fn readable(&self) {
+    pub async fn wait_until_said(&self, is_enough: impl Fn(&[u8]) -> bool) {
         // SAFETY: the borrow keeps this same descriptor open for as long as it is registered.
-        if let Ok(watched) =
-            unsafe { AsyncFd::register_with_interest(self.stream.as_fd(), Interest::READABLE) }
-        {
-            let _ = watched.readable().await;
+        let Ok(watched) =
+            (unsafe { AsyncFd::register_with_interest(self.stream.as_fd(), Interest::READABLE) })
+        else {
+            return;
+        };
+        while let Ok(mut event) = watched.readable().await {
+            let mut said = [0; MOST_PEEKED];
+            let length = recv(&self.stream, &mut said, RecvFlags::PEEK).map_or(0, |(length, _)| length);
+            if event.ready().is_read_closed() || is_enough(&said[..length]) {
+                return;
+            }
+            event.clear_ready();
         }
     }
 

@@ -2,12 +2,16 @@
 //!
 //! Only a few have a **place**: a thread and a session. The others wait, which costs only their sockets. What a caller
 //! has sent stays in its socket even if it drives on, so its announcement is read when its turn comes.
+//!
+//! Half of the places are **open** to any caller, for as long as its meeting lasts. The others are **shared**: they go
+//! round among callers whose first words have arrived whole. So nobody is cut for another before its announcement is read.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use meetsync::Session;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -16,10 +20,11 @@ use super::fair_cap::FairCap;
 use super::link::Link;
 use crate::daemon::descriptors;
 
-const PLACES: usize = 128;
+const OPEN_PLACES: usize = 64;
+const SHARED_PLACES: usize = 64;
 /// Ten times the crowd that a depot is built for.
 pub const MAX_WAITING: usize = 2048;
-/// No caller loses its place sooner. It is enough for an announcement and a handshake on a poor link.
+/// No caller loses its place sooner. It is enough for a handshake on a poor link.
 const LEAST_STAY: Duration = Duration::from_secs(1);
 /// A dialer speaks at once.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
@@ -29,7 +34,8 @@ type Origin = Option<IpAddr>;
 
 pub struct Lobby {
     waiting: Mutex<FairCap<Origin, Caller>>,
-    placed: Mutex<FairCap<Origin, (Arc<Link>, Instant)>>,
+    open: Mutex<Vec<Arc<Link>>>,
+    shared: Mutex<FairCap<Origin, (Arc<Link>, Instant)>>,
     changed: Notify,
 }
 
@@ -45,7 +51,8 @@ impl Lobby {
     pub fn new() -> Self {
         Self {
             waiting: Mutex::new(FairCap::new(MAX_WAITING.min(descriptors::limit() / 8))),
-            placed: Mutex::new(FairCap::new(PLACES)),
+            open: Mutex::default(),
+            shared: Mutex::new(FairCap::new(SHARED_PLACES)),
             changed: Notify::new(),
         }
     }
@@ -60,7 +67,11 @@ impl Lobby {
         self.changed.notify_one();
         let lobby = self.clone();
         tokio::spawn(async move {
-            if timeout(LONGEST_SILENCE, link.readable()).await.is_ok() {
+            // A radio's socket shows only its first packet. And once a caller has a place, its meeting takes the bytes.
+            let is_enough = |said: &[u8]| {
+                Session::are_whole_first_words(said) || origin.is_none() || has_spoken.load(Relaxed)
+            };
+            if timeout(LONGEST_SILENCE, link.wait_until_said(is_enough)).await.is_ok() {
                 has_spoken.store(true, Relaxed);
                 lobby.changed.notify_one();
             } else {
@@ -84,38 +95,40 @@ impl Lobby {
     }
 
     pub fn leave(&self, link: &Arc<Link>) {
-        self.placed.lock().leave(|(other, _)| other == link);
+        self.open.lock().retain(|other| other != link);
+        self.shared.lock().leave(|(other, _)| other == link);
         self.changed.notify_one();
     }
 
     pub fn cut_all(&self) {
         self.waiting.lock().entries().for_each(|caller| caller.link.cut());
-        self.placed.lock().entries().for_each(|(link, _)| link.cut());
+        self.open.lock().iter().for_each(|link| link.cut());
+        self.shared.lock().entries().for_each(|(link, _)| link.cut());
     }
 
     fn give_place(&self) -> Option<Caller> {
-        let mut placed = self.placed.lock();
-        if placed.is_full() {
-            return None;
+        let (mut open, mut shared) = (self.open.lock(), self.shared.lock());
+        // This device announces without waiting for the caller, which saves half a round trip.
+        if open.len() < OPEN_PLACES {
+            let caller = self.waiting.lock().take_quietest(|_| true)?;
+            caller.has_spoken.store(true, Relaxed);
+            open.push(caller.link.clone());
+            return Some(caller);
         }
-        // This device announces without waiting for the caller. But silent connections must not take every place.
-        let has_spare_places = placed.entries().count() < PLACES / 2;
-        let caller = self
-            .waiting
-            .lock()
-            .take_quietest(|caller| has_spare_places || caller.has_spoken.load(Relaxed))?;
-        placed.enter(vec![caller.origin], (caller.link.clone(), Instant::now()));
+        let may_enter = |caller: &Caller| !shared.is_full() && caller.has_spoken.load(Relaxed);
+        let caller = self.waiting.lock().take_quietest(may_enter)?;
+        shared.enter(vec![caller.origin], (caller.link.clone(), Instant::now()));
         Some(caller)
     }
 
     /// Cuts one caller for one that waits, or says when it may. The place is free once that meeting has read what
     /// had arrived, so a slow disk makes callers wait and does not pile up threads.
     fn make_room(&self) -> Option<Instant> {
-        let placed = self.placed.lock();
-        if !placed.is_full() || !self.waiting.lock().entries().any(|caller| caller.has_spoken.load(Relaxed)) {
+        let shared = self.shared.lock();
+        if !shared.is_full() || !self.waiting.lock().entries().any(|caller| caller.has_spoken.load(Relaxed)) {
             return None;
         }
-        let (link, since) = placed.next_to_go()?;
+        let (link, since) = shared.next_to_go()?;
         if since.elapsed() < LEAST_STAY {
             return Some(*since + LEAST_STAY);
         }
