@@ -51,3 +51,5 @@ The refuser now asks last, and once, for up to 256 named keys that it does not k
 
 The marked test passes unchanged. `a_revoked_thiefs_puppet_plants_no_more_…` holds the bound over three calls. The simulator's `CutOffTaken`, the lab's `count_needless_revocations` and `checker/judge/travel.py` allow this case.
 What is left is limit D: the thief was first to the 32 places, or the signer is unknown too.
+
+"No bound has grown" was wrong for a thief that is not yet revoked: see [bug 1041](bug-1041-each-revoked-deputy-is-a-new-room.md).
