@@ -96,6 +96,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
 | [crowds-of-callers](crowds-of-callers.md) | Callers wait for a place, so each announcement is read |
+| [plain-use-checked](plain-use-checked.md) | An independent check of the meeting's new rules, the daemon, and what people type |
 | [cost-of-looking](cost-of-looking.md) | What each request and command costs at 3 million facts, and how lists are paged |
 | [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
@@ -556,6 +557,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
 | [1030](bugs/bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression |
 | [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | **open**: limit A |
+| [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
+| [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
 
 ### Limits that have no test
 

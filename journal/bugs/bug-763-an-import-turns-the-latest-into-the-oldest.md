@@ -37,3 +37,5 @@ Arrival cannot show which is the latest, since a meeting brings the latest first
 | **take turns between that and arrival** | The latest by either measure is among the first two, and a false date displaces only its own signer's |
 
 Dates are in seconds, and a script signs several in one. So a device dates a revocation one second after its own last one, if that is under a minute ahead of its clock. Past that minute dates tie again, and arrival decides. Both marked tests pass unchanged.
+
+An independent check signed 65 in a row. Past the minute the dates began again, so a carrier's code held the 35th to 38th of them and not the last. The minute is now an hour (`test_eighty_that_a_script_signed_in_a_row`). The dates still begin again if another signer's revocation arrives in the middle of such a run.

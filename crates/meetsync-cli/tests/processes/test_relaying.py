@@ -120,6 +120,19 @@ class UrgentAfterAMeeting(ProcessTest):
         held = [keys.index(key) for key in relay.ok("export", "--urgent")["revoked"]]
         self.assertIn(8, held, "the latest is left out")
 
+    def test_eighty_that_a_script_signed_in_a_row(self):
+        root = self.founder().serve()
+        relay = root.sponsor("relay").serve()
+        requests = [root.request(f"tablet{number}") for number in range(80)]
+        for _, request in requests:
+            root.ok("enroll", request, "--even-if-stale", "--yes")
+        keys = [tablet.key for tablet, _ in requests]
+        relay.meet(root)
+        for key in keys:
+            self.assertIn("id", root.api("POST", "/v1/revocations", {"key": key})[1])
+        relay.meet(root)
+        self.assertIn(keys[-1], relay.ok("export", "--urgent")["revoked"], "the latest is left out")
+
     def test_nine_in_one_meeting(self):
         self.assert_the_latest_is_passed_on(meets_each_time=False)
 

@@ -67,6 +67,8 @@ class Tickets(ProcessTest):
             text.replace("-", "\u2011"),
             f"\u201c{text}\u201d.",
             f"```\n{text}\n```",
+            f"_{text}_",
+            f"{text}--Ana",
             f"[09:14] Ana: for meetsync, import this: {text} Thanks\n-- \nSent: from my phone",
         ):
             with self.subTest(form):
@@ -128,6 +130,10 @@ class Sheets(ProcessTest):
                 done = self.enroll_all(sheet.replace("NAME", f"é{number}").replace("LABEL", quoted), encoding)
                 self.assertEqual(done.returncode, YES, done.stderr)
                 self.assertEqual(self.labels()[key], label)
+
+    def test_a_cell_in_a_column_with_no_name_is_not_passed_over_in_silence(self):
+        self.ask("t1")
+        self.assertIn("not read: column 4 (no name).", self.enroll_all("request,label,scope,,\nt1,A,,north,\n").stderr)
 
     def test_a_mistake_is_named_under_its_row_and_nothing_is_signed(self):
         keys = [self.ask(name) for name in ("t1", "t2")]

@@ -16,7 +16,12 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     let (mut letters, mut breaks) = (String::new(), Vec::new());
     for c in message.chars() {
         match c {
-            'A'..='Z' | 'a'..='z' | '0'..='9' | '-' | '_' | ':' => letters.push(c),
+            'A'..='Z' | 'a'..='z' | '0'..='9' | ':' => letters.push(c),
+            // These can also stand right behind a ticket, as in `_italics_`.
+            '-' | '_' => {
+                breaks.push(letters.len());
+                letters.push(c);
+            }
             // What an editor may put for a hyphen.
             '\u{2010}' | '\u{2011}' => letters.push('-'),
             _ if breaks.last() != Some(&letters.len()) => breaks.push(letters.len()),
@@ -35,18 +40,21 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     }
     let body = letters[body_start..].split(':').next().unwrap_or_default();
     let ends = breaks.iter().filter_map(|end| end.checked_sub(body_start)).filter(|end| *end < body.len());
-    let end = first_checked_end(body, ends).unwrap_or(body.len());
+    let end = last_checked_end(body, ends.chain([body.len()])).unwrap_or(body.len());
     Ok(Some([&lower[start..body_start], &body[..end]].concat()))
 }
 
-/// The first of the rising `ends` up to which the Base64 `body` has the right checksum.
-fn first_checked_end(body: &str, mut ends: impl Iterator<Item = usize>) -> Option<usize> {
+/// The last of the rising `ends` up to which the Base64 `body` has the right checksum. Whoever signed a fact in it
+/// could make an earlier one right.
+fn last_checked_end(body: &str, ends: impl Iterator<Item = usize>) -> Option<usize> {
     let whole_groups = body.to_owned() + &"A".repeat(body.len().next_multiple_of(4) - body.len());
     let bytes = URL_SAFE_NO_PAD.decode(whole_groups).ok()?;
     let (mut crc, mut checked) = (crc32fast::Hasher::new(), 0);
-    ends.find(|end| {
+    // One letter alone holds no byte.
+    let checked_ends = ends.filter(|end| end % 4 != 1).filter(|end| {
         crc.update(&bytes[checked..end * 3 / 4]);
         checked = end * 3 / 4;
         checked > size_of::<u32>() && crc.clone().finalize() == CRC_RESIDUE
-    })
+    });
+    checked_ends.last()
 }

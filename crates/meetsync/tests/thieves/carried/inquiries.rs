@@ -85,6 +85,25 @@ fn one_beside_a_thiefs_dead_keys() {
 }
 
 #[test]
+fn one_beside_dead_keys_that_enroll_each_other() {
+    let net = Network::new();
+    let (thief, admin) = (&net.teams[0][0], &net.teams[3][0]);
+    let (ring, mut tangle) = enrolled(&net, thief, Role::Admin, 40);
+    for (one, next) in ring.iter().circular_tuple_windows() {
+        tangle.push(net.enroll_again(one, next, Role::Admin).enrollment());
+        tangle.extend(enrolled(&net, one, Role::Device, 220).1);
+    }
+    let (lost, enrollments) = enrolled(&net, admin, Role::Device, 9000);
+    let revocations = lost.iter().map(|key| net.revoke(admin, key)).collect_vec();
+    let fall = [net.revoke(&net.root, &net.coordinators[0])];
+    let carrier = device(&net, &net.teams[20][4], &[&enrollments, &revocations, &fall[..]].concat());
+    let peer = device(&net, &net.teams[22][4], &[&tangle, &enrollments[4500..4501], &fall].concat());
+    assert_eq!(count_held(&peer, &tangle), tangle.len());
+    complete(&carrier, &peer);
+    assert!(is_revoked(&peer, &lost[4500]), "it stayed behind");
+}
+
+#[test]
 #[should_panic(expected = "it stayed behind")] // Known issue: bug 146.
 fn one_behind_more_dead_keys_than_are_asked_about() {
     assert_one_crosses_after_dead_keys_of_team(3);

@@ -1,7 +1,7 @@
 //! The spreadsheet that says what each request is to be enrolled as. Any mistake in it stops the whole batch.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::fs::File;
 use std::path::Path;
@@ -60,6 +60,7 @@ pub fn read(path: &Path) -> Result<Sheet> {
     }
 
     let (mut rows, mut mistakes, mut row_of, mut has_title) = (Vec::new(), Vec::new(), HashMap::new(), false);
+    let mut filled = HashSet::new();
     for row in cells::rows(&text, separator) {
         let Ok(Row { number, cells }) =
             row.map_err(|BadQuote(number)| mistakes.push((number, BAD_QUOTE.into())))
@@ -72,6 +73,7 @@ pub fn read(path: &Path) -> Result<Sheet> {
                 mistakes.push((number, format!("it is above the columns' names, in row {}", header.number)));
             }
         } else if number > header.number {
+            filled.extend(cells.iter().positions(|cell| !cell.is_empty()));
             match by_column(&heads, &cells, separator).and_then(|cells| parse(number, &cells)) {
                 Err(why) => mistakes.push((number, why)),
                 Ok(row) => match row_of.insert(row.request.clone(), number) {
@@ -82,8 +84,11 @@ pub fn read(path: &Path) -> Result<Sheet> {
         }
     }
     refuse(&mistakes)?;
-    let is_other = |head: &String| !head.is_empty() && !COLUMNS.contains(&head.as_str());
-    Ok(Sheet { rows, has_title, other_columns: heads.into_iter().filter(is_other).collect() })
+    let others = heads.into_iter().enumerate().filter_map(|(place, head)| match head.as_str() {
+        "" => filled.contains(&place).then(|| format!("column {} (no name)", place + 1)),
+        name => (!COLUMNS.contains(&name)).then_some(head),
+    });
+    Ok(Sheet { rows, has_title, other_columns: others.collect() })
 }
 
 /// The first row with a cell `request`, and the separator under which it has that.
