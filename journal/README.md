@@ -91,6 +91,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [one-secret](one-secret.md) | A device keeps one secret, and only a person revokes its earlier keys |
 | [handover](handover.md) | An admin can leave without anyone needing a new key |
 | [whole-handovers](whole-handovers.md) | A handover copies everything or refuses, only a person runs a late copy, and a deputy can stand by |
+| [check-of-the-tools](check-of-the-tools.md) | An independent check of one secret, roster edits, handovers and the deputy: what held, and what broke |
 | [roster-edits](roster-edits.md) | An edit says whom it adds and drops, and only that is flagged |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
@@ -550,6 +551,13 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [872](bugs/bug-872-a-revocation-in-the-log-alone.md) | A revocation is in force with its only copy in the log, and an old store takes it back | **open**: not tried |
 | [873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md) | A revocation that an operator handed to a failing disk is never stored | **open**: not traced to the end |
 | [890](bugs/bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
+| [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
+| [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |
+| [1012](bugs/bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
+| [1013](bugs/bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
+| [1014](bugs/bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
+| [1015](bugs/bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | open |
+| [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | open |
 | [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
 | [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
 | [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Device, Error};
+use super::{Device, Error, handover};
 use crate::fact::{Key, KeyUse, Role};
 use crate::ticket::WholeRequest;
 use crate::trust::{Standing, Trust};
@@ -29,9 +29,10 @@ pub struct MovePlan {
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 #[serde(rename_all = "snake_case")]
 pub enum MoveRisk {
-    /// The key is a trusted admin's.
+    /// The key is a trusted admin's, or may be by a handover of which this device has yet to hear.
     #[error(
-        "its key is a trusted admin's, and the new one cannot revoke those whom it enrolled until they are handed over"
+        "its key is a trusted admin's, or may be by a handover that it has yet to hear of, and the new one cannot \
+         revoke those whom it enrolled until they are handed over"
     )]
     AdminKey,
     /// The device has lost its past, so it cannot tell.
@@ -66,7 +67,7 @@ impl Device {
         let (is_trusted, has_fallen) =
             (standing == Standing::Trusted, matches!(standing, Standing::Revoked | Standing::CutOff));
         let risks = [
-            (MoveRisk::AdminKey, is_trusted && is_admin),
+            (MoveRisk::AdminKey, is_admin && (is_trusted || handover::may_be_taken_over(&trust, &key)?)),
             (MoveRisk::ForgottenKey, may_have_forgotten && !is_admin && !has_fallen),
             (MoveRisk::UnknownSponsor, is_trusted && !can_enroll),
             (MoveRisk::UnnamedKey, last.map_or(Ok(false), |last| would_lose_a_key(&trust, last))?),

@@ -60,7 +60,7 @@ impl Device {
                 standing: trust.standing(&key)?,
                 keeps_key: whole.keeps_key,
                 listed_in: listings.get(&key).cloned().unwrap_or_default(),
-                earlier: whole.proved_steps().iter().map(|step| step.proof.old).collect(),
+                earlier: whole.earlier_keys(),
                 old,
                 inherits,
                 revoked,

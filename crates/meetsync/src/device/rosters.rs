@@ -126,7 +126,13 @@ impl Device {
             return Ok(edit);
         }
         let old = old.map(|old| old.members).unwrap_or_default();
-        let confirmed: BTreeSet<_> = confirmed.iter().collect();
+        let mut confirmed: BTreeSet<_> = confirmed.iter().collect();
+        if !confirmed.is_empty() && !trust.roster_to_edit(team)?.is_in_conflict {
+            // To repeat a command decides nothing, and must not overrule an edit that its signer has yet to hear of.
+            let flagged = trust.undone_edits(team)?.map(|flag| [flag.brought_back, flag.left_out].concat());
+            let is_flagged = |key| flagged.as_ref().is_some_and(|flagged| flagged.contains(key));
+            confirmed.retain(|key| old.binary_search(key).is_ok() != roster.lists(key) || is_flagged(key));
+        }
         let dropped: BTreeSet<_> = old.iter().filter(|key| !roster.lists(key)).collect();
         let mut replaced = BTreeSet::new();
         for key in members.iter().filter(|key| old.binary_search(key).is_err() && !confirmed.contains(key)) {
@@ -139,8 +145,13 @@ impl Device {
                 edit.changes.push((*key, Change::Added));
             }
         }
-        let removed = dropped.into_iter().filter(|key| !replaced.contains(key));
-        let decided = removed.merge(confirmed).dedup();
+        let mut removed = BTreeSet::new();
+        for key in dropped.into_iter().filter(|key| !replaced.contains(key)) {
+            // Another admin may not have heard of the move, and still list the device under an earlier key.
+            let earlier = trust.earlier_keys(key)?.into_iter().map(|one| one.key);
+            removed.extend(earlier.filter(|key| !roster.lists(key) && !replaced.contains(key)).chain([*key]));
+        }
+        let decided = removed.iter().merge(confirmed).dedup();
         edit.changes.extend(
             decided.map(|key| (*key, if roster.lists(key) { Change::Added } else { Change::Dropped })),
         );

@@ -118,6 +118,11 @@ impl WholeRequest {
         (!steps.is_empty()).then_some(Word::Direct(new, steps))
     }
 
+    /// The keys that it proves its device to have had, the latest first.
+    pub fn earlier_keys(&self) -> Vec<Key> {
+        self.proved_steps().iter().map(|step| step.proof.old).collect()
+    }
+
     /// All the earlier keys that [`Self::word`] would pass on, the latest first.
     pub(crate) fn proved_steps(&self) -> Vec<Step> {
         self.word().map_or_else(Vec::new, |word| word.steps().to_vec())
@@ -181,10 +186,6 @@ mod tests {
         Request { network: NETWORK, sponsor, consent, name: None, rescue: None }.into()
     }
 
-    fn earlier(whole: &WholeRequest) -> Vec<Key> {
-        whole.proved_steps().iter().map(|step| step.proof.old).collect()
-    }
-
     #[test]
     fn a_request_that_ends_before_the_other_keys_keeps_its_succession() {
         #[derive(Serialize, Deserialize)]
@@ -196,7 +197,7 @@ mod tests {
         let mut whole = request_of(&new);
         whole.follow(&old, KeyUse::Member, None, &new).unwrap();
         let read = WholeRequest::read(&Earlier::parse(&whole.to_text()).unwrap().to_text()).unwrap();
-        assert!(earlier(&read) == [old.key()] && read.trail.is_empty());
+        assert!(read.earlier_keys() == [old.key()] && read.trail.is_empty());
     }
 
     #[test]
@@ -204,11 +205,11 @@ mod tests {
         let [new, old, thief] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
         let mut honest = request_of(&new);
         honest.follow(&old, KeyUse::Unused, None, &new).unwrap();
-        assert_eq!(earlier(&honest), [old.key()]);
+        assert_eq!(honest.earlier_keys(), [old.key()]);
 
         let moved = WholeRequest { trail: honest.trail.clone(), ..request_of(&thief) };
         let proof = RescueProof::sign(&thief, NETWORK, old.key()).unwrap();
         honest.trail.extend(Step { proof, used_as: KeyUse::Member }.encode());
-        assert_eq!([&moved, &honest].map(earlier), [[], []]);
+        assert_eq!([&moved, &honest].map(WholeRequest::earlier_keys), [[], []]);
     }
 }

@@ -39,7 +39,7 @@ struct Member {
 
 impl Trust<'_> {
     /// All of a team's undone edits, as one conflict at the highest of their versions.
-    pub(super) fn undone_edits(&self, team: &Scope) -> Result<Option<Conflict>> {
+    pub(crate) fn undone_edits(&self, team: &Scope) -> Result<Option<Conflict>> {
         let mut mentions = self.view.mentions(team, None)?.peekable();
         if mentions.peek().is_none() {
             return Ok(None);

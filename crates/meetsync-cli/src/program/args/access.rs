@@ -77,6 +77,11 @@ pub struct KeyArgs {
     // script whose input has been checked. See journal/one-secret.md.
     #[arg(long, short, requires = "erase")]
     pub yes: bool,
+    /// With --yes: erase it even if it is a trusted admin's
+    // Off by default, since an erased secret is gone for good. It lets a script erase such a key (no gain to measure):
+    // use it once the device's present key is enrolled. See journal/one-secret.md.
+    #[arg(long, requires = "yes")]
+    pub give_up_key: bool,
     /// Print it as OpenSSH writes a public key
     #[arg(long)]
     pub ssh: bool,

@@ -48,7 +48,6 @@ pub fn of(context: &Context, key: Key) -> Result<(Preview, String)> {
                     .into(),
             );
         }
-        // Any other key revokes itself when its device moves.
         let mut enrollments = explanation.chains.iter().filter(|chain| chain.links.len() > 1);
         if enrollments.any(|chain| chain.links.last().is_some_and(|own| own.role == Role::Admin)) {
             lines.push(

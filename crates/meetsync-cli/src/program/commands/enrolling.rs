@@ -123,6 +123,10 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         if !args.yes && (joins.is_some() || name.as_ref() != names.of(&key)) {
             confirm(&request)?;
         }
+        // The request may first have come without its trail, or before this device was upgraded.
+        if !old_keys::are_passed_on(context, key, &review.earlier)? {
+            context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
+        }
         enrolled
     } else {
         check_is_new(context, args, &key, &review)?;

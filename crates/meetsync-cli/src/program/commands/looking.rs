@@ -49,7 +49,7 @@ pub fn status(context: &Context) -> Result<Exit> {
         status.device.allowances.iter().map(|warning| allowances::warn(&mut client, &names, warning));
     let warnings: Vec<_> = warnings.collect::<Result<_>>()?;
     let (coverage, revocations) = (client.coverage()?, client.reach(None)?);
-    let old_keys = OldKeys::of(context, status.device.key)?;
+    let old_keys = OldKeys::of(context, status.device.key, status.device.standing)?;
     let handover = client.handover_needs()?;
     let notes = revocations
         .iter()

@@ -2,7 +2,7 @@
 //! release has left in this folder.
 
 use itertools::Itertools;
-use meetsync::fact::Key;
+use meetsync::fact::{Key, Role};
 use meetsync::{EarlierKeys, ReplacedKeys, Standing};
 use meetsync_cli::api::EndEarlierKeys;
 use serde::Serialize;
@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN};
 use super::{Context, FOLDER_WAIT, KeyNames};
-use crate::args::{Enroll, KeyName};
+use crate::args::{Enroll, KeyArgs, KeyName};
 use crate::failure::{Exit, Failure, Result};
 
 #[derive(Serialize)]
@@ -28,10 +28,15 @@ struct LeftoverSecret {
 }
 
 impl OldKeys {
-    pub fn of(context: &Context, own: Key) -> Result<Self> {
+    pub fn of(context: &Context, own: Key, standing: Standing) -> Result<Self> {
         let mut client = context.client()?;
         let EarlierKeys { to_end, left } = client.earlier_keys(own)?;
-        let earlier = client.summaries(&[to_end, left].concat())?.into_iter();
+        // The sponsor may have got the request without its trail, or run a release that passes on only the last key.
+        let last = context.folder.last_request().ok().flatten();
+        let enrolled = last.filter(|last| last.request.consent.key == own && standing != Standing::Unknown);
+        let own_trail = enrolled.map(|last| last.earlier_keys()).unwrap_or_default();
+        let earlier = [to_end, left, own_trail].into_iter().flatten().unique().collect_vec();
+        let earlier = client.summaries(&earlier)?.into_iter();
         let leftover = client.summaries(&context.folder.leftover_secrets()?)?.into_iter();
         Ok(Self {
             earlier_keys: earlier
@@ -109,7 +114,15 @@ pub fn offer_to_revoke(context: &Context, args: &Enroll, key: Key) -> Option<Ear
         .ok()
 }
 
-pub fn erase(context: &Context, KeyName(digits): &KeyName, yes: bool) -> Result<Exit> {
+/// Whether every device can learn of these `earlier` keys of the one with `key`, as far as they are not revoked.
+pub fn are_passed_on(context: &Context, key: Key, earlier: &[Key]) -> Result<bool> {
+    let mut client = context.client()?;
+    let EarlierKeys { to_end, left } = client.earlier_keys(key)?;
+    let missing = earlier.iter().filter(|old| !to_end.contains(old) && !left.contains(old));
+    Ok(client.summaries(&missing.copied().collect_vec())?.iter().all(|old| old.standing == Standing::Revoked))
+}
+
+pub fn erase(context: &Context, KeyName(digits): &KeyName, args: &KeyArgs) -> Result<Exit> {
     let folder = &context.folder;
     let _lock = folder.lock_keys(FOLDER_WAIT)?;
     let matching = folder.leftover_secrets()?.into_iter().filter(|key| key.to_string().starts_with(digits));
@@ -118,10 +131,20 @@ pub fn erase(context: &Context, KeyName(digits): &KeyName, yes: bool) -> Result<
             "that names no one old secret in this folder; `meetsync status` lists them",
         ));
     };
-    if !yes {
-        context.output.confirm(&format!(
-            "Erase the secret of {key}? It cannot be undone.\nKeep it until this device's present key is enrolled."
-        ))?;
+    if !(args.yes && args.give_up_key) {
+        let known = context.client()?.summaries(&[key])?;
+        let is_admin =
+            known.iter().any(|old| (old.standing, old.role) == (Standing::Trusted, Some(Role::Admin)));
+        let warning = if is_admin { "\nTAKE CARE: it is a trusted admin's." } else { "" };
+        if !args.yes {
+            context.output.confirm(&format!(
+                "Erase the secret of {key}? It cannot be undone.{warning}\nKeep it until this device's present key is enrolled."
+            ))?;
+        } else if is_admin {
+            return Err(Failure::usage(
+                "nothing was done, since that key is a trusted admin's. To erase it all the same, add --give-up-key",
+            ));
+        }
     }
     folder.erase_leftover_secret(&key)?;
     context.output.result(&json!({ "erased": key }), &format!("Erased the secret of {key}"))?;

@@ -15,7 +15,7 @@ use crate::failure::{Exit, Failure, Result};
 
 pub fn key(context @ Context { folder, output, .. }: &Context, args: &KeyArgs) -> Result<Exit> {
     if let Some(old) = &args.erase {
-        return super::old_keys::erase(context, old, args.yes);
+        return super::old_keys::erase(context, old, args);
     }
     if let Some(public) = &args.agent {
         use_agent(folder, public, args.never_used)?;

@@ -95,15 +95,10 @@ fn change(
             // With `--yes` nobody has seen what is undone, so that stays flagged.
             confirmed.extend(dispute.keys().filter(|_| !yes));
         }
+        // A whole list was not made from the one in force, and may be older than a removal, which must then be flagged.
+        let basis = (dispute.is_some() || !named.is_empty()).then_some(view.basis);
         let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
-        let request = RosterRequest {
-            team: team.clone(),
-            basis: Some(view.basis),
-            version,
-            members,
-            confirmed,
-            even_if_stale,
-        };
+        let request = RosterRequest { team: team.clone(), basis, version, members, confirmed, even_if_stale };
         Ok(SignedRoster { roster: signed(context, &request)?, brought_back })
     })?;
     let FactView { body, id, .. } = &signed.roster;

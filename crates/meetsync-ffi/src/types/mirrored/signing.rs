@@ -183,7 +183,7 @@ enum KeyUse {
 
 #[uniffi::remote(Enum)]
 enum MoveRisk {
-    /// The key is a trusted admin's.
+    /// The key is a trusted admin's, or may be by a handover of which this device has yet to hear.
     AdminKey,
     /// The device has lost its past, so the key may be an admin's.
     ForgottenKey,

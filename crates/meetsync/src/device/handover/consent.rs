@@ -4,9 +4,11 @@
 //! It is of a kind that the trust rules do not know, so it changes no verdict, and earlier releases forward
 //! it.
 
+use itertools::Itertools;
+
 use crate::fact::{Body, Consent, Fact, Key, Signature};
 use crate::store::{Result, Subtree};
-use crate::trust::Trust;
+use crate::trust::{Grant, Trust};
 
 const KIND: u8 = 5;
 /// An honest key's consents are far fewer.
@@ -41,6 +43,25 @@ pub fn find(trust: &Trust, signer: &Subtree, successor: Key) -> Result<Option<Co
         return Ok(consent.is_to(view.network(), successor).then_some(consent));
     }
     Ok(None)
+}
+
+/// Whether `key`, or one above it, has consented to a successor who is trusted. That one may have taken it over, even if
+/// the leaver's revocation has come here first.
+pub fn may_be_taken_over(trust: &Trust, key: &Key) -> Result<bool> {
+    for chain in trust.grants(key)?.iter().map(Grant::subtree).unique() {
+        // No handover helps the keys above the last revoked one.
+        for depth in (1..=chain.len()).rev() {
+            if trust.is_revoked(&chain[depth - 1])? {
+                break;
+            }
+            for found in trust.view().facts_of_kind(&chain.up_to(depth), KIND)?.take(MAX_READ) {
+                if parse(&found?.1).map_or(Ok(false), |(successor, _)| trust.looks_trusted(&successor))? {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Whether [`find`] would find a new consent under that chain, and finds no other. Otherwise a key store whose

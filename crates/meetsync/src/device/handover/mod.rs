@@ -23,7 +23,7 @@ use crate::ingest::AllowanceUse;
 use crate::ticket::Invitation;
 use crate::trust::{Grant, Trust};
 use chains::Chains;
-pub(super) use consent::is_consent;
+pub(super) use consent::{is_consent, may_be_taken_over};
 use facts_to_copy::{Draft, FactsToCopy};
 pub use plan::{HandedEdit, HandedEnrollment, Takeover};
 

@@ -1,0 +1,130 @@
+"""Neither haste nor a bystander undoes a removal, ends an admin's key or hides an earlier key, without a person being shown."""
+
+import base64
+import unittest
+import zlib
+
+from known_issues import known_issue
+from one_secret import put_aside, replaced, secrets
+from support import ERROR, YES
+from test_handover_limits import TEAM, Region, brought_back, running, sign_as_shown
+
+
+class UndoneRemovals(Region):
+    def assert_flagged(self, key):
+        self.gather(self.sam)
+        self.assertEqual(self.root.run("check", key, "--team", TEAM).returncode, YES)
+        self.assertEqual([brought_back(device) for device in (self.root, self.sam)], [[key], [key]])
+        self.sam.ok("roster", "add", TEAM, key)
+        self.assertEqual(self.sam.ok("status")["conflicts"], [])
+
+    def dana_drops_a_member(self):
+        self.sam.ok("roster", "sign", TEAM, self.member, self.dropped)
+        self.gather(self.sam)
+        self.dana.ok("roster", "remove", TEAM, self.dropped)
+
+    def test_by_a_repeated_command(self):
+        self.dana_drops_a_member()
+        for _ in range(2):
+            self.sam.ok("roster", "add", TEAM, self.dropped, self.spare[0], "--yes")
+        self.assert_flagged(self.dropped)
+
+    def test_by_a_whole_list_from_before(self):
+        self.dana_drops_a_member()
+        self.gather(self.sam)
+        self.sam.ok("roster", "sign", TEAM, self.member, self.dropped, self.spare[0], "--yes")
+        self.assert_flagged(self.dropped)
+
+    def test_by_a_list_that_has_the_devices_earlier_key(self):
+        tablet = self.dana.sponsor("tablet")
+        old = tablet.key
+        tablet.meet(self.dana)
+        self.sam.ok("roster", "sign", TEAM, self.member, old)
+        self.gather(self.sam)
+        request = tablet.ok("join", self.omar.ok("invite")["invitation"], "--yes")["request"]
+        self.omar.ok("enroll", request, "--team", TEAM, "--yes")
+        self.omar.ok("roster", "remove", TEAM, tablet.key)
+        for key in self.spare:
+            self.sam.ok("roster", "add", TEAM, key)
+        self.assert_flagged(old)
+
+    @known_issue(1016, "brought_back(self.dana)")
+    def test_none_is_flagged_for_a_key_that_was_swapped_by_hand(self):
+        tablet = self.dana.sponsor("tablet", "--team", TEAM, "--new-team")
+        first = tablet.key
+
+        def move(*options):
+            tablet.meet(self.dana)
+            request = tablet.ok("join", self.dana.ok("invite")["invitation"], "--yes")["request"]
+            self.dana.ok("enroll", request, "--yes", *options)
+
+        move("--no-team")
+        self.dana.ok("roster", "add", TEAM, tablet.key)
+        self.dana.ok("roster", "remove", TEAM, first)
+        move("--team", TEAM)
+        self.assertEqual(brought_back(self.dana), [])
+
+
+class AdminKeys(Region):
+    def rescue_after_the_revocation(self, is_handed_over):
+        alma = self.admin(self.dana, "alma", TEAM)
+        self.gather(alma)
+        if is_handed_over:
+            self.consent(alma)
+            sign_as_shown(self.omar, "handover", "accept", self.dana.key)
+        self.root.ok("revoke", self.dana.key, "--yes")
+        alma.ok("import", self.root.ok("export", "--urgent")["bundle"])
+        self.assertEqual(alma.ok("status")["standing"], "cut_off")
+        return alma, alma.run("rescue", self.omar.ok("invite")["invitation"], "--yes").returncode
+
+    def test_yes_keeps_one_whose_handover_is_on_its_way(self):
+        alma, code = self.rescue_after_the_revocation(is_handed_over=True)
+        self.assertEqual(code, ERROR)
+        alma.meet(self.omar)
+        self.assertEqual(alma.ok("status")["standing"], "trusted")
+
+    def test_control_with_no_handover(self):
+        self.assertEqual(self.rescue_after_the_revocation(is_handed_over=False)[1], YES)
+
+    def test_yes_keeps_one_that_the_last_release_put_aside(self):
+        old, secret = self.sam.key, (self.sam.dir / "secret.key").read_bytes()
+        self.sam.ok("join", self.omar.ok("invite")["invitation"], "--yes", "--give-up-key")
+        put_aside(self.sam, old, secret)
+        self.assertEqual((self.sam.run("key", "--erase", old, "--yes").returncode, len(secrets(self.sam))), (ERROR, 2))
+        self.sam.ok("key", "--erase", old, "--yes", "--give-up-key")
+        self.assertEqual(secrets(self.sam), ["secret.key"])
+
+
+def as_a_newcomers(request, old):
+    """Cuts the request off where it first names its `old` key."""
+    kind, text = request.split(":")
+    whole = base64.urlsafe_b64decode(text + "==")
+    cut = whole[: whole.index(bytes.fromhex(old)) - 2] + b"\0"
+    order = "little" if zlib.crc32(whole[:-4]).to_bytes(4, "little") == whole[-4:] else "big"
+    return f"{kind}:{base64.urlsafe_b64encode(cut + zlib.crc32(cut).to_bytes(4, order)).decode().rstrip('=')}"
+
+
+class RequestWithoutItsTrail(Region):
+    def setUp(self):
+        super().setUp()
+        self.tablet = running(self.dana, "tablet")
+        self.gather(self.tablet)
+        self.old = self.tablet.key
+        self.request = self.tablet.ok("join", self.omar.ok("invite")["invitation"], "--yes")["request"]
+        self.omar.ok("enroll", as_a_newcomers(self.request, self.old), "--yes")
+        self.tablet.meet(self.omar)
+        self.gather(self.tablet)
+
+    def test_the_device_names_its_earlier_key_and_the_whole_request_passes_it_on(self):
+        self.assertEqual(self.tablet.ok("status")["earlier_keys"], [self.old])
+        self.omar.ok("enroll", self.request, "--yes")
+        self.gather()
+        self.assertEqual(replaced(self.root), {self.old})
+
+    @known_issue(1015, "replaced(self.root)")
+    def test_an_admin_is_told_although_the_trail_was_cut_off(self):
+        self.assertEqual(replaced(self.root), {self.old})
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,19 @@
+# Bug 1016: a swap by hand raises a false flag at the next move
+
+**Found by:** [an independent check](../check-of-the-tools.md), on real processes. It was never released.
+
+## How it showed
+
+An admin added a device's new key, and then removed the old one. After its next move, the third key was flagged as brought back.
+
+## Cause
+
+That key answers for the highest edit of any earlier one, which is the removal of the first.
+
+## Fix
+
+None. The signer could stop at the nearest earlier key that an edit has added, but needs an exception for a list that has a still earlier one. The flag errs on the safe side, and one `roster add` clears it.
+
+## Test
+
+`test_none_is_flagged_for_a_key_that_was_swapped_by_hand` in `test_nothing_unseen.py`.
