@@ -15,14 +15,14 @@ It covered the meeting's changes of rule, the daemon, and [what people type and 
 ## What held
 
 - **Release 0.1.0** had complete meetings in each role, as root and as admin, and both sides then answered. Two devices without the members' secret met in all 12 pairings of release, role and who knows whom.
-- **No secret.** The README's lines work. Four folders of 0.1.0 that had only a snapshot refused after the upgrade, with the true reason. One welcome and a meeting cured each of the two that then met its holder, and the secret outlasted a kill.
+- **No secret.** The README's lines work. Four folders of 0.1.0 that had only a snapshot refused after the upgrade, with the true reason. One welcome and a meeting cured each of the two that then met its holder, and the secret outlasted a kill. A Python app that joined by invitation answered after one meeting with a sponsor of either release, and again after it was reopened.
 - **Bug 314.** A cut-off carrier of either release handed over the revocation of an unknown key, in each role.
 - **Bug 54.** A deputy signed more than its team's allowance, and its admin's next enrollment still crossed.
 - **The daemon.** Beside 1,500 clients of the API that stalled or never read, a revocation crossed, and SIGTERM ended it. It outlived SIGHUP, SIGPIPE, SIGUSR1, SIGUSR2 and SIGXFSZ. Pages of 1 and of 7 added up to the lists of devices and revocations.
 - **Dead keys that enroll each other** in a ring end both walks (`one_beside_dead_keys_that_enroll_each_other`).
 - About 30 forms each of tickets, settings and sheets, and about 10 each of addresses and folders, were read rightly or refused, but for those on this page.
 
-Bugs 178 and 685 were only read, and their tests run. No app was run.
+Bugs 178 and 685 were only read, and their tests run.
 
 ## What is left
 
