@@ -126,6 +126,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
 | [home](home.md) | Every revocation goes through one write-ahead file, kept twice, so a full disk needs no special path |
+| [home-check](home-check.md) | An independent check of the home and the migration on real processes: no yes unless every copy was lost, and four ways to stop a device |
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
@@ -567,6 +568,10 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | **open**: limit A |
 | [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
 | [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
+| [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed in part |
+| [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | fixed in part |
+| [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
+| [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
 
 ### Limits that have no test
 

@@ -194,7 +194,9 @@ pub(super) fn load(
     for record in view.log.records(manifest.indexed, appender.end()).verified(options.verify_threads) {
         view.index_record(&record?)?;
     }
-    appender.discard_tail()?;
+    // A disk that takes no write must not keep the device from handing on its revocations. The next append begins with
+    // this too. But every commit needs the end of the log, so that must be readable.
+    appender.discard_tail().or_else(|_| appender.log_checksum().map(drop))?;
     // Make the manifest that was read durable before removing the tables that another one may name.
     disk.sync_names()?;
     manifest.remove_other_tables(disk, packing)?;

@@ -169,6 +169,14 @@ fn a_mark_stops_the_answers_until_the_operator_speaks_and_a_barred_key_gets_no_m
 }
 
 #[test]
+#[should_panic(expected = "it refuses outside the marked subtrees")] // Known issue: bug 993.
+fn a_mark_stops_no_answer_outside_its_subtree() {
+    let net = Network::new();
+    let old = Old::of(&net, "marked");
+    assert_eq!(old.yeses(&old.start(), &old.bystander()), 1, "it refuses outside the marked subtrees");
+}
+
+#[test]
 fn a_kill_a_power_loss_or_an_error_at_any_step_on_either_disk_loses_nothing() {
     let net = Network::new();
     let faults = [DiskFault::Kill, DiskFault::PowerLoss, DiskFault::Error];

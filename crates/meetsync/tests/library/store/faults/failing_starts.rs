@@ -1,0 +1,158 @@
+//! One harmed file, or a disk with no room, must not keep a device from starting and answering.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::Disk;
+use meetsync::{Device, Intake, Platform};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{count_held, give, settings};
+use meetsync_testkit::{FaultyDisk, Network};
+
+use super::support::{Tablet, dock, says_yes};
+
+fn revoked_devices(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
+    let lost = (0..count).map(|_| net.enroll(&net.root, Role::Device));
+    lost.map(|key| (key.enrollment(), net.root.revoke(&key))).unzip()
+}
+
+/// With the revocations, which fill several sectors of its second copy.
+fn with_revocations(net: &Network) -> (Tablet<'_>, Vec<Fact>) {
+    let (enrollments, revocations) = revoked_devices(net, 100);
+    let tablet = Tablet::new(net, &net.teams[20][4], &enrollments, settings());
+    give(&tablet.device, &revocations);
+    (tablet.mended(), revocations)
+}
+
+fn file_on(disk: &FaultyDisk, prefix: &str) -> (String, usize) {
+    let (name, bytes) = disk.image().into_iter().find(|(name, _)| name.starts_with(prefix)).unwrap();
+    (name, bytes.len())
+}
+
+/// Runs all the maintenance that succeeds, as an app does.
+fn try_maintenance(tablet: &Tablet) {
+    while tablet.device.needs_maintenance() && tablet.device.maintain().is_ok() {}
+}
+
+fn answers_after_meetings(tablet: &Tablet) -> bool {
+    let net = tablet.net;
+    if tablet.device.status().is_ok() {
+        [&net.root, &net.teams[8][4]].into_iter().for_each(|it| dock(&tablet.device, &net.device(it, &[])));
+    }
+    says_yes(&tablet.device, &net.teams[5][3])
+}
+
+fn assert_it_starts_and_takes_a_revocation(harm: impl Fn(&FaultyDisk)) {
+    let net = Network::new();
+    let (enrollment, revocation) = revoked_devices(&net, 1);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &enrollment, settings());
+    harm(&tablet.store);
+    tablet.store.fill_up();
+    let tablet = tablet.restart();
+    assert_eq!(tablet.device.add_facts(&revocation).unwrap(), [Intake::Stored]);
+    let tablet = tablet.restart();
+    assert_eq!(count_held(&tablet.device, &revocation), 1);
+
+    tablet.store.make_room();
+    let later = net.filler(10);
+    give(&tablet.device, &later);
+    let all = [enrollment, revocation, later].concat();
+    assert_eq!(count_held(&tablet.mended().device, &all), all.len());
+}
+
+#[test]
+fn a_full_disk_starts_with_a_head_that_was_cut_short() {
+    assert_it_starts_and_takes_a_revocation(|disk| disk.corrupt("head", |bytes| bytes.truncate(4096)));
+}
+
+#[test]
+fn so_does_a_full_disk_that_copies_on_write() {
+    assert_it_starts_and_takes_a_revocation(FaultyDisk::copy_on_write);
+}
+
+#[test]
+fn a_carrier_whose_disks_take_no_write_starts_and_hands_on_its_revocations() {
+    let net = Network::new();
+    let (enrollments, revocations) = revoked_devices(&net, 100);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &enrollments, settings());
+    give(&tablet.device, &revocations);
+    let tablet = tablet.mended();
+    [&tablet.store, &tablet.copy].into_iter().for_each(|disk| disk.fail_writes_after(0, ErrorKind::Other));
+    let peer = net.device(&net.root, &enrollments);
+    meet(&tablet.restart().device, &peer);
+    assert_eq!(count_held(&peer, &revocations), revocations.len());
+}
+
+#[test]
+fn a_bad_sector_of_the_second_copy_stops_no_answer_and_costs_no_revocation() {
+    for is_at_end in [true, false] {
+        let net = Network::new();
+        let (tablet, revocations) = with_revocations(&net);
+        let (name, size) = file_on(&tablet.copy, "revocations-");
+        tablet.copy.spoil(&name, if is_at_end { size - 1 } else { 0 });
+        let tablet = tablet.mended();
+        assert!(tablet.device.status().unwrap().caught_up);
+        assert!(answers_after_meetings(&tablet));
+
+        // This disk knows a bad sector by its file's name, so the new file had it too.
+        tablet.copy.stop_failing();
+        tablet.copy.remove(&file_on(&tablet.copy, "home-").0).unwrap();
+        tablet.store.restore(Default::default());
+        assert_eq!(count_held(&tablet.mended().device, &revocations), revocations.len());
+    }
+}
+
+fn wiped_beside_a_bad_sector(net: &Network) -> (Tablet<'_>, Vec<Fact>) {
+    let (tablet, revocations) = with_revocations(net);
+    tablet.store.restore(Default::default());
+    // As after an emptying.
+    tablet.copy.remove(&file_on(&tablet.copy, "home-").0).unwrap();
+    tablet.copy.spoil(&file_on(&tablet.copy, "revocations-").0, 0);
+    let tablet = tablet.restart();
+    try_maintenance(&tablet);
+    (tablet, revocations)
+}
+
+#[test]
+fn a_wiped_store_gives_up_nothing_in_a_sector_that_comes_back() {
+    let net = Network::new();
+    let (tablet, revocations) = wiped_beside_a_bad_sector(&net);
+    tablet.copy.stop_failing();
+    assert_eq!(count_held(&tablet.mended().device, &revocations), revocations.len());
+}
+
+#[test]
+#[should_panic(expected = "it waits for a person")] // Known issue: bug 991.
+fn a_wiped_store_gets_past_a_bad_sector_of_the_second_copy() {
+    let net = Network::new();
+    assert!(answers_after_meetings(&wiped_beside_a_bad_sector(&net).0), "it waits for a person");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a person")] // Known issue: bug 991.
+fn a_start_gets_past_a_bad_sector_of_the_manifest() {
+    let net = Network::new();
+    let Tablet { store, owner, .. } = Tablet::new(&net, &net.teams[20][4], &[], settings());
+    store.spoil("manifest", 0);
+    let open = || {
+        let platform = Platform { disk: Arc::new(store.clone()), ..net.platform() };
+        Device::open(platform, owner.identity(), settings())
+    };
+    assert!((0..30).any(|_| open().is_ok()), "it waits for a person");
+}
+
+#[test]
+#[should_panic(expected = "it waits for a person")] // Known issue: bug 992.
+fn harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record() {
+    let net = Network::new();
+    let (tablet, stored) = with_revocations(&net);
+    tablet.store.fill_up();
+    give(&tablet.device, &[net.root.revoke(&net.teams[1][3])]);
+    let (name, _) = file_on(&tablet.copy, "home-");
+    let at = super::support::find(&tablet.store.image()[&name], stored[0].bytes());
+    tablet.store.corrupt(&name, |bytes| bytes[at] ^= 1);
+    tablet.copy.remove(&name).unwrap();
+    tablet.store.make_room();
+    assert!(answers_after_meetings(&tablet.mended()), "it waits for a person");
+}

@@ -1,0 +1,33 @@
+# Bug 991: a bad sector of the second copy or the manifest stops a device for good
+
+**Found by:** [an independent check](../home-check.md), which put a bad sector under each file in turn.
+
+## How it showed
+
+With one unreadable sector in the second copy, a sound store answered nothing after a start, and every meeting was cut. That was unchanged after five minutes. With one under the manifest, the device does not start.
+
+## Cause
+
+[Bug 90](bug-90-a-bad-sector.md) was mended for the index and the log alone. A failed read of the second copy was never damage, so the file was never written again.
+
+## Fix, for the second copy
+
+The index's rule: a sector that fails before and after another file could be read is damage (`store/skipping.rs`). It holds only while the store is caught up, since that can fill the copy again, so a wrong guess loses nothing.
+A device that hands on its second copy now skips the sector too, where it skipped 256 KB.
+
+| option | why not |
+| --- | --- |
+| Set the sector aside, as in the log | A second note, probes and timers, for a file that can be made again |
+| Wait a minute first, as the home does | A command never runs so long, and the wait protects nothing beside a sound store |
+| Skip it for every store | A wiped store would lose for good what a passing outage hides |
+
+## Tests
+
+`a_bad_sector_of_the_second_copy_stops_no_answer_and_costs_no_revocation` and `a_wiped_store_gives_up_nothing_in_a_sector_that_comes_back`, in `library/store/faults/failing_starts.rs`.
+
+## What is open
+
+- A store that has lost its past waits for a bad sector of the second copy. The hourly check makes that two faults within an hour. To go on safely it would have to keep the old file, and read it again later.
+- The manifest could count as lost by the same rule. But that costs the device its past, and the simulator's `NoFalseDamage` forbids it, so it needs a change of that check.
+
+In both the error names the file. A person can copy what is readable with `ddrescue`, or remove the manifest, and the device then repairs itself.

@@ -1,0 +1,19 @@
+# Bug 992: the alarm is raised for a record that the log has
+
+**Found by:** [an independent check](../home-check.md), in 3 of 550 runs with a full disk and two harmed files.
+
+## How it showed
+
+The disk was full. One file of the home was lost or old, and the other was damaged or old before it could be mended. The device then answered nothing, with room and a peer too, until the operator spoke. In the test nothing is lost: the damaged record is in the log.
+
+## Cause
+
+The label counts all records, once the log or the second copy lacks any. A count cannot say which one is missing.
+
+## Why it stays
+
+To count only those that the log lacks, each record would need a number in the file. The label's count has already hidden one loss (see [the home](../home.md#the-files)). It takes three faults and gives no yes, so a new rule there is the greater risk.
+
+## Test
+
+`harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record`, an expected failure.
