@@ -52,3 +52,25 @@ That call into the meeting returns only once the list is whole, which was up to 
 
 The two tests `a_short_meeting_right_after_a_flood_…` are expected to fail. They count reads in place of time, and their control passes.
 To call such a meeting complete would leave orphans behind unnoticed. The late return could be mended, by ending the listing with the link, and that was not tried.
+
+## The listing now ends with the link
+
+Once a meeting has nothing else to do, each call lists one piece and repeats its `Held`, which tells the peer nothing. A call that has sent something is followed by another, unless the link has gone or the time is up.
+It does so until one pass has ended. Then the round begins as before, and still takes a list of that moment, so no outcome rests on the pieces.
+That has a cost beside the thief of bug 590. If maintenance begins the next pass between two calls, and the thief acts again before the round begins, this first wait is three searches long instead of two. To take the earlier list would avoid that, but the round's fingerprint would then cover orphans that its offer lacks.
+
+These are meetings just after the fall, with no maintenance, on a disk in memory, in the test build, with either side dialing:
+
+| orphans | reads in all | most reads in one call, before | now | longest call, before | now | bytes more |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | 23,600 | 18,200 | 8,200 | 21 to 36 ms | 8 to 12 ms | 74 |
+| 3,000 | 50,700 | 45,200 | 8,200 | 67 to 74 ms | 17 to 26 ms | 185 |
+| 30,000 | 429,000 | 423,200 | 8,200 | 0.8 to 1.0 s | 0.3 to 0.5 s | 1,887 |
+
+The longest call is now the making of the offer, which reads little and is still one piece. A meeting whose link goes during the listing no longer gets that far.
+A peer that reads nothing for 256 pieces, which is two million reads, and then all at once, cuts the meeting as too fast. That meeting had waited for seconds, and the next finds the list made.
+
+`a_short_meeting_right_after_a_flood_returns_when_its_link_goes` has lost its mark, and is otherwise unchanged. `either_side_lists_them_in_short_calls_…` and `so_does_the_work_that_a_meeting_does_in_pieces` are new.
+
+**Still open:** such a meeting is `cut`. The list takes about 14 reads for each orphan, three times what the test allows for the whole meeting, and a meeting that has not swapped the orphans must not be called complete. It ends by itself, once for each fall, so promise 10 holds.
+Only orphans, catching up and the denial of unknown keys wait for those seconds, which is a brief breach of promise 11. A second round, and a fall during the pieces or behind a pass that was under way, still wait inside one call.

@@ -144,6 +144,17 @@ fn the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile() {
 }
 
 #[test]
+fn so_does_the_work_that_a_meeting_does_in_pieces() {
+    let scene = Scene::new();
+    let (hub, mut wanted) = (scene.add_hub(), None);
+    let pieces = (1..50).find(|_| {
+        scene.add_fall(&hub);
+        scene.fixture.ledger.finish_orphans_pass(&mut wanted).unwrap()
+    });
+    assert!(pieces.is_some_and(|pieces| pieces > 1), "{pieces:?}");
+}
+
+#[test]
 fn an_orphan_that_is_enrolled_during_the_wait_is_still_offered() {
     let scene = Scene::new();
     assert!(scene.fixture.ledger.orphans_digest(16).unwrap().is_none(), "no work is under way");

@@ -24,6 +24,7 @@ use super::{Failure, Host, Result, Side};
 use crate::fact::{Fact, Key, file};
 use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page};
 use crate::platform::work;
+use crate::store::Position;
 
 /// One when the leader has stopped asking, and one for what has changed until all else was done.
 const MAX_ROUNDS: usize = 2;
@@ -50,6 +51,8 @@ pub struct OrphanSwap {
     /// The reads that this meeting has spent on the list while it had other things to do, and the facts that pay for them.
     listing_reads: u64,
     new_facts: u64,
+    /// The end of the view whose list it has worked for since it had nothing else to do.
+    listing_to: Option<Position>,
     /// The leader's first `Names`, while the follower has no offer. All is as if they were still on their way.
     put_off: Option<OrphanMessage>,
     /// The leader has heard something since it last considered a further round.
@@ -121,6 +124,7 @@ impl OrphanSwap {
             held_by_peer: None,
             listing_reads: 0,
             new_facts: 0,
+            listing_to: None,
             put_off: None,
             has_news: false,
             round: None,
@@ -196,9 +200,19 @@ impl OrphanSwap {
         result
     }
 
-    /// Whether the first round can begin without holding up anything else.
+    /// Whether the first round can begin without holding up anything else. Once nothing else is left, each call does one
+    /// piece of the listing, so that the meeting can end with its link.
     fn may_begin(&mut self, host: &Host, is_quiet: bool) -> Result<bool> {
-        Ok(is_quiet || self.list_a_little(|reads| host.ledger.can_offer_orphans(reads))?)
+        Ok(if is_quiet {
+            host.ledger.finish_orphans_pass(&mut self.listing_to)?
+        } else {
+            self.list_a_little(|reads| host.ledger.can_offer_orphans(reads))?
+        })
+    }
+
+    /// Tells the peer nothing new. But only a call that has sent something is sure to be followed by another.
+    fn still_listing(&self) -> OrphanMessage {
+        OrphanMessage::Held(self.held.unwrap_or_else(|| self.unlisted()))
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -233,6 +247,8 @@ impl OrphanSwap {
             && let Some(names) = self.put_off.take()
         {
             outgoing.extend(self.reply(host, rest, names)?.into_iter().map(Message::Orphans));
+        } else if self.put_off.is_some() && is_quiet {
+            outgoing.push(Message::Orphans(self.still_listing()));
         }
         let mut say = |message| outgoing.push(Message::Orphans(message));
         match (self.side, rest) {
@@ -246,6 +262,9 @@ impl OrphanSwap {
                     say(OrphanMessage::Same);
                 } else if self.rounds == 0 && !self.may_begin(host, is_quiet)? {
                     // The last agreements and acknowledgements leave first.
+                    if is_quiet {
+                        say(self.still_listing());
+                    }
                 } else if self.rounds == 0 || (matches!(rest, Rest::Partial) && has_changed) {
                     (self.at_last_round, self.expected) = (Some(both), Some(both.0));
                     self.begin_round(host, rest)?.into_iter().for_each(say);

@@ -33,6 +33,14 @@ impl Ledger {
         Ok(self.if_soon_listed(reads, |orphans| !lacks_slow_offer(orphans))? == Some(true))
     }
 
+    /// Does one piece of the work, and returns whether one pass has ended since the first call with this `wanted`.
+    pub(crate) fn finish_orphans_pass(&self, wanted: &mut Option<Position>) -> Result<bool> {
+        let wanted = |view: &View, orphans: &Orphans| {
+            view.end().min(*wanted.get_or_insert_with(|| orphans.next_end(view)))
+        };
+        Ok(self.after_piece(wanted, WHOLE_PIECE, |_, _| Ok(()))?.is_some())
+    }
+
     /// An offer from at least the orphans that are held now. It calls `pause` between the pieces of the work.
     pub(crate) fn offered_orphans(&self, pause: &dyn Fn()) -> Result<Arc<OrphanOffer>> {
         let at_start = self.store().view()?;
@@ -97,7 +105,7 @@ impl Ledger {
 
     fn keep_up(&self, view: &View, is_idle: bool) -> Result<bool> {
         let Some(lacks_offer) =
-            self.after_piece(None, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
+            self.after_piece(latest, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
         else {
             return Ok(true);
         };
@@ -117,7 +125,9 @@ impl Ledger {
     ) -> Result<T> {
         let at_start = self.store().view()?;
         loop {
-            if let Some(result) = self.after_piece(Some(&at_start), WHOLE_PIECE, &mut work)? {
+            if let Some(result) =
+                self.after_piece(|view, _| end_in(&at_start, view), WHOLE_PIECE, &mut work)?
+            {
                 return Ok(result);
             }
             pause();
@@ -129,14 +139,14 @@ impl Ledger {
         if self.orphans.is_far_behind.load(Relaxed) {
             return Ok(None);
         }
-        self.after_piece(None, reads.min(WHOLE_PIECE), |_, orphans| Ok(work(orphans)))
+        self.after_piece(latest, reads.min(WHOLE_PIECE), |_, orphans| Ok(work(orphans)))
     }
 
-    /// Works on the list for about so many `reads`, and calls `work` if that has made it as late as `wanted`, or else
-    /// as the latest view. It is given the latest view.
+    /// Works on the list for about so many `reads`, and calls `work` if that has made it as late as `wanted`. Both are
+    /// given the latest view.
     fn after_piece<T>(
         &self,
-        wanted: Option<&View>,
+        wanted: impl FnOnce(&View, &Orphans) -> Position,
         reads: u64,
         work: impl FnOnce(&View, &mut Orphans) -> Result<T>,
     ) -> Result<Option<T>> {
@@ -144,11 +154,14 @@ impl Ledger {
         let view = self.store().view()?;
         kept.take_if(|kept| kept.generation != view.generation());
         let orphans = kept.get_or_insert_with(|| Orphans::new(&view));
-        let is_listed =
-            orphans.catch_up(&view, wanted.map_or(view.end(), |wanted| end_in(wanted, &view)), reads);
+        let is_listed = orphans.catch_up(&view, wanted(&view, orphans), reads);
         self.orphans.is_far_behind.store(reads == WHOLE_PIECE && matches!(is_listed, Ok(false)), Relaxed);
         is_listed?.then(|| work(&view, orphans)).transpose()
     }
+}
+
+fn latest(view: &View, _: &Orphans) -> Position {
+    view.end()
 }
 
 /// Where `earlier` ends in the log of `view`. Any view of a later generation is later than it.

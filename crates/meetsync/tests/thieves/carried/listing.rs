@@ -161,8 +161,29 @@ fn a_short_meeting_right_after_a_flood_is_complete() {
 }
 
 #[test]
-#[should_panic(expected = "after the link had gone")] // Known issue: bug 299.
 fn a_short_meeting_right_after_a_flood_returns_when_its_link_goes() {
     let (_, late) = short_meeting_after_a_flood(false);
     assert!(late < 8192, "{late} reads, more than a piece, after the link had gone");
+}
+
+#[test]
+fn either_side_lists_them_in_short_calls_and_the_orphans_then_cross() {
+    let net = Network::new();
+    let flood = flood(&net);
+    both_ways(|order| {
+        let holder = device(&net, &net.teams[20][4], &flood);
+        let peer = device(&net, &net.teams[22][4], &[net.depose(0)]);
+        let lost = [net.revoke(&net.teams[5][0], &net.enroll(&net.teams[5][0], Role::Device))];
+        holder.add_facts(&[lost[0].clone(), net.depose(0)]).unwrap();
+        let mut sessions = sessions(order([&holder, &peer]));
+        let mut fly = |from: usize| {
+            let start = work::so_far().reads;
+            let (bytes, reads) = (sessions[from].transmit(), work::so_far().reads - start);
+            assert!(reads < READS_OF_A_SHORT_MEETING, "one call took {reads} reads");
+            bytes.map(|bytes| sessions[1 - from].receive(&bytes))
+        };
+        while fly(0).or(fly(1)).is_some() {}
+        assert_eq!(sessions.map(|session| session.finish().outcome), [Outcome::Complete; 2]);
+        assert_eq!(count_held(&peer, &lost), 1);
+    });
 }
