@@ -261,7 +261,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [137](bugs/bug-137-a-cut-off-asker-is-unknown.md) | After a compaction, a guardian was not told that the asker is cut off | fixed |
 | [138](bugs/bug-138-an-empty-store-is-declared-current.md) | `declare-current` made a witness of a store that had just been wiped | fixed |
 | [139](bugs/bug-139-the-scrub-spins.md) | A failing job kept the store from being read for damage, and the daemon spun | fixed |
-| [145](bugs/bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; some bound is forced, and a better one was not tried |
+| [145](bugs/bug-145-a-flood-of-names.md) | A revoked thief's orphans kept devices from catching up | partly fixed; the rest is measured, and would take another wire |
 | [146](bugs/bug-146-a-large-dead-subtree.md) | Below a fallen coordinator, some honest revocations never crossed | fixed up to a bound; some bound is forced |
 | [147](bugs/bug-147-last-words-behind-a-flood.md) | A thief's orphans pushed a subkey's revocation out of a refused carrier's names | fixed |
 | [148](bugs/bug-148-a-room-that-a-thief-could-empty.md) | A stolen tablet could fill a disk with orphans | fixed |
@@ -352,7 +352,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [296](bugs/bug-296-a-second-word-after-the-own-chain-falls.md) | The simulator faulted a due refusal, after a device's own chain had fallen | fixed |
 | [297](bugs/bug-297-an-answer-lapses-beside-a-full-peer.md) | An answer lapses when the peer's disk is full | fixed |
 | [298](bugs/bug-298-many-reads-to-name-orphans.md) | A meeting makes more reads than its bytes pay for | fixed |
-| [299](bugs/bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; right after the flood it is cut, and returns late: not tried |
+| [299](bugs/bug-299-a-meeting-waits-while-orphans-are-listed.md) | After a flood, a short meeting waits while the orphans are listed | partly fixed; the listing ends with the link, but right after the flood the meeting is cut |
 | [300](bugs/bug-300-a-removed-second-folder.md) | The second copy's folder was not made again | fixed |
 | [301](bugs/bug-301-a-new-spare-got-only-the-changes.md) | A spare that was deleted got only the later changes | fixed |
 | [302](bugs/bug-302-two-crashes-mark-the-network.md) | Two crashes in a row marked the whole network | fixed |
@@ -398,7 +398,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [440](bugs/bug-440-a-false-account.md) | A thief's false account makes honest keys wait | **open**: forced while earlier releases are met |
 | [441](bugs/bug-441-a-carrier-that-is-full.md) | Revocations stayed with a carrier that was full | fixed |
 | [442](bugs/bug-442-a-full-carrier-of-an-earlier-release.md) | They stay with one of an earlier release | ended: [such a peer gets no exchange](older-peers.md) |
-| [443](bugs/bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` was not tried |
+| [443](bugs/bug-443-a-search-of-marks-that-never-ends.md) | Beside a thief's revoked subkeys, short meetings are always cut | partly fixed; the `cut` is measured, and changed no answer |
 | [481](bugs/bug-481-a-revoked-thief-plants-revocations.md) | A revoked thief planted thousands of revocations | fixed; a quiet revocation is not offered to neighbours, which is limit D |
 | [490](bugs/bug-490-agreements-come-back-with-a-new-enrollment.md) | Agreements from before a refusal came back with a new enrollment | fixed |
 | [491](bugs/bug-491-told-of-one-chain-only.md) | A refused device with two chains was told of only one | fixed |
@@ -421,7 +421,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [515](bugs/bug-515-a-worker-keeps-the-lock.md) | A forked worker kept a killed app's folder locked | fixed |
 | [520](bugs/bug-520-an-enrollment-that-was-pending.md) | A complete meeting leaves a refusal about an enrollment that was pending | fixed |
 | [521](bugs/bug-521-old-agreements-keep-out-new-ones.md) | After 64 complete meetings, a cut one counts for nothing | fixed |
-| [522](bugs/bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | partly fixed; the rest not tried |
+| [522](bugs/bug-522-rosters-that-list-a-cut-off-key.md) | Rosters that list a cut-off key hardly cross in short meetings | fixed, unless over an eighth of a huge roster lie in full subtrees |
 | [530](bugs/bug-530-provision-drops-remnants.md) | `provision` destroyed the records that waited for lost enrollments | fixed |
 | [531](bugs/bug-531-join-without-credentials.md) | With `credentials` lost, `join` replaced an enrolled key unasked | fixed |
 | [532](bugs/bug-532-unknown-nested-arguments.md) | Unknown arguments in nested objects were ignored | fixed |
@@ -453,7 +453,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [581](bugs/bug-581-refused-back.md) | A carrier that a refusal had just cut off refused back, and handed over nothing | fixed |
 | [582](bugs/bug-582-the-subkeys-chain-in-the-credentials.md) | A cut-off carrier that was also a subkey lost its chain as a member | fixed |
 | [583](bugs/bug-583-a-refusal-on-a-held-link.md) | A stranger's empty refusal ended agreements | fixed |
-| [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**: not tried |
+| [590](bugs/bug-590-a-thief-keeps-the-orphans-unlisted.md) | A thief that stayed linked kept honest meetings waiting for the list of orphans | fixed: a wait ends. That it can take two searches is **open**, and measured |
 | [591](bugs/bug-591-maintenance-spins-beside-a-failing-copy.md) | Maintenance spun while the second copy could not be written | fixed |
 | [592](bugs/bug-592-a-duplicate-field-beside-labels.md) | A field that was given twice passed beside `labels` | fixed |
 | [593](bugs/bug-593-a-batch-puts-back-anothers-dropped-key.md) | `enroll-all` put back a key that another admin had listed and dropped | fixed, but for removals by 0.1.0 |

@@ -65,3 +65,18 @@ A heard page is kept under a digest of its own names, so a liar cannot put one i
   A later check has tightened both (`world/pages.rs`). An orphan must have been named on this link, or be in a page whose tag was, and the device must have asked for it there.
 - **`frozen/wire/orphans.rs`** is as strict, and the earlier release has none of these messages.
 - **`a_meeting_that_is_cut_inside_a_flood_ends_partial`** has only become stricter by this change.
+
+## Measured again, and left
+
+Two devices as in the marked test, each with 1,024 orphans and 1,100 dead keys of its own, need 41 KB for their first complete meeting:
+
+| link | that meeting takes |
+| --- | --- |
+| standard | 0.5 s |
+| weak, 250 kbit/s | 1.7 s |
+| poor, 60 kbit/s | 6.4 s, or the fourth meeting of 3 s with the same peer |
+
+Four meetings of 3 s with new peers on the poor link were all cut. Each still brought a new enrollment and an honest orphan, and gave a yes for that enrollment. What waits is catching up, and the denial of an unknown key once a period has passed with no complete meeting.
+
+Promise 10 holds for devices that meet again. Promise 11 is broken for one that has only such meetings, and revoking the thief does not end it. Limit D does not cover it, since these floods are within its bounds.
+Nothing more was built. The meeting would have to shrink to under half. Shorter names change the wire, and leaving names unheard lowers a bound of limit D, or calls a meeting complete that may have left a revocation behind.

@@ -25,3 +25,14 @@ No proof can be demanded while earlier releases are met. Take an honest deputy o
 ## Since release 0.1.0
 
 Nobody can pass for an earlier release any more, and one deputy can no longer fill its team unless its sponsor has stated a figure for it. A false account in a subtree that is full still makes keys wait. An account of 0.1.0 carries no proof either, so the argument above holds for it.
+
+## Measured, and left
+
+| the deputy | its team's next key |
+| --- | --- |
+| has a stated figure, fills the team, and gives no false account | does not wait |
+| has no figure, floods, and gives the false account | does not wait, since it cannot fill the team |
+| has a figure, fills the team, and gives the false account | waits for 24 hours after the deputy is revoked, which is one period |
+
+In each case the team's earlier key that was asked about got a yes, and another team's new key did not wait. So it ends by itself, and promise 10 holds. The keys that wait lie outside the thief's own subtree, which breaks promise 11. Limit E covers only the time for which the team is full, and not the period after it.
+It stays, by the two histories above: any rule that ends this wait gives a wrong yes in the other. That argument would make it a limit, once someone else has checked it.

@@ -20,3 +20,19 @@ A search or a survey no longer withholds that, since it lies only where nothing 
 ## Test
 
 `a_search_that_is_cut_does_not_hide_…` in `meetings/no_room/full_carrier.rs` fails without the fix. `short_meetings_end_partial_beside_marks_that_stay_unlike` is expected to fail.
+
+## Measured, and left
+
+The time until a meeting ends `partial`, on the standard link:
+
+| revoked subkeys on both | more on the one with room | every meeting | once the tablet is revoked |
+| --- | --- | --- | --- |
+| 3,000 | 400 | 1.6 s, 101 KB | 0.7 s |
+| 6,000 | 400 | 2.7 s, 129 KB | 1.0 s |
+| 12,000 | 20 | 2.6 s, 108 KB | 0.9 s |
+| 12,000 | 400 | 6.4 s, 191 KB | 1.1 s |
+
+It does not end by itself. But each cut meeting brought another team's new key, and gave a yes for it. The device refused about the full team and about unknown keys after the cut meetings and the partial ones alike, since its only witness was full there.
+So the marks that are searched lie in a full subtree, which is limit E, and no answer differed from that after a `partial`. What is left is the word `cut` and the airtime, and no breach of promises 10 or 11 was seen.
+
+Nothing was built. A peer takes only one question at a time, so asking ahead changes the wire. Remembering parts needs a salt that outlasts a meeting, against which a thief could grind marks. And `partial` before the search has ended would say that no revoked key is lacking, which is bug 441.

@@ -26,3 +26,21 @@ The list is brought up to date in passes (`ingest/orphans/list.rs`). A pass keep
 
 A pass keeps its view's files open until it ends, and one that fails begins again. While such a thief goes on, each step of a round that needs the list (the offer, each lot of names, each message of revocations) can take two searches. Before bug 299's fix it could take one.
 That is **open**, and no fix was tried: `a_wait_for_the_orphans_takes_one_search_at_most` is expected to fail.
+
+## Measured, and left
+
+These are the waits for one offer, on a disk in memory, in the test build:
+
+| revoked keys | no fall | one fall | a fall behind a pass that is under way |
+| --- | --- | --- | --- |
+| 5,000 | no read | 13,100 reads, 9 ms | 20,500 reads, 14 ms |
+| 50,000 | no read | 103,100 reads, 45 ms | 200,600 reads, 95 to 119 ms |
+
+So a search is two reads for each revoked key. In proportion, 300,000 would take 0.3 s for one and 0.7 s for two, and more from a cold disk. It takes a stolen admin with over 1,024 keys below it, who stays linked and pays three facts for each further fall. It ends as soon as the thief stops or is revoked.
+The wait is bounded, as promise 7 asks, and ends with its cause, as promise 10 does. Meanwhile it can hold up orphans from other subtrees in short meetings, against promise 11. One search would do that too, at half the size.
+Since [the listing ends with the link](bug-299-a-meeting-waits-while-orphans-are-listed.md#the-listing-now-ends-with-the-link), a meeting's first wait can, by reading, take three.
+
+Nothing was built. Two ways to pass the test were weighed:
+
+- **Begin the pass again for a new waiter.** A pass that is nearly done is then lost to one honest fact, and a thief's meetings could restart it for ever, which is this bug as it was found. Sparing passes that someone awaits passes the test, but the second waiter still has two searches.
+- **Take the list of the pass under way.** That offer lacks orphans that were held when the wait began, so a complete meeting could leave one behind. That is a wrong yes for a stall.
