@@ -155,7 +155,7 @@ pub async fn dial(
     let found = connecting::resolve_in_time(&host).await;
     let found =
         found.map_err(|error| ErrorCode::Unreachable.because(format!("cannot find {host}: {error}")))?;
-    dial_any(&node, &address, found, limit_ms).await
+    dial_any(&node, &host.to_string(), found, limit_ms).await
 }
 
 /// As [`dial`], for a host that has been looked up. It goes through the addresses until a key is proved at one.
