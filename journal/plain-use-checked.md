@@ -29,4 +29,4 @@ Bugs 178 and 685 were only read, and their tests run.
 - A second ticket that has lost its `meetsync-KIND:` is taken for words around the first, and passed over. `import` names the keys that it has revoked.
 - Words such as "the meetsync-bundle:" before a ticket count as a second one, so the text is refused.
 - A heading that is misspelt, such as `teams`, is a column of the organisation's own. It is named as not read, and the rows are signed without it.
-- `18446744073709551615s 1000000000ns` makes `humantime` panic. SIGALRM and SIGIO end the daemon, as they end any program.
+- `18446744073709551615s 1000000000ns` made `humantime` panic, and is now refused. SIGALRM and SIGIO end the daemon, as they end any program.

@@ -26,6 +26,10 @@ pub fn parse(text: &str) -> Result<Duration, DurationError> {
     if neighbours.any(|(one, next)| one.ends_with(is_numeral) && next.starts_with(is_numeral)) {
         return Err(DurationError::NoUnit);
     }
+    // It panics on some of those.
+    if text.split(|c: char| !c.is_ascii_digit()).any(|number| number.len() > 10) {
+        return Err(humantime::DurationError::NumberOverflow.into());
+    }
     Ok(humantime::parse_duration(text)?)
 }
 
@@ -55,7 +59,7 @@ mod tests {
         for text in ["1 30m", "1. 5h", "1h 2 3s"] {
             assert_eq!(parse(text), Err(DurationError::NoUnit), "{text}");
         }
-        for text in ["", "30", "1h30", "12H", "1,5h", "1:30", "-5m", "99999999999999999999s"] {
+        for text in ["", "30", "1h30", "12H", "1,5h", "1:30", "-5m", "18446744073709551615s 1000000000ns"] {
             assert!(matches!(parse(text), Err(DurationError::Other(_))), "{text}");
         }
     }
