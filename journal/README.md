@@ -121,6 +121,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [real-faults](real-faults.md) | An independent checker of real machines that lose power |
 | [contract-judge-of-real-runs](contract-judge-of-real-runs.md) | A second judge of the same record, which knows only the contract and counts refusals |
 | [checking-agreement](checking-agreement.md) | Judging from requests and replies alone whether a yes was allowed |
+| [judging-the-home](judging-the-home.md) | Each rule of the judges that changed for the home and for roster edits, and why |
 | [attacks](attacks.md) | What got in when each design was attacked, and what held |
 | [not-converging](not-converging.md) | Why half of 403 bugs came from earlier fixes, and what we do instead |
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
