@@ -548,10 +548,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [810](bugs/bug-810-a-capital-m-means-months.md) | `"30M"` kept a device fresh for 913 days | fixed |
 | [811](bugs/bug-811-an-open-quote-signs-the-later-rows.md) | An unclosed quote signed a sheet's later rows into a label | fixed |
 | [840](bugs/bug-840-a-restore-without-birth-times.md) | Without times of birth, a backup that was put back in place trusted a revoked thief | fixed |
-| [870](bugs/bug-870-a-quiet-revocation-stays-quiet.md) | A quiet revocation is not offered after the operator has handed it in | **open**: not tried |
-| [871](bugs/bug-871-a-kill-costs-a-catching-up.md) | A kill in maintenance makes a device with one disk catch up again | **open**: not tried |
-| [872](bugs/bug-872-a-revocation-in-the-log-alone.md) | A revocation is in force with its only copy in the log, and an old store takes it back | **open**: not tried |
-| [873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md) | A revocation that an operator handed to a failing disk is never stored | **open**: not traced to the end |
+| [870](bugs/bug-870-a-quiet-revocation-stays-quiet.md) | A quiet revocation is not offered after the operator has handed it in | fixed |
+| [871](bugs/bug-871-a-kill-costs-a-catching-up.md) | A kill in maintenance makes a device with one disk catch up again | fixed |
+| [872](bugs/bug-872-a-revocation-in-the-log-alone.md) | A revocation is in force with its only copy in the log, and an old store takes it back | fixed |
+| [873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md) | A revocation that an operator handed to a failing disk is never stored | limit A: the judge was wrong |
+| [874](bugs/bug-874-a-widened-doubt-outlasts-its-keys.md) | A device stays no witness for a team whose doubted keys are all revoked | fixed |
 | [890](bugs/bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
 | [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
 | [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |

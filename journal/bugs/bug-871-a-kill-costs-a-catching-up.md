@@ -6,11 +6,12 @@
 A device with no second disk has a revocation in its home, and is killed in the first write of its next maintenance. It has lost nothing. Yet it then says that it has not caught up, and is no witness until it has met others. No answer is wrong.
 
 ## Cause
-Probably a torn label: the only file's label is written in place, the simulator's kill may tear any write, and a home with no label counts as lost. That was read from the code, and not confirmed. A real kill does not tear so small a write.
+The label is written in place, a write that a kill or an error cuts short leaves only its first bytes, and a lone home with no label counts as lost. One flipped bit did the same, and also lost the label's alarm.
 The first guess, that a dying device writes on to its second disk, was wrong: these devices have none.
 
 ## Fix
-None was tried. Two slots for the label, as the head has, would do.
+The one write has the label twice, so it spoils one at most. A file whose two differ gets them again at its next save. Two slots that take turns, as the head has, would cost a sync and a counter.
+Two such kills in a row, each in the first write of a label, can still cost a catching up.
 
 ## Test
-`a_kill_that_tears_the_homes_label_costs_no_catching_up` is expected to fail.
+`a_kill_that_tears_the_homes_label_costs_no_catching_up`

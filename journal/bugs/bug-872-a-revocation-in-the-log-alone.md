@@ -6,11 +6,11 @@
 A device with a second disk has had reads fail. It then takes some 200 revocations below one admin. Its store is put back to an old copy, and one of them is no longer in force. No yes was seen, but none was asked for.
 
 ## Cause
-Just before the store was put back, that revocation was in the log and in no file of the second disk. That much was seen. The rest is from the code: the admin's share of the home was used up, the second copy could not be written after the failed reads,
-and so only the key's name was kept there (`keep_names_of_stored`). If so, the key is doubted and gets no yes, which is all that promise 3 asks. But the revocation itself is lost to one fault, and the simulator has always forbidden that.
+The admin's share of the home was used up, so the revocation went to the log and was to follow into the second copy. But that is filled by reading the store, and after a failed rewrite it rests for a minute. Only the key's name was kept, and the revocation was acknowledged.
 
 ## Fix
-None was tried. The second copy needs no read of the store to append a revocation that the commit has in hand.
+The commit has the revocations in hand. If the usual way has not copied them, they are appended as they are, whatever the state of the file, under a checkpoint that no store has passed. That reads nothing. A start that finds this checkpoint reads the whole copy.
+Names are left for a second disk that takes no write. To let the home take them beyond its room was rejected: a full second disk would then stop the home too.
 
 ## Test
-`a_revocation_that_has_no_room_in_the_home_reaches_the_second_disk` is expected to fail. It is marked by its seed, so any change of the library can flip it.
+`a_revocation_that_has_no_room_in_the_home_reaches_the_second_disk` begins an outage at each read of the commit, and then wipes the store.

@@ -32,7 +32,7 @@ pub(super) struct Met {
     /// The device has reported a refusal, or a fault of its disk.
     is_refused: Cell<bool>,
     blames_disk: Cell<bool>,
-    /// The peer's disk has been full or has failed, so it may know of revocations that it could not store.
+    /// The peer may know of revocations that it could not store.
     has_peer_had_trouble: Cell<bool>,
     /// The device's own counts at the start.
     pub upsets: u64,
@@ -64,7 +64,7 @@ impl Encounter {
                 is_whole: false.into(),
                 is_refused: false.into(),
                 blames_disk: false.into(),
-                has_peer_had_trouble: peer.has_had_disk_trouble.into(),
+                has_peer_had_trouble: peer.may_doubt_a_key().into(),
                 upsets: record.upsets,
                 losses: record.losses,
             })
@@ -84,7 +84,7 @@ impl Encounter {
     pub fn called(&self, side: usize, record: &mut Record, new: &[Fact], report: &Report) -> Kept {
         self.0[1 - side].peer_holds.replace(record.held.clone());
         let met = &self.0[side];
-        self.0[1 - side].has_peer_had_trouble.set(record.has_had_disk_trouble);
+        self.0[1 - side].has_peer_had_trouble.set(record.may_doubt_a_key());
         met.blames_disk.set(report.fault == Some(Fault::Disk));
         met.is_refused.set(report.outcome == Outcome::Refused);
         met.is_whole.set(

@@ -101,6 +101,8 @@ pub struct Record {
     pub(super) has_booted: bool,
     pub(super) disks: DiskState,
     pub(super) has_had_disk_trouble: bool,
+    /// It was given revocations while its store was damaged, and may have had no room for them.
+    has_left_unstored: bool,
     pub(super) has_been_cramped: bool,
     /// Grows whenever it stops, its disks give trouble, or its store is rewritten.
     pub(super) upsets: u64,
@@ -141,6 +143,7 @@ impl Record {
             has_booted: false,
             disks: DiskState::default(),
             has_had_disk_trouble: false,
+            has_left_unstored: false,
             has_been_cramped: false,
             upsets: 0,
             losses: 0,
@@ -150,6 +153,15 @@ impl Record {
             last_refusal: None,
             request: None,
         }
+    }
+
+    pub fn may_have_left_unstored(&mut self) {
+        self.has_left_unstored = true;
+    }
+
+    /// It may know of a revocation that found no room, and is then no witness for that key (limit A).
+    pub(super) fn may_doubt_a_key(&self) -> bool {
+        self.has_had_disk_trouble || self.has_left_unstored
     }
 
     /// It begins with the network, and so has no past to catch up on.

@@ -16,7 +16,7 @@ use crate::checks::{Checked, ensure};
 use crate::machine::Corruption;
 use crate::machine::log::Log;
 
-/// Few seeds have enough revocations to fill a share of a larger one (bug 873).
+/// A larger one has room for all but a [flood](Node::note_flood).
 const SMALL_HOME_BYTES: usize = 64 << 10;
 /// In a record of its own.
 const NAME_BYTES_AT_MOST: usize = 18;
@@ -52,6 +52,9 @@ impl Node {
 
     pub(super) fn may_doubt(&mut self, keys: &[Key]) {
         self.observer.maybe_doubted.extend(keys);
+        if !keys.is_empty() && self.device.is_some() && self.observer.is_unreadable && self.has_small_home() {
+            self.record.may_have_left_unstored();
+        }
         // Even their names may have had no room.
         let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
         self.observer.may_have_alarm |= names * NAME_BYTES_AT_MOST > room;
@@ -59,6 +62,14 @@ impl Node {
 
     pub(super) fn has_small_home(&self) -> bool {
         self.settings.caps.home_bytes < SMALL_HOME_BYTES
+    }
+
+    /// A call has failed that brought `facts`. A team's share of the home is a quarter, and beyond that it keeps only names.
+    pub(super) fn note_flood(&mut self, facts: &[Fact]) {
+        let revocations = Vec::from_iter(facts.iter().filter_map(Fact::revocation));
+        if revocations.iter().map(|it| it.bytes().len()).sum::<usize>() > self.settings.caps.home_bytes / 4 {
+            self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
+        }
     }
 
     /// A disk that is merely full keeps no revocation of a trusted key out of force.
@@ -89,7 +100,7 @@ impl Node {
         self.observer.may_have_alarm |= match self.harmed_homes {
             [true, _] if self.second_disk.is_none() || self.was_copy_ever_damaged => true,
             [true, _] if self.has_died_in_second_disk => true,
-            [_, true] => may_be_behind || self.is_corrupted,
+            [_, true] => may_be_behind || self.is_corrupted || self.has_died_taking,
             _ => false,
         };
     }
@@ -144,7 +155,8 @@ impl Node {
             return Ok(());
         }
         let observer = &self.observer;
-        let unstored = observer.doubted.difference(&observer.model.revoked).next();
+        let unstored =
+            observer.doubted.difference(&observer.model.revoked).find(|key| !self.beyond_share.contains(key));
         let is_lost = observer.may_have_alarm || (self.second_disk.is_none() && observer.losses > 0);
         ensure!(
             RevocationDeclined,
@@ -162,7 +174,9 @@ impl Node {
     pub fn hand_in_again(&mut self, held_by_members: &BTreeSet<Key>) -> Checked<bool> {
         let mut keys = &self.observer.maybe_doubted - &self.observer.model.revoked;
         if !self.observer.may_have_alarm {
-            keys.retain(|key| self.has_small_home() && !held_by_members.contains(key));
+            keys.retain(|key| {
+                (self.has_small_home() || self.beyond_share.contains(key)) && !held_by_members.contains(key)
+            });
         }
         let is_needed = !keys.is_empty() || self.observer.may_have_alarm;
         if !keys.is_empty() {

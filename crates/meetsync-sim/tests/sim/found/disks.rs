@@ -322,9 +322,8 @@ fn an_invalid_enrollment_that_was_pending_gives_no_rights_after_a_meeting() -> C
     nodes[0].add(&[roster])
 }
 
-/// With one disk the home has one label, and maintenance writes over that.
+/// With one disk the home has one file, and maintenance writes over its label.
 #[test]
-#[should_panic(expected = "Stale(NotCaughtUp)")] // Known issue: bug 871.
 fn a_kill_that_tears_the_homes_label_costs_no_catching_up() {
     let story = |seed, operations| {
         let mut script = Script::new(seed);

@@ -338,11 +338,10 @@ fn a_liar_that_drops_its_empty_account_and_says_that_it_is_full_may_cause_a_wait
     Ok(())
 }
 
-/// It came with an enrollment that had no room, and so was quiet. Then the operator hands it in.
+/// It came with an enrollment that had no room, and so was quiet. Then the operator hands in the same, or another.
 #[test]
-#[should_panic(expected = "root-2 lacks the revocation of")] // Known issue: bug 870.
 fn a_quiet_revocation_is_offered_once_the_operator_has_handed_it_in() {
-    let story = || {
+    let story = |author| {
         let mut script = Script::new(0);
         let small = Allowances { team_bytes: 100, ..Allowances::default() };
         let mut nodes = [script.node("root-0")?, script.node_with("root-1", small)?];
@@ -352,10 +351,10 @@ fn a_quiet_revocation_is_offered_once_the_operator_has_handed_it_in() {
         script.meet(&mut nodes, |_| Ok(()))?;
         nodes[0] = script.node("root-2")?;
         script.meet(&mut nodes, |_| Ok(()))?;
-        nodes[1].add(&facts[lost.chain.len()..])?;
+        nodes[1].add(&script.revocation(author, &lost)[lost.chain.len()..])?;
         nodes[1].observer.read_through_next();
         nodes[1].call(|_| ())?;
-        script.meet(&mut nodes, |_| Ok(())).map(drop)
+        script.meet(&mut nodes, |_| Ok(())).map(|_| nodes[0].observer.model.revoked.contains(&lost.key()))
     };
-    assert_eq!(story(), Ok(()));
+    assert_eq!([story("north"), story("root-0")], [Ok(true), Ok(true)]);
 }

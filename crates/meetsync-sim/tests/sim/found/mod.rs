@@ -3,6 +3,7 @@
 
 mod disks;
 mod forgetting;
+mod full_homes;
 mod limits;
 mod meetings;
 mod once_seeds;

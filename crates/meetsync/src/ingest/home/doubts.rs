@@ -68,6 +68,9 @@ pub(super) struct Places {
     generation: Generation,
     read_up_to: Position,
     subtrees: SubtreeSet,
+    /// How many enrollments those stand for, and how many of these have been revoked since.
+    placed: usize,
+    revoked: usize,
 }
 
 impl Places {
@@ -81,16 +84,25 @@ impl Places {
             generation: view.generation(),
             read_up_to: view.end(),
             subtrees: SubtreeSet::default(),
+            placed: 0,
+            revoked: 0,
         });
         let (mut subtrees, cap) = (known.subtrees.clone(), view.caps().left_out);
+        let (mut placed, mut revoked) = (known.placed, known.revoked);
         let mut add = |record: Result<Record>| -> Result<()> {
             let record = record?;
+            if let Some(key) = record.fact.revoked_key().filter(|key| doubts.is_on(&[*key]))
+                && view.is_first_to_revoke(&record)?
+            {
+                revoked += view.enrollments_with_prefix(&name_of(&key))?.count();
+            }
             if record.fact.as_enrollment().is_some_and(|enrollment| doubts.is_on(&[enrollment.key]))
                 && view.missing(&record.fact)?.is_none()
                 && let Some(link) = view.link_from(record)?
                 && view.first_revoked(&link.subtree())?.is_none()
             {
                 subtrees.insert(&link.subtree(), cap);
+                placed += 1;
             }
             Ok(())
         };
@@ -100,10 +112,14 @@ impl Places {
             }
         }
         view.records_from(known.read_up_to.min(view.end())).try_for_each(add)?;
+        // A widened subtree does not end with the keys that it stands for. Waiting for half bounds the work.
+        if placed > cap && 2 * revoked >= placed {
+            return Self::updated(None, doubts, view);
+        }
         for root in view.roots().iter().filter(|root| doubts.is_on(&[**root])) {
             subtrees.insert(&Subtree::from_iter([*root]), cap);
         }
-        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, ..known })
+        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, placed, revoked, ..known })
     }
 }
 

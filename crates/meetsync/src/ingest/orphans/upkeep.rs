@@ -5,7 +5,7 @@
 //! least as late as the start of the wait, and does not wait for what arrives later: a thief can keep that up for ever.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use super::list::{Orphan, Orphans, WHOLE_PIECE};
 use super::{OrphanOffer, digest_of, offer};
@@ -62,6 +62,11 @@ impl Ledger {
             kept.offer = Some(offer.clone());
         }
         Ok(offer)
+    }
+
+    /// For a change that revokes no key anew and enrolls none, which is all that the list looks for.
+    pub(in crate::ingest) fn list_orphans_anew(&self) {
+        self.orphans.is_outdated.store(true, Release);
     }
 
     pub(crate) fn orphans_need_maintenance(&self) -> bool {
@@ -151,6 +156,10 @@ impl Ledger {
         work: impl FnOnce(&View, &mut Orphans) -> Result<T>,
     ) -> Result<Option<T>> {
         let mut kept = self.orphans.orphans.lock();
+        // Before the view is taken, so that it has the change.
+        if self.orphans.is_outdated.swap(false, Acquire) {
+            kept.iter_mut().for_each(Orphans::start_again);
+        }
         let view = self.store().view()?;
         kept.take_if(|kept| kept.generation != view.generation());
         let orphans = kept.get_or_insert_with(|| Orphans::new(&view));

@@ -1,0 +1,120 @@
+//! Revocations for which the home has no room.
+
+use meetsync::fact::Key;
+
+use super::*;
+
+/// The enrollments of so many devices of one team, and their revocations.
+fn lost_devices(script: &Script, count: usize) -> (Vec<Fact>, Vec<Fact>) {
+    let (mut enrollments, mut revocations) = (Vec::new(), Vec::new());
+    for n in 0..count {
+        let lost = script.enroll(GENESIS.member("admin-a"), &format!("lost-{n}"), Role::Device);
+        revocations.extend(script.revocation("admin-a", &lost).pop());
+        enrollments.extend(lost.chain);
+    }
+    (enrollments, revocations)
+}
+
+fn keys_of(revocations: &[Fact]) -> Vec<Key> {
+    revocations.iter().filter_map(Fact::revoked_key).collect()
+}
+
+fn revoked_count(node: &Node, revocations: &[Fact]) -> usize {
+    keys_of(revocations).iter().filter(|key| node.observer.model.revoked.contains(key)).count()
+}
+
+/// Bug 872. The outage begins at each read of the call in turn, and the next call comes right after it.
+#[test]
+fn a_revocation_that_has_no_room_in_the_home_reaches_the_second_disk() -> Checked {
+    let mut acknowledged_in_outage = 0;
+    for (after, reads) in itertools::iproduct!(0..80, [2, 1000]) {
+        let mut script = Script::new(0);
+        script.caps.home_bytes = 0;
+        let mut node = script.node("root-0")?;
+        node.stop(DiskFault::Kill);
+        node.second_disk = Some(FaultyDisk::new(script.rng.fork()));
+        node.start(Device::open)?;
+        let (enrollments, revocations) = lost_devices(&script, 3);
+        node.add(&[&enrollments[..], &revocations[..1]].concat())?;
+        node.maintain(20)?;
+        node.disk.time_out(after, reads);
+        node.add(&revocations[1..2])?;
+        acknowledged_in_outage +=
+            usize::from(node.disk.failed_reads() > 0 && revoked_count(&node, &revocations) == 2);
+        node.disk.stop_failing();
+        node.add(&revocations[2..])?;
+        let before = revoked_count(&node, &revocations);
+        node.wipe();
+        node.start(Device::open)?;
+        node.maintain(20)?;
+        assert!(revoked_count(&node, &revocations) >= before, "{reads} reads failed after {after}");
+    }
+    assert!(acknowledged_in_outage > 0);
+    Ok(())
+}
+
+/// Bug 873. They were never acknowledged, so this is limit A.
+#[test]
+fn keys_beyond_a_teams_share_get_no_yes_until_their_revocations_come_again() -> Checked {
+    let mut script = Script::new(0);
+    script.caps.home_bytes = 64 << 10;
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let (enrollments, revocations) = lost_devices(&script, 150);
+    nodes[0].add(&enrollments)?;
+    nodes[0].maintain(20)?;
+    nodes[0].disk.fail_after(0, DiskFault::Error);
+    nodes[0].add(&revocations)?;
+    nodes[0].disk.stop_failing();
+    nodes[0].maintain(20)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!((1..150).contains(&revoked_count(&nodes[0], &revocations)));
+    for key in keys_of(&revocations) {
+        assert!(!nodes[0].device.as_ref().unwrap().is_trusted(&key).unwrap_or(false));
+    }
+    nodes[1].add(&revocations)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert_eq!(revoked_count(&nodes[0], &revocations), 150);
+    Ok(())
+}
+
+/// Bug 874. It had too many doubts to name them singly, and so was no witness for their whole team.
+#[test]
+fn a_device_vouches_for_a_team_again_once_its_doubted_keys_are_revoked() -> Checked {
+    let mut script = Script::new(0);
+    (script.caps.home_bytes, script.caps.left_out) = (0, 3);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let ((enrollments, revocations), teammate) = (lost_devices(&script, 6), GENESIS.member("phone-a1"));
+    nodes[0].add(&[&enrollments[..], &teammate.chain].concat())?;
+    nodes[0].maintain(20)?;
+    nodes[0].disk.fail_after(0, DiskFault::Error);
+    nodes[0].add(&revocations)?;
+    nodes[0].disk.stop_failing();
+    assert_eq!(revoked_count(&nodes[0], &revocations), 0);
+    nodes[0].add(&revocations)?;
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+    assert!(nodes[1].ask(&Question::Trusted(teammate.key()))?);
+    Ok(())
+}
+
+/// The witness has only the name of a revoked key, so it cannot vouch that it has shown everything.
+#[test]
+fn a_witness_that_kept_a_name_during_a_repair_lets_no_unknown_key_be_denied() -> Checked {
+    let mut script = Script::new(0);
+    script.caps.home_bytes = 0;
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let (enrollments, revocations) = lost_devices(&script, 1);
+    nodes[0].add(&enrollments)?;
+    nodes[0].maintain(20)?;
+    nodes[0].stop(DiskFault::Kill);
+    let index = nodes[0].disk.list().unwrap().into_iter().find(|name| name.starts_with("index-")).unwrap();
+    nodes[0].disk.remove(&index).unwrap();
+    nodes[0].note_corruption(Corruption::MissingFile, Default::default());
+    nodes[0].start(Device::open)?;
+    nodes[0].add(&revocations)?;
+    nodes[0].maintain(20)?;
+    assert_eq!(script.meet(&mut nodes, |_| Ok(()))?, [Outcome::Complete; 2]);
+    assert!(nodes[1].ask(&Question::Trusted(nodes[0].member.key()))?);
+    assert!(!nodes[1].ask(&Question::Trusted(unenrolled("unknown").key()))?);
+    assert!(!nodes[1].ask(&Question::Trusted(keys_of(&revocations)[0]))?);
+    Ok(())
+}
