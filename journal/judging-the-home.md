@@ -40,7 +40,7 @@ That gave three alarms in a mixed run. The refusal is safe and true.
 | A partial meeting could leave behind the revocation of a trusted key | It may not: promise 9 |
 
 One further rule was tried and withdrawn: that a partial meeting leaves out only subtrees which a thief can fill. Seven meetings broke it. They moved hundreds or thousands of facts under load, most to a wiped device, and said that too much had changed meanwhile, or gave no reason.
-The contract promises nothing about those, so they are counted.
+The contract promises nothing about those. So they are counted, and may be a tenth of the finished meetings. They were 7 of about 1,000.
 
 It is still looser in two ways. Any loss of a store excuses the need for an operator, though limit C asks for the loss of every copy: whether a device is stuck depends on the others' losses too.
 And it takes a device's own word for which subtrees a partial meeting left out.

@@ -19,16 +19,20 @@ No test that passed has gained a known-issue mark. The search for changed number
 | `kept/damage.rs`, `doubted/` | The old tests harmed a spare that had a mark. None harmed a home that had the alarm | Restored, and they pass: a flipped bit, a lost sector, an old or short file, each file lost in turn, a compaction and a wipe |
 | `cli/no_room.rs` | It harmed the home, while the log had the revocation | It loses the log too, and passes |
 | the strict check | Limits B and C excused every answer after a new disk, even on the word of another empty one | They need a word that leads back to a device which has lost nothing. All scenes and 45 s of the fleet still hold |
+| the checker's judge of the contract | A rule against partial meetings with no cause had become a mere count, so a build that left out everything would pass | They may be a tenth |
 | `a_thiefs_edit_clears_no_flag…` | One case asserted only the plan | It asserts both ends: the flag stays unless the plan is accepted |
+
+A full disk now takes a revocation, so an unchanged test may no longer stage one that is declined. So 181 tests of wrong yeses and full disks were run once with a home that keeps only names. Sixteen failed, each where it expects the revocation to be taken, and none with a wrong yes.
 
 ## Weaker outcomes that were accepted
 
 | what | why |
 | --- | --- |
-| The alarm stops all answers, where the mark stopped a subtree | It takes over a region's allowance, with the usual reserve. With the least reserve it takes about 16,000 keys, which one tablet can enroll. An upgrade turns a mark into the alarm |
+| The alarm stops all answers, where the mark stopped a subtree | It takes over a region's allowance, with the usual reserve. With the least reserve it takes about 16,000 keys, which one tablet can enroll. An upgrade turns a mark into the alarm, which is bug 993 |
 | A handshake read 3,961 times before maintenance | Traced: a meeting does four steps of the marking, in code that has not changed. The reads were the same on a sound disk, a full one, and one that had been full, and 9 after maintenance on each |
 | A thief's edit clears a flag if its plan is accepted | The plan shows it, and until she is revoked she can clear any flag of her teams |
 | A dropped key that no roster lists passes for new; `join` erases the key in use; an old snapshot catches nobody up; a team without the members' secret refuses | Each is the change that was wanted, and is in the changelog |
+| The drill of power losses converts stores of 0.1.0, and no longer those of formats 12 and 13 | `frozen/conversion.rs` still fails those at every write, though not in a real process |
 | A wiped device beside 96 full tablets stays unconfirmed | It is a refusal, the price of bug 685, and its cure is asserted |
 | The test of bug 756 passes with a weaker assertion | The device is still not told that it is cut off. It answers nothing, and the cure that it names is tested |
 
@@ -40,10 +44,10 @@ These were read, and not narrowed.
 - **The alarm** after any harm to a lone home, even one flipped bit, and after harm to one file of a device that ever died in a write to the other. `thieves/home/damage.rs` forbids the first. While it is excused, so is a meeting with a doubted key.
 - After any failed read, a revocation may be sent unasked for the rest of the run.
 - The five seeds of bugs 807 to 809 pass because their stories have changed. The scripts in `found/unstored.rs` are the evidence.
-- Bugs 870 to 873 are marked, and break checks that `867e3b94` was not seen to break. Count them as regressions of the home. Bug 872 is a lost revocation.
+- Bugs 870 to 873 came with marks, and break checks that `867e3b94` was not seen to break. Bug 872 is a lost revocation, and should count as a regression.
 
 ## Not checked
 
 - Only the tests named in the first table, and their neighbours, were run. The rest were read. No old test was run again: that they passed is taken from their having had no mark.
 - Tests and judges that are wholly new were not read: `thieves/home/`, `frozen/migration.rs`, and both judges of the contract. Nor were the planted bugs run. One of them, `declined-revocation-forgotten`, has given way to `doubted-key-trusted`.
-- Tests whose text has not changed were not searched for ones that now stage nothing. Three in `test_key_order_limits.py` remove an `ended-*` file that no longer exists, and so repeat their controls.
+- Tests whose text has not changed were only searched for the names of deleted files. Four in `test_key_order_limits.py` remove an `ended-*` file that no longer exists.

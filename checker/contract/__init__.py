@@ -10,6 +10,10 @@ from ..judge.items import Owed
 from . import keeping, refusals, witnesses
 from .lines import ASKED, CONVERGES, FRESH, KEPT, SAME, VERDICTS, FiledUnder
 
+# Of the finished meetings. One that moves thousands of facts under load may leave out what has changed meanwhile.
+MOST_PARTIAL_SHARE = 0.1
+LEAST_MEETINGS = 20
+
 
 def check(history: History, findings: Findings) -> None:
     facts.check(history, FiledUnder(findings, KEPT, {facts.CONSENT: ASKED}))
@@ -30,6 +34,7 @@ def check(history: History, findings: Findings) -> None:
 
 
 def check_meetings(history: History, findings: Findings) -> None:
+    finished = partial = 0
     for run in history.runs:
         for meeting in run.answers("meetings"):
             far = history.far_ends(meeting)
@@ -38,7 +43,9 @@ def check_meetings(history: History, findings: Findings) -> None:
                     meetings.check_side(history, findings, meeting, giver, taker)
                     check_revocations_cross(history, findings, meeting, giver, taker)
                 left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
-                findings.count("contract: partial meetings that left out a subtree which no thief can have filled", bool(left_out))
+                finished, partial = finished + 1, partial + bool(left_out)
+    findings.count("contract: partial meetings that left out a subtree which no thief can have filled", partial)
+    findings.require(finished < LEAST_MEETINGS or partial <= finished * MOST_PARTIAL_SHARE, SAME, "the fleet", f"{partial} of {finished} meetings left out a subtree that no thief can have filled")
 
 
 def check_revocations_cross(history: History, findings: Findings, meeting: Call, giver: Run, taker: Run) -> None:

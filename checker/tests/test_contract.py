@@ -53,6 +53,16 @@ class Refuser(Story):
         self.follow("a")
 
 
+class Skipper(Refuser):
+    def refusing(self):
+        for device in "ab":
+            self.start(device, *FIRST)
+            self.link(device)
+        for _ in range(20):
+            self.call("a", "meetings", COMPLETE, "each meeting", address="b")
+        self.follow("a")
+
+
 class Forgetter(Story):
     def chapters(self):
         return self.first_meeting, self.rosters, self.theft, self.forgetting
@@ -80,6 +90,10 @@ class Contract(unittest.TestCase):
         self.assertEqual(violations(Refuser, {}), {ANSWERS})
         self.assertEqual(violations(Refuser, {"each question": {"answer": "trusted"}}), set())
         self.assertEqual(violations(Refuser, {"each question": stale("just_started")}), {ANSWERS, HONEST})
+
+    def test_so_does_calling_every_meeting_partial(self):
+        self.assertEqual(violations(Skipper, {}), set())
+        self.assertEqual(violations(Skipper, {"each meeting": {**COMPLETE, "outcome": "partial", "unsettled": ["A"]}}), {SAME})
 
     def test_only_harm_to_every_copy_excuses_a_forgotten_revocation(self):
         forgotten = {"facts afterwards": page(*FIRST)}
