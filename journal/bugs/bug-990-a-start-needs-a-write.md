@@ -15,9 +15,10 @@ Every start wrote the head again, to drop what a failed commit may have left, an
 
 The start goes on without it. The appender was already in that state after any failed commit, and each append, snapshot and compaction begins with the same step. The end of the log must still be readable.
 
+That passed in the library, and the real program still did not start. A full disk had cut the write of the tail short, which left whole commits behind the head. So the log is now truncated after a write that found no room.
+
 ## Test
 
-The first three of `library/store/faults/failing_starts.rs`.
+The first four of `library/store/faults/failing_starts.rs`.
 
-**Left:** a start still needs a write if whole commits lie behind the head: it must make them durable, since with an old head they may have been acknowledged. A kill between the two writes leaves such commits, and so does a write of the tail that a full disk cuts short.
-So the first case above still fails on a real disk that filled in mid-write, until there is room. To truncate the log after such a failed write would end most of that; it was not tried. A folder that is mounted read-only gets a clear error.
+**Left:** a start still needs a write if whole commits lie behind the head: it must make them durable, since with an old head they may have been acknowledged. That takes a kill between the two writes, on a disk that then takes none. A folder that is mounted read-only gets a clear error.

@@ -2,6 +2,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
@@ -69,6 +70,21 @@ fn a_full_disk_starts_with_a_head_that_was_cut_short() {
 #[test]
 fn so_does_a_full_disk_that_copies_on_write() {
     assert_it_starts_and_takes_a_revocation(FaultyDisk::copy_on_write);
+}
+
+#[test]
+fn and_one_that_filled_while_the_log_followed_the_home() {
+    let net = Network::new();
+    let (enrollments, revocations) = revoked_devices(&net, 20);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &enrollments, settings()).mended();
+    tablet.store.fill_up();
+    revocations.chunks(1).for_each(|one| give(&tablet.device, one));
+    tablet.store.leave_free(1000);
+    net.clock.advance(Duration::from_secs(10));
+    try_maintenance(&tablet);
+    tablet.store.copy_on_write();
+    tablet.store.leave_free(0);
+    assert_eq!(count_held(&tablet.restart().device, &revocations), revocations.len());
 }
 
 #[test]
