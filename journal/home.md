@@ -25,6 +25,36 @@ The first prototype removed 4,190 lines and added 1,071, and the second 3,958 an
 
 These were not measured again for the finished code. The last row is a cost that stays: the digests of revoked keys differ.
 
+## Meetings at 3 million facts
+
+"Before" is release 0.1.0, `867e3b94`, and "after" is `5caf0ece`. They ran in turn, three times each with no warm-up, on an otherwise idle virtual machine of 32 cores (AMD EPYC). No run was left out.
+**"After" is 81 commits later and holds other changes than the home, so what each gains or costs alone is not separated.**
+
+    # In each checkout:
+    scripts/compare prepare .
+    scripts/compare targets . --only meetings --limit 200
+
+That plays [`meetings`](../docs/scenarios.md) shortened: 16 nodes, a link of 1 Mbit/s and 50 ms, half the gaps between meetings, and no audit that the stores are the same. Each commit runs its own lab. Cells give runs 1, 2 and 3, and a miss is bold.
+
+| | target | before | after |
+| --- | --- | --- | --- |
+| a revocation is in force, slowest 1% of 350, in round trips | 1.2 | 1.19, **1.27**, **1.21** | 1.11, 1.15, 1.15 |
+| the same, median | | 0.99, 0.98, 0.99 | 0.97, 0.96, 0.96 |
+| a sync, in times the floor, median of 372 | 1.3 | 1.29, 1.29, 1.30 | 1.30, **1.30**, 1.29 |
+| the same, slowest 1% | 1.5 | 1.43, 1.45, 1.44 | 1.47, 1.46, 1.44 |
+| a meeting with nothing to exchange, bytes | 2,500 | 2,496 in each | 2,496 in each |
+| the same, round trips | 2.4 | 2.17 in each | 2.17 in each |
+| CPU seconds of the whole machine, the lab's included | | 185, 186, 190 | 215, 215, 205 |
+| seconds that the cores waited for their host, in all | | 0.3, 0.2, 0.3 | 1.5, 0.5, 0.9 |
+
+Every run finished, in 124 or 125 s, and none broke a promise.
+
+- **The slowest 1% meets its target in all three runs, where it did in one.** The middle run went from 1.21 to 1.15, which is 3 ms. The ranges do not overlap, but that gain is less than the spread of "before", 0.08, and each figure is a run's fourth slowest meeting. So its size is not established.
+- **The median sync missed its target in run 2,** by less than the rounding. Both commits sit at that target. The slowest 1% of syncs is a little worse in two runs.
+- **CPU rose by 16%,** well outside the spread. The cause was not traced, and the lab's share was not taken out.
+
+The machine's time for a sync of the disk was not measured. A phone's flash, where one round of syncs should matter more, was not tried.
+
 ## When a revocation has no room
 
 | option | outcome |
