@@ -32,11 +32,29 @@ Two saved cases missed at some salts. Probes took 13% of the first two seconds, 
 
 These two figures were fitted to the saved cases, and no new search for floods was run. With them, all 26 cases kept within their limits or known misses at five salts.
 
+## Keys shared between two floods (bug 1070)
+
+`keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_facts` counts the holder's reads until 20 honest facts have crossed. Sharing 32,000 keys may cost under 3,200 more.
+Before the pacing it failed at 4 of 7 other salts, always with 7,256 reads against a limit of 7,185. Of those, 5,535 were the follower's cuts and sums for `Parts`, so the salt seems to decide whether one more span of a flood is divided before the honest facts cross.
+
+**The pacing changed nothing here: it fails at 5 of 12.** This is `5caf0ece`, once for each salt, with the counts printed:
+
+    MEETSYNC_SEED=1 cargo test --workspace --test thieves keys_shared_between_two_live
+
+| `MEETSYNC_SEED` | the holder dials: reads with keys shared; with none; the limit | it listens | |
+| --- | --- | --- | --- |
+| 1, 2, 3, 5, 11 | **7,256**; 3,985; 7,185 | not reached | **fails** |
+| 4, 6, 10, 12 | 7,148; 4,061; 7,261 | 3,127; 4,411; 7,611 | passes |
+| 7, 8, 9, and unset | 7,148; 4,061; 7,261 | 2,725; 6,656; 9,856 | passes |
+
+So a holder that dials has two outcomes. Sharing costs 3,271 reads or 3,087, which is 2% over the limit or 4% under it. Both are far from a read for each key, and the honest facts cross in both.
+The test's comment said "up to 2,900", which holds at none of these salts. The limit was left as it is.
+
 ## What is left
 
-- `keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_facts` failed at 4 of 7 other salts before the pacing, always with 7,256 reads where 7,185 are allowed. Of those, 5,535 are the follower's cuts and sums for `Parts`, so the salt seems to decide whether one more span of a flood is divided before the honest facts cross. It passes at its own salt. **This is not mended.**
+- Keys shared between two live floods cost more reads than their test allows at 5 of 12 other salts. **This is not mended:** it is bug 1070, above.
 - At some salts `huge-facts` has no refusal, and its test would then ask for the known miss to be taken off the list.
 
 ## Tests
 
-`nor_does_it_with_other_salts` replays the two salts that failed. The flood search's judge now gives half a region's allowance to an admin whom its coordinator enrolls for the whole region, as [a deputy has](bugs/bug-54-floods-hold-up-honest-facts.md#the-deputys-allowance-is-halved). That is a lower limit than before.
+`nor_does_it_with_other_salts` replays the two salts that failed. `shared_keys_cost_no_more_reads_at_another_salt` is the test of shared keys at salt 1, marked as bug 1070. For that its helper now takes the network as an argument. The flood search's judge now gives half a region's allowance to an admin whom its coordinator enrolls for the whole region, as [a deputy has](bugs/bug-54-floods-hold-up-honest-facts.md#the-deputys-allowance-is-halved). That is a lower limit than before.

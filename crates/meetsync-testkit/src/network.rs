@@ -29,19 +29,25 @@ pub struct Network {
 }
 
 /// The salt breaks the scheduler's ties, so a test is only exact with the same one. `MEETSYNC_SEED` tries others.
-#[derive(Default)]
-struct Seeded(AtomicU64);
+struct Seeded {
+    run: String,
+    drawn: AtomicU64,
+}
 
 impl Entropy for Seeded {
     fn seed(&self) -> std::io::Result<[u8; 32]> {
-        let run = std::env::var("MEETSYNC_SEED").unwrap_or_default();
-        Ok(FactId::of(format!("{run}/{}", self.0.fetch_add(1, Ordering::Relaxed)).as_bytes()).0)
+        Ok(FactId::of(format!("{}/{}", self.run, self.drawn.fetch_add(1, Ordering::Relaxed)).as_bytes()).0)
     }
 }
 
 impl Network {
     #[expect(clippy::new_without_default, reason = "it signs some hundred facts")]
     pub fn new() -> Self {
+        Self::with_seed(&std::env::var("MEETSYNC_SEED").unwrap_or_default())
+    }
+
+    /// Its devices draw the salts that they would with this value of `MEETSYNC_SEED`.
+    pub fn with_seed(run: &str) -> Self {
         let root = Member::founder(SecretKey::from_seed([1; 32]));
         let mut net = Self {
             clock: VirtualClock::default(),
@@ -49,7 +55,7 @@ impl Network {
             coordinators: Vec::new(),
             teams: Vec::new(),
             serial: 0.into(),
-            entropy: Arc::default(),
+            entropy: Arc::new(Seeded { run: run.into(), drawn: 0.into() }),
         };
         net.coordinators = (0..REGIONS).map(|r| net.admin(&net.root, &format!("r{r}"))).collect();
         net.teams = (0..TEAMS).map(|t| net.team(t)).collect();

@@ -34,10 +34,15 @@ fn revocations_of_thieves(net: &Network) -> Vec<Fact> {
 /// Leaving any flood out costs some reads, so a second meeting is compared with one in which no key is shared:
 /// sharing `many` keys may cost a tenth of a read for each. Work for every key of a flood would be in both, so
 /// floods of two sizes are compared as well.
-fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Outcome, many: usize) {
+fn assert_sharing_costs_nothing(
+    network: fn() -> Network,
+    history: fn(&Network) -> Vec<Fact>,
+    outcome: Outcome,
+    many: usize,
+) {
     both_ways(|order| {
         let measure = |(keys, are_shared)| {
-            let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+            let (net, disk) = (network(), Arc::<FaultyDisk>::default());
             let allowances = Allowances { device_bytes: 0, ..Allowances::default() };
             let (history, takes_none) = (history(&net), Settings { allowances, ..settings() });
             let holder = net.device_on(disk.clone(), &net.teams[20][4], &history);
@@ -88,14 +93,20 @@ fn assert_sharing_costs_nothing(history: fn(&Network) -> Vec<Fact>, outcome: Out
 
 #[test]
 fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting() {
-    assert_sharing_costs_nothing(revocations_of_thieves, Outcome::Complete, KEYS);
+    assert_sharing_costs_nothing(Network::new, revocations_of_thieves, Outcome::Complete, KEYS);
 }
 
-/// A slice of each live flood is offered before it is declined, and costs up to 2,900 reads more if its keys are
+/// A slice of each live flood is offered before it is declined, and costs about 3,200 reads more if its keys are
 /// shared. That grows far more slowly than the flood, so it takes a large one to tell it from work for every key.
 #[test]
 fn keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_facts() {
-    assert_sharing_costs_nothing(|_| Vec::new(), Outcome::Partial, 16 * KEYS);
+    assert_sharing_costs_nothing(Network::new, |_| Vec::new(), Outcome::Partial, 16 * KEYS);
+}
+
+#[test]
+#[should_panic(expected = "with no key shared")] // Known issue: bug 1070.
+fn shared_keys_cost_no_more_reads_at_another_salt() {
+    assert_sharing_costs_nothing(|| Network::with_seed("1"), |_| Vec::new(), Outcome::Partial, 16 * KEYS);
 }
 
 #[test]
