@@ -37,7 +37,7 @@ Edits made the third way possible: copy the roster, but without that member. It 
 
 ## What is left
 
-- A removal by 0.1.0 has no edit, so a late copy can undo it. The plan lists every member.
+- A roster of 0.1.0 has no edit, so in a late copy it counts as dropping all whom it lacks, unless it is empty ([bug 1030](bugs/bug-1030-removals-that-the-last-release-signed.md)).
 - A settled conflict between a leaver and her successor is flagged again as his own (569). His copy beside his own list is just what his thief would sign. An admin above him can now clear it by signing the list unchanged.
 - A device's subkeys that were cut off before it followed need a person too, or new subkeys.
 

@@ -10,7 +10,10 @@
 Both now rest on [edits](../roster-edits.md), and 0.1.0 signs none. The journal said so. But some twenty tests were given an edit beside each removal, and none kept the facts that every existing store holds. So the second case had no test, and the first only one for the narrower bug 31.
 
 ## Fix
-None was tried. It would be the guess from the lists that was deleted for breeding bugs. For a late copy alone, a roster with no edit could count as dropping all whom it lacks. That only lets in fewer, but it also shuts out whoever was added meanwhile.
+The first case has none. It would be the guess from the lists that was deleted for breeding bugs.
+
+The second is fixed: in a late copy, another admin's higher roster with no edit counts as dropping all whom it lacks. That only lets in fewer, but it also shuts out whoever was added meanwhile, until an admin adds them again.
+An empty roster does not count. `a_later_roster_holds_back_no_late_copy_…` has one by the leaver, and requires that the team's tablet keeps its place, as it did under 0.1.0. So a team that 0.1.0 has emptied on purpose can come back, as the plan shows.
 
 ## Tests
-`a_removal_that_the_last_release_signed_is_flagged` and `nor_a_removal_that_the_last_release_signed` have the facts of the old tests, and are expected to fail.
+`a_removal_that_the_last_release_signed_is_flagged` and `nor_a_removal_that_the_last_release_signed` have the facts of the old tests. The first is expected to fail.

@@ -1,7 +1,7 @@
 //! What a key below a leaver signs again under its new chain: by itself while the old one is live, and only on a
 //! person's word once that is cut off.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
@@ -178,14 +178,22 @@ fn copies(
 /// Takes out of each roster whomever another admin has dropped since. That removal may have fallen with the leaver, or
 /// fall later, and a conflict would then put the copy in force. To leave the roster out would lose her own removals.
 fn without_the_dropped(trust: &Trust, grant: &Grant, drafts: Vec<Draft>) -> Result<Vec<Draft>, Error> {
-    let mut kept = Vec::new();
+    let (mut kept, mut last_lacking) = (Vec::new(), HashMap::new());
+    let rosters = drafts.iter().filter_map(|draft| match &draft.body {
+        Body::Roster(roster) => Some(roster),
+        _ => None,
+    });
+    for (team, rosters) in rosters.into_group_map_by(|roster| &roster.team) {
+        let keys = rosters.iter().flat_map(|roster| &roster.members).copied().unique().collect_vec();
+        last_lacking.insert(team.clone(), trust.last_lacking_without_edit(team, &keys, &grant.key)?);
+    }
     for mut draft in drafts {
         if let Body::Roster(Roster { team, version, members }) = &mut draft.body {
             let listed = members.len();
             for key in std::mem::take(members) {
-                members.extend(
-                    (!trust.was_dropped_since(team, &key, *version, Some(&grant.key))?).then_some(key),
-                );
+                let is_dropped = last_lacking[&*team].get(&key).is_some_and(|last| *last > *version)
+                    || trust.was_dropped_since(team, &key, *version, Some(&grant.key))?;
+                members.extend((!is_dropped).then_some(key));
             }
             let mut signed = trust.view().rosters_by(team, &grant.subtree())?;
             signed.skip_down_to(*version)?;

@@ -717,7 +717,6 @@ fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
 
 /// Release 0.1.0 signs no edit. Its own late copy left that member out.
 #[test]
-#[should_panic(expected = "the removal is undone")] // Known issue: bug 1030.
 fn nor_a_removal_that_the_last_release_signed() {
     let region = Region::new();
     let removal = [region.leaver.roster(TEAM, 3, &[&region.admin, &region.tablet])];
