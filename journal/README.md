@@ -574,6 +574,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | fixed in part |
 | [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
 | [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
+| [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | open |
 
 ### Limits that have no test
 
