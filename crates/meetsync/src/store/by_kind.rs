@@ -14,7 +14,7 @@ pub struct Mention {
     pub key: Key,
     pub version: u64,
     pub what: Mentioned,
-    /// The [mark](View::signed_under) of its edit, so edits that share it are live or cut off together.
+    /// The mark (`View::signed_under`) of its edit, so edits that share it are live or cut off together.
     pub via: [u8; SHORT_BYTES],
     pub at: Position,
 }
