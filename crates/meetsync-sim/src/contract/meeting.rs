@@ -14,6 +14,8 @@ use super::{Difference, FLOOD, Kept, Limit, Record, differences, live_chains, pr
 /// Both are the judge's own figures, far beyond what a meeting over the slowest link needs.
 const LONGEST_MEETING: Duration = Duration::from_secs(3600);
 const LONGEST_FOR_A_FACT: Duration = Duration::from_secs(600);
+/// A peer that is refused may be the thief, so less of what it hands over is a flood.
+const FLOOD_FROM_REFUSED: usize = 33;
 
 /// A meeting, as one side's history has it.
 pub(super) struct Met {
@@ -245,7 +247,9 @@ impl Record {
     }
 
     fn holds_flood_of_orphans(&self) -> bool {
-        self.held.revoked.iter().filter(|key| self.held.live_grants(**key).next().is_none()).count() >= FLOOD
+        let orphans = self.held.revoked.iter().filter(|key| self.held.live_grants(**key).next().is_none());
+        let has_refused = self.meetings.iter().any(|met| met.is_refused.get());
+        orphans.count() >= if has_refused { FLOOD_FROM_REFUSED } else { FLOOD }
     }
 
     /// A peer can add nothing below a revoked key, and not much more than its allowance below any other.

@@ -59,8 +59,12 @@ impl Link {
         end.was_witness |= was_confirmed && !end.was_confirmed_here;
         node.offer(end.traffic.offered.iter().filter_map(Fact::revoked_key));
         node.observer.offered.clone_from(&end.traffic.offered);
-        let errors = node.disk.errors();
+        let (errors, failed_reads) = (node.disk.errors(), node.disk.failed_reads());
         let (result, report) = end.budget.charge(|| call(&mut end.session));
+        // It cannot then tell that it holds them already.
+        if end.traffic.has_had_facts && node.disk.failed_reads() > failed_reads {
+            node.observer.offered_to_faulty_disk_at = Some(self.env.time.now());
+        }
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());
         end.was_short_of_room |= node.disk.fault_count().is_none();
         if end.report.fault == Some(meetsync::Fault::Disk) && before.fault.is_none() {

@@ -19,6 +19,8 @@ use crate::node::Node;
 pub struct Traffic {
     /// The facts that it has been sent and does not hold.
     pub offered: Vec<Fact>,
+    /// It has been sent some in an exchange, which it may hold.
+    pub has_had_facts: bool,
     /// The keys whose revocations were announced to it.
     pub announced: Vec<Key>,
     /// The keys whose revocations were sent to it whole, outside an exchange.
@@ -131,6 +133,7 @@ impl Link {
         let asked: Vec<[u8; 8]> =
             if let Message::Probe(keys) = message { keys.0.clone() } else { enrolled.collect() };
         if message.is_acknowledged() {
+            traffic.has_had_facts |= !facts.is_empty();
             let is_named = |key: &&Key| asked.iter().any(|short| key.0.starts_with(short));
             let matters = |fact: &&Fact| fact.as_revocation().is_some_and(|body| model.is_trusted(body.key));
             traffic.unacknowledged.push_back(SentMessage {

@@ -44,6 +44,10 @@ impl Node {
     pub fn may_keep_revocations(&mut self, keys: &[Key]) {
         self.observer.may_be_at_home.extend(keys);
         self.may_doubt(keys);
+        // An announcement that has no room leaves no name, so the device must catch up again.
+        if !keys.is_empty() && self.has_small_home() {
+            self.observer.allow_lapse();
+        }
     }
 
     pub fn revocations_of(&self, keys: &[Key]) -> Vec<Fact> {
