@@ -61,8 +61,11 @@ impl Link {
         node.observer.offered.clone_from(&end.traffic.offered);
         let (errors, failed_reads) = (node.disk.errors(), node.disk.failed_reads());
         let (result, report) = end.budget.charge(|| call(&mut end.session));
-        // It cannot then tell that it holds them already.
-        if end.traffic.has_had_facts && node.disk.failed_reads() > failed_reads {
+        // After a failed read it cannot tell that it holds them already. After a failed write the meeting may not count,
+        // and so end no refusal.
+        let is_still_refusing =
+            node.observer.offered_to_faulty_disk_at.is_some() && node.disk.errors() > errors;
+        if is_still_refusing || (end.traffic.has_had_facts && node.disk.failed_reads() > failed_reads) {
             node.observer.offered_to_faulty_disk_at = Some(self.env.time.now());
         }
         let before = std::mem::replace(&mut end.report, report.unwrap_or_default());

@@ -18,6 +18,8 @@ use crate::machine::log::Log;
 
 /// A larger one has room for all but a [flood](Node::note_flood).
 const SMALL_HOME_BYTES: usize = 64 << 10;
+/// Around a revocation.
+const FRAME_BYTES_AT_MOST: usize = 16;
 /// In a record of its own.
 const NAME_BYTES_AT_MOST: usize = 18;
 
@@ -68,10 +70,14 @@ impl Node {
         self.settings.caps.home_bytes < SMALL_HOME_BYTES
     }
 
-    /// A call has failed that brought `facts`. A team's share of the home is a quarter, and beyond that it keeps only names.
+    /// A call has failed that brought `facts`. A key's share of the home falls with its depth, and beyond that only names are kept.
     pub(super) fn note_flood(&mut self, facts: &[Fact]) {
         let revocations = Vec::from_iter(facts.iter().filter_map(Fact::revocation));
-        if revocations.iter().map(|it| it.bytes().len()).sum::<usize>() > self.settings.caps.home_bytes / 4 {
+        let charge = |fact: &&Fact| {
+            let grant = fact.revoked_key().and_then(|key| self.observer.model.grants_of(key).next());
+            (fact.bytes().len() + FRAME_BYTES_AT_MOST) * grant.map_or(1, |grant| grant.above.len() + 1)
+        };
+        if revocations.iter().map(charge).sum::<usize>() > self.settings.caps.home_bytes {
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
         }
     }
