@@ -51,7 +51,9 @@ impl Record {
                 && given.upsets == self.upsets
                 && self.time.now() < given.since + self.terms.period
         });
-        if has_lapsed && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
+        // Damage can lie unread for long.
+        let has_found_damage = self.harms > 0 && matches!(error, Error::Disk(DiskError::Damaged(_)));
+        if has_lapsed && !has_found_damage && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
             let is_excused = self.excuse(Limit::E, self.is_cramped(), question);
             promise!(
                 self,

@@ -27,6 +27,7 @@ impl Recording {
         if node.fault_count().is_none() {
             node.may_keep_revocations(&self.announced);
         }
+        let was_unreadable = node.observer.is_unreadable;
         let played = node.call(|device| {
             let mut session = device.meet(self.side).ok()?;
             let mut was_admitted = false;
@@ -42,7 +43,9 @@ impl Recording {
             let has_waited = |fact: &&Fact| {
                 fact.revoked_key().is_some_and(|key| node.observer.may_be_at_home.contains(&key))
             };
-            let heard = &Vec::from_iter(node.arrived.iter().filter(|fact| !has_waited(fact)).cloned());
+            // What it took while it could not be read shows only now.
+            let arrived = if was_unreadable { &[] } else { &node.arrived[..] };
+            let heard = &Vec::from_iter(arrived.iter().filter(|fact| !has_waited(fact)).cloned());
             let is_fooled = was_admitted
                 || report.peer.is_some()
                 || matches!(report.outcome, Outcome::Complete | Outcome::Partial);
@@ -51,7 +54,7 @@ impl Recording {
                 |fact: &Fact| fact.revoked_key().is_some_and(|key| self.announced.contains(&key));
             let is_harmless = heard.len() <= MOST_ANNOUNCED
                 && heard.iter().all(was_announced)
-                && node.arrived.iter().all(|fact| fact.as_revocation().is_some());
+                && arrived.iter().all(|fact| fact.as_revocation().is_some());
             ensure!(Admission, !is_fooled && is_harmless, "{} met a recording: {report:?}", node.name());
             node.blame(node.observer.check_taken(heard, None, |_| false, |_| false))?;
         }

@@ -77,7 +77,10 @@ impl Node {
             let grant = fact.revoked_key().and_then(|key| self.observer.model.grants_of(key).next());
             (fact.bytes().len() + FRAME_BYTES_AT_MOST) * grant.map_or(1, |grant| grant.above.len() + 1)
         };
-        if revocations.iter().map(charge).sum::<usize>() > self.settings.caps.home_bytes {
+        // A device with a small reserve has a small home.
+        let room =
+            self.settings.caps.home_bytes.min((self.settings.disk_reserve_bytes as usize / 2).max(128 << 10));
+        if revocations.iter().map(charge).sum::<usize>() > room {
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
         }
     }
