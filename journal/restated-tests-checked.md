@@ -13,7 +13,7 @@ No test that passed has gained a known-issue mark. The search for changed number
 
 | where | how | now |
 | --- | --- | --- |
-| flags and late copies | Each removal gained an edit, so nothing tested what 0.1.0 has signed | **A regression.** Two marked tests have the old facts: [bug 1030](bugs/bug-1030-removals-that-the-last-release-signed.md) |
+| flags and late copies | Each removal gained an edit, so nothing tested what 0.1.0 has signed | **A regression.** Two marked tests have the old facts: [bug 1030](bugs/bug-1030-removals-that-the-last-release-signed.md). The late copy has been mended since, and the flag has not |
 | `kept/failed_syncs.rs` | The fault hit both files of the spare, and now one of the home | **A regression** under limit A, and marked: [bug 1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) |
 | `wrong_yes/refused.rs` | Bug 496 lost its mark because 300 now fit. With only a name the yes remains | That case has a marked test, as a limit must |
 | `kept/damage.rs`, `doubted/` | The old tests harmed a spare that had a mark. None harmed a home that had the alarm | Restored, and they pass: a flipped bit, a lost sector, an old or short file, each file lost in turn, a compaction and a wipe |
@@ -33,6 +33,7 @@ A full disk now takes a revocation, so an unchanged test may no longer stage one
 | A thief's edit clears a flag if its plan is accepted | The plan shows it, and until she is revoked she can clear any flag of her teams |
 | A dropped key that no roster lists passes for new; `join` erases the key in use; an old snapshot catches nobody up; a team without the members' secret refuses | Each is the change that was wanted, and is in the changelog |
 | The drill of power losses converts stores of 0.1.0, and no longer those of formats 12 and 13 | `frozen/conversion.rs` still fails those at every write, though not in a real process |
+| Shared keys in two live floods cost about 3,200 more reads, where the comment said 2,900 | The limit is unchanged. Another salt misses it, which is marked as bug 1070 |
 | A wiped device beside 96 full tablets stays unconfirmed | It is a refusal, the price of bug 685, and its cure is asserted |
 | The test of bug 756 passes with a weaker assertion | The device is still not told that it is cut off. It answers nothing, and the cure that it names is tested |
 
@@ -44,7 +45,9 @@ These were read, and not narrowed.
 - **The alarm** after any harm to a lone home, even one flipped bit, and after harm to one file of a device that ever died in a write to the other. `thieves/home/damage.rs` forbids the first. While it is excused, so is a meeting with a doubted key.
 - After any failed read, a revocation may be sent unasked for the rest of the run.
 - The five seeds of bugs 807 to 809 pass because their stories have changed. The scripts in `found/unstored.rs` are the evidence.
-- Bugs 870 to 873 came with marks, and break checks that `867e3b94` was not seen to break. Bug 872 is a lost revocation, and should count as a regression.
+- Bugs 870 to 872 were mended in the product. Bug 873 was ended by an excuse: a flood beyond its share of the home leaves only names. The seeds of 872 and 873 gave way to scripts, which were not read.
+- The last changes add more, each after a failing seed: the alarm after a death in a call, lapses with a small home, a longer refusal after a failed read or write, and a witness that kept only a name. The contract's judge now takes 33 orphans for a flood once a device has refused any peer, and so knows one of the design's caps.
+  None of these was run against a planted bug by this check. **That is the first thing to do next.**
 
 ## Not checked
 
