@@ -2,7 +2,7 @@
 import math
 from bisect import bisect_left
 
-from .history import DAMAGE, TIGHT_DISK_BYTES, Run
+from .history import DAMAGE, FULL_DISK_BYTES, TIGHT_DISK_BYTES, Run
 from .readiness import doubted, lineage, provided_by, sources
 from .rules import within
 
@@ -201,7 +201,9 @@ def meetings_with_witnesses(history, run):
 
 
 def certain_witness(history, meeting):
-    """The run that was called, if it had said that it was confirmed."""
+    """The run that was called, if it had said that it was confirmed. A caller whose disk is full may say that it could not record the meeting."""
+    if meeting.free < FULL_DISK_BYTES and "could not record it" in (meeting.body.get("reason") or ""):
+        return None
     far = history.far_ends(meeting)
     if len(far) == 1 and not far[0].on_damage and not may_owe_revocation(history, far[0], meeting):
         if any(call.body["confirmed"] for call in far[0].statuses() if call.end < meeting.start - history.skew):

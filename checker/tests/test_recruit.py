@@ -1,9 +1,9 @@
 """A new device can catch up, and hear in the same meeting that its witness has just been revoked. The outcome is then `refused`."""
 import unittest
 
-from ..judge.freshness import CATCH_UP
+from ..judge.freshness import CATCH_UP, FRESH_KEY
 from .limits import FIRST, Limits
-from .story import CUT, status
+from .story import COMPLETE, CUT, status
 from .test_witnesses import violations
 from .witnesses import TRUSTED, UNTRUSTED
 
@@ -26,7 +26,28 @@ class WitnessFalls(Limits):
         self.call("n", "trusted", UNTRUSTED, "the answer", key="D")
 
 
+class DiskFills(Limits):
+    def chapters(self):
+        return (self.fills,)
+
+    def fills(self):
+        self.start("d", *FIRST)
+        self.link("d")
+        self.runs["n"] = len(self.events)
+        self.note("start", run=self.runs["n"], device=None)
+        self.status("n", 2, caught_up=False)
+        self.free = self.said("room", 0)
+        self.call("n", "recruit calls", {**COMPLETE, "reason": "this device could not record it: the disk is full"}, "the meeting", address="d")
+        self.status("n", 7, "the status", caught_up=False)
+
+
 class Recruit(unittest.TestCase):
+    def test_a_complete_meeting_need_not_confirm_it_only_if_its_disk_is_full_and_it_says_so(self):
+        self.assertEqual(violations({}, DiskFills), {})
+        for lies in {"room": 2 << 20}, {"the meeting": COMPLETE}, {"the status": status(confirmed=False)}:
+            with self.subTest(lies=lies):
+                self.assertIn(FRESH_KEY, violations(lies, DiskFills))
+
     def test_it_may_have_caught_up_before_its_witness_fell(self):
         self.assertEqual(violations({}, WitnessFalls), {})
 
