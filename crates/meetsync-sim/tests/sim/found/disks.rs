@@ -1,8 +1,9 @@
 //! Crashes, damage, repairs and the second copy.
 
+use meetsync_sim::node::home::is_home;
+
 use super::*;
 use meetsync_admin::DeviceExt;
-use meetsync_sim::node::home::is_home;
 
 pub fn mend_after_losing_the_manifest(node: &mut Node) -> Checked {
     node.disk.remove("manifest").unwrap();
@@ -338,4 +339,28 @@ fn a_kill_that_tears_the_homes_label_costs_no_catching_up() {
     for (seed, operations) in itertools::iproduct!(0..20, 0..24) {
         assert_eq!(story(seed, operations), Ok(()), "after {operations}");
     }
+}
+
+/// Bug 875. The disk takes the record, and from some write on nothing else.
+#[test]
+fn a_lone_home_acknowledges_nothing_that_its_label_does_not_count() -> Checked {
+    let mut acknowledged = 0;
+    for writes in 0..5 {
+        let mut script = Script::new(0);
+        let (mut node, stolen) = (script.node("root-0")?, GENESIS.member("north"));
+        let facts = script.revocation("root-0", stolen);
+        node.add(&stolen.chain)?;
+        node.maintain(10)?;
+        node.disk.fail_writes_after(writes, ErrorKind::Other);
+        node.add(&facts[stolen.chain.len()..])?;
+        acknowledged += usize::from(node.observer.model.revoked.contains(&stolen.key()));
+        node.stop(DiskFault::PowerLoss);
+        node.disk.stop_failing();
+        let home = node.disk.list().unwrap().into_iter().find(|name| is_home(name)).unwrap();
+        node.disk.spoil(&home, 4100);
+        node.note_bad_sector(&format!("{home} at 4100"));
+        node.start(Device::open)?;
+    }
+    assert!((1..5).contains(&acknowledged));
+    Ok(())
 }
