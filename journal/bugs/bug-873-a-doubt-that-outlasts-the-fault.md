@@ -9,7 +9,7 @@ An operator hands in 250 revocations below one admin, and a write fails, so the 
 The judge was wrong. The 250 are more than their sponsor's fifth of the simulator's home of 128 KiB, so only the names of the last were kept. Those keys were doubted, also after a restart, and nothing had been acknowledged: limit A.
 
 ## Fix
-The judge no longer demands that maintenance stores the revocations of one failed call that brought more than their share. It still forbids a yes for their keys.
+The judge no longer demands that maintenance stores the revocations of a failed call, if they and those that the device holds exceed their share. It still forbids a yes for their keys.
 
 ## Test
 `keys_beyond_a_teams_share_get_no_yes_until_their_revocations_come_again`

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use itertools::Itertools;
 use meetsync::Device;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::platform::Disk;
@@ -80,7 +81,10 @@ impl Node {
         // A device with a small reserve has a small home.
         let room =
             self.settings.caps.home_bytes.min((self.settings.disk_reserve_bytes as usize / 2).max(128 << 10));
-        if revocations.iter().map(charge).sum::<usize>() > room {
+        // Those that it holds may not have left the home yet.
+        let held = self.observer.model.valid.values().filter_map(Fact::revocation);
+        let all = revocations.iter().copied().chain(held).unique_by(|fact| fact.id());
+        if all.map(|fact| charge(&fact)).sum::<usize>() > room {
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
         }
     }

@@ -1,6 +1,7 @@
 //! Revocations for which the home has no room.
 
 use meetsync::fact::Key;
+use meetsync_sim::fleet::snapshots::provision_node;
 
 use super::*;
 
@@ -116,5 +117,47 @@ fn a_witness_that_kept_a_name_during_a_repair_lets_no_unknown_key_be_denied() ->
     assert!(nodes[1].ask(&Question::Trusted(nodes[0].member.key()))?);
     assert!(!nodes[1].ask(&Question::Trusted(unenrolled("unknown").key()))?);
     assert!(!nodes[1].ask(&Question::Trusted(keys_of(&revocations)[0]))?);
+    Ok(())
+}
+
+/// Bug 877. Its home has them, and a bad sector keeps them out of its store.
+#[test]
+fn a_caller_does_not_have_every_unstored_revocation_checked_again() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let (enrollments, revocations) = lost_devices(&script, 60);
+    nodes[0].add(&enrollments)?;
+    nodes[0].maintain(20)?;
+    nodes[0].stop(DiskFault::Kill);
+    nodes[0].start(Device::open)?;
+    nodes[0].disk.spoil("facts-000000000000", 744);
+    nodes[0].note_bad_sector("facts-000000000000 at 744");
+    nodes[0].add(&revocations)?;
+    assert!(revoked_count(&nodes[0], &revocations) < 30);
+    script.meet(&mut nodes, |_| Ok(())).map(drop)
+}
+
+/// Bug 876. Its second home has a revocation that the log has no room for.
+#[test]
+fn a_full_disk_copies_the_revocations_of_its_snapshot() -> Checked {
+    let mut script = Script::new(0);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let (enrollments, revocations) = lost_devices(&script, 2);
+    nodes[0].add(&[&enrollments[..], &revocations[..1]].concat())?;
+    nodes[1].stop(DiskFault::Kill);
+    nodes[1].second_disk = Some(FaultyDisk::new(script.rng.fork()));
+    nodes[1].start(Device::open)?;
+    nodes[1].add(&enrollments)?;
+    nodes[1].maintain(20)?;
+    nodes[1].disk.leave_free(0);
+    nodes[1].add(&revocations[1..])?;
+    nodes[1].disk.make_room();
+    provision_node(&mut nodes, [0, 1], &mut script.rng)?;
+    nodes[1].disk.leave_free(0);
+    nodes[1].start(Device::open)?;
+    nodes[1].wipe();
+    nodes[1].disk.make_room();
+    nodes[1].start(Device::open)?;
+    assert_eq!(revoked_count(&nodes[1], &revocations), 2);
     Ok(())
 }

@@ -19,6 +19,8 @@ type Found = Vec<(Fact, HomeRecord)>;
 pub(super) enum Retry {
     Nothing,
     Unapplied,
+    /// The same, unless the last of them fails again. Any caller can cause this, so it must then be cheap.
+    UnappliedIfLastWorks,
     Unjudged,
 }
 
@@ -40,7 +42,7 @@ impl Ledger {
     pub(crate) fn retry_unapplied(&self) {
         let has_any = !self.home.unapplied.lock().is_empty();
         if has_any {
-            _ = self.apply_home_and(Retry::Unapplied);
+            _ = self.apply_home_and(Retry::UnappliedIfLastWorks);
         }
     }
 
@@ -61,6 +63,7 @@ impl Ledger {
         if self.check_home(&view).is_ok() && retry == Retry::Nothing {
             return Ok(false);
         }
+        let has_unapplied = matches!(retry, Retry::Unapplied | Retry::UnappliedIfLastWorks);
         let is_anew = state.given_to.is_none_or(|generation| !view.has_revocations_of(generation));
         let loss = &mut state.copies.label.loss;
         loss.is_alarm |= loss.is_uncopied && is_anew && !store.is_caught_up();
@@ -70,7 +73,7 @@ impl Ledger {
             all.filter(|it| is_anew || (retry == Retry::Unjudged && it.is_unjudged())).cloned().collect_vec();
         if !is_anew {
             let unapplied = home.unapplied.lock();
-            records.extend(unapplied.iter().filter(|_| retry == Retry::Unapplied).map(|(_, it)| it.clone()));
+            records.extend(unapplied.iter().filter(|_| has_unapplied).map(|(_, it)| it.clone()));
             records.extend(state.new.iter().filter(|it| it.kind() == REVOCATIONS).cloned());
         }
         let (given, has_lost) = (state.new.len(), state.copies.label.loss.is_new);
@@ -82,7 +85,7 @@ impl Ledger {
             store.mark_lost_facts(&view)?;
         }
         let (count, charges) = (lacking.len(), is_crowded.then(|| charges_of(&view, &records)));
-        let refused = self.commit_lacking(lacking, copies);
+        let refused = self.commit_lacking(lacking, copies, retry == Retry::UnappliedIfLastWorks && !is_anew);
         let has_applied = refused.len() < count;
         failed.extend(refused);
         view.check()?;
@@ -93,7 +96,7 @@ impl Ledger {
             state.copies.label.loss.is_new = false;
             self.save_home(state, false);
         }
-        if self.note_unapplied(failed, is_anew || retry == Retry::Unapplied) {
+        if self.note_unapplied(failed, is_anew || has_unapplied) {
             home.review_doubts(&state.contents);
         }
         state.new.drain(..given);
@@ -149,7 +152,7 @@ impl Ledger {
     }
 
     /// Returns those that the store did not take. The home has so many durable `copies` of them.
-    fn commit_lacking(&self, mut lacking: Found, copies: usize) -> Found {
+    fn commit_lacking(&self, mut lacking: Found, copies: usize, has_failed: bool) -> Found {
         let commit = |some: &[(Fact, HomeRecord)]| {
             let facts = some.iter().map(|(fact, _)| fact.clone()).collect_vec();
             let is_quiet = |(_, record): &&(Fact, HomeRecord)| matches!(record.origin, Origin::Quiet(_));
@@ -164,7 +167,9 @@ impl Ledger {
             }
         };
         // One is enough to find that the disk still takes nothing. The others are not verified again and again.
-        let is_dead = copies == 0 && lacking.len() > 1 && commit(&lacking[lacking.len() - 1..]).is_err();
+        let is_dead = (copies == 0 || has_failed)
+            && lacking.len() > 1
+            && commit(&lacking[lacking.len() - 1..]).is_err();
         if is_dead {
             return lacking;
         }
