@@ -13,6 +13,10 @@ No revoked key was ever allowed. But three removals were undone with no flag, `-
 | [1013](bugs/bug-1013-yes-erases-a-handed-admin-key.md), [1014](bugs/bug-1014-yes-erases-a-retired-admin-key.md) | `--yes` gave up a trusted admin's key | fixed |
 | [1015](bugs/bug-1015-a-request-without-its-trail.md) | a request can lose its trail on the way | in part |
 | [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | a false flag | open |
+| [1017](bugs/bug-1017-the-api-rescues-a-revoked-key.md) | the API enrolled a request that the program refuses | fixed |
+
+A deputy's copy also aged unseen: the coordinator's removal after the last `deputy accept` would fall with her, and no `status` said so. It now compares her last roster of each team with her deputy's, and reads a team's history only if they differ.
+The full look of `deputy status` reads all that lies below her, which is too much for every `status`. So the devices that she enrolls herself are still shown only there. The cost was not measured on a large store.
 
 ## What held
 
@@ -28,8 +32,6 @@ No revoked key was ever allowed. But three removals were undone with no flag, `-
 
 ## Seen, and left
 
-- **A deputy's copy ages unseen.** If the coordinator removes a member after the last `deputy accept`, no `status` says so, and her revocation lets him in again. That is limit F. `revoke` and `deputy status` do say it.
-- **`POST /v1/enrollments` signs what it is given.** The program and the bindings refuse a request that comes from a revoked key, each with its own few lines on the library's review. A script must ask for that review itself.
 - **A first `join` that is killed just after it has made the key** needs `--give-up-key` when run again, and `enroll` then needs `--role`. To mark the folder as fresh before the key exists would let an old key that is copied in pass for new. A kill just before can leave a staged copy of a key that is never used.
 - **A void request that is replayed is enrolled,** although the sponsor could know from a later trail that its secret is gone. `status` then lists that key as replaced.
 - **`enroll --team --yes`, run again, puts a removed member back,** as `roster add` would.

@@ -19,9 +19,9 @@ const MAX_FACTS_READ: usize = 40_000;
 /// So that one flooding key leaves room for the others.
 const MAX_FACTS_READ_PER_KEY: usize = 8_000;
 /// Of rosters and edits, in the index. That is as quick as reading those facts.
-const MAX_ENTRIES_READ: usize = 5 * MAX_FACTS_READ;
-const MAX_TEAMS_READ: usize = 4096;
-const MAX_LISTED: usize = 32;
+pub(crate) const MAX_ENTRIES_READ: usize = 5 * MAX_FACTS_READ;
+pub(crate) const MAX_TEAMS_READ: usize = 4096;
+pub(crate) const MAX_LISTED: usize = 32;
 /// Nobody waits to revoke a leaver, and its subtree may be a whole region with all its subkeys.
 const HANDOVER_READS_TIMES: usize = 50;
 

@@ -92,7 +92,8 @@ impl From<Error> for ApiError {
                 CallerError::TooMuchToTakeOver
                 | CallerError::NoRoomToTakeOver { .. }
                 | CallerError::TooHighToTakeOver(_)
-                | CallerError::KnownKey(_),
+                | CallerError::KnownKey(_)
+                | CallerError::RevokedRequester(_),
             ) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
                 ErrorCode::BadRequest

@@ -65,6 +65,71 @@ class UndoneRemovals(Region):
         self.assertEqual(brought_back(self.dana), [])
 
 
+class UndoneAdditions(Region):
+    @known_issue(1020, "is_listed or flags")
+    def test_one_that_was_repeated_is_flagged_when_the_first_falls(self):
+        self.root.ok("roster", "sign", TEAM, self.dropped)
+        self.gather(self.sam)
+        self.dana.ok("roster", "add", TEAM, self.member)
+        self.sam.meet(self.dana)
+        self.sam.ok("roster", "add", TEAM, self.member)
+        self.root.ok("revoke", self.dana.key, "--yes")
+        for key in self.spare:
+            self.root.ok("roster", "add", TEAM, key)
+        self.sam.meet(self.root)
+        is_listed, flags = self.root.run("check", self.member, "--team", TEAM).returncode == YES, self.root.ok("status")["conflicts"]
+        self.assertTrue(is_listed or flags)
+
+
+class SecondSponsor(Region):
+    def test_passes_the_earlier_key_on_if_the_first_had_been_revoked(self):
+        tablet = running(self.omar, "tablet")
+        self.gather(tablet)
+        old = tablet.key
+        self.root.ok("revoke", self.dana.key, "--yes")
+        self.dana.ok("enroll", tablet.ok("join", self.dana.ok("invite")["invitation"], "--yes")["request"], "--yes")
+        tablet.meet(self.dana)
+        request = tablet.ok("join", self.sam.ok("invite")["invitation"], "--keep-key", "--yes", "--even-if-stale")["request"]
+        self.sam.ok("enroll", request, "--yes", "--even-if-known")
+        self.sam.meet(self.root)
+        self.assertEqual(replaced(self.root), {old})
+
+    def test_is_not_replaced_by_a_handover_in_another_scope(self):
+        alma = self.admin(self.dana, "alma", "north/u")
+        self.gather(self.sam, alma)
+        request = alma.ok("join", self.sam.ok("invite")["invitation"], "--keep-key", "--yes")["request"]
+        self.sam.ok("enroll", request, "--role", "admin", "--yes", "--even-if-known")
+        self.gather(self.sam, alma)
+        alma.sponsor("tablet", "--scope", TEAM)
+        alma.ok("handover", "consent", self.omar.ok("invite")["invitation"], "--from", self.dana.key, "--yes", "--even-if-stale")
+        self.gather(self.sam, alma)
+        sign_as_shown(self.omar, "handover", "accept", self.dana.key)
+        self.gather(self.sam, alma)
+        progress = self.root.api("GET", f"/v1/handover/progress?key={self.sam.key}")[1]
+        self.assertEqual((progress["to_take_over"], progress["to_sign_again"]), ([alma.key], []))
+
+
+class RequestsThroughTheApi(Region):
+    def assert_needs(self, override, asked):
+        body = {"consent": asked["consent"], "request": asked["request"], "role": "device"}
+        facts = self.root.ok("status")["facts"]
+        for path, sent in [("/v1/enrollments", body), ("/v1/enrollment-batches", {"enrollments": [body]})]:
+            status, answer = self.root.api("POST", path, sent)
+            self.assertEqual(status, 400, answer)
+            self.assertIn(override, answer["error"]["message"])
+        self.assertEqual(self.root.ok("status")["facts"], facts)
+        self.assertEqual(self.root.api("POST", "/v1/enrollments", body | {override: True})[0], 200)
+
+    def test_that_of_a_revoked_key_is_refused(self):
+        self.root.ok("revoke", self.sam.key, "--yes")
+        self.assert_needs("even_if_revoked", self.sam.ok("rescue", self.root.ok("invite")["invitation"], "--yes", "--give-up-key"))
+
+    def test_that_of_a_known_key_is_refused(self):
+        tablet = running(self.dana, "tablet")
+        self.gather(tablet)
+        self.assert_needs("even_if_known", tablet.ok("join", self.root.ok("invite")["invitation"], "--keep-key", "--yes"))
+
+
 class AdminKeys(Region):
     def rescue_after_the_revocation(self, is_handed_over):
         alma = self.admin(self.dana, "alma", TEAM)

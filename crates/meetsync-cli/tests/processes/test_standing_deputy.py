@@ -63,6 +63,21 @@ class StandingDeputy(Region):
         self.stand_in_for(pia)
         self.assertEqual(self.without_deputy(), [[], [], []])
 
+    def test_status_says_whose_rosters_the_deputy_has_not_copied(self):
+        def ahead():
+            self.gather(self.alma)
+            return [device.ok("status")["ahead_of_deputy"] for device in (self.root, self.dana, self.alma)]
+
+        self.assertEqual(ahead(), [[], [], []])
+        self.stand_in_for(self.alma)
+        self.alma.ok("roster", "add", TEAM, self.member)
+        self.assertEqual(ahead(), [[], [], []])
+        self.dana.ok("roster", "remove", TEAM, self.tablet.key)
+        self.assertEqual(ahead(), [[self.dana.key], [self.dana.key], []])
+        self.assertIn("deputy accept", self.dana.run("status").stdout)
+        sign_as_shown(self.omar, "deputy", "accept", self.dana.key)
+        self.assertEqual(ahead(), [[], [], []])
+
     def test_control_with_no_deputy(self):
         self.assertEqual(self.answers_after_her_theft([self.tablet.key]), [NO])
 

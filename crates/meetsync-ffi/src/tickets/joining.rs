@@ -5,8 +5,7 @@ use std::sync::Arc;
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, KeyUse, Label, Role, Scope};
 use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
 use meetsync::{
-    CallerError, EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview,
-    Terms,
+    EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview, Terms,
 };
 
 use crate::device::signing::when_stale;
@@ -57,12 +56,7 @@ impl Device {
     fn review(&self, whole: &WholeRequest, even_if_revoked: bool) -> Result<RequestReview> {
         whole.request.check(self.network(), self.key())?;
         let review = self.inner()?.review_requests(std::slice::from_ref(whole))?.swap_remove(0);
-        if let Some(old) = review.revoked.filter(|_| !even_if_revoked) {
-            return Err(MeetsyncError::invalid(format!(
-                "the request comes from whoever has the revoked key {old:.8}, and that may be its thief; go on \
-                 only if the device is back in safe hands, and in front of you"
-            )));
-        }
+        review.check_not_revoked(even_if_revoked).map_err(Error::from)?;
         Ok(review)
     }
 
@@ -202,9 +196,7 @@ impl Device {
                 "give the scope of a rescued admin: this device's own may be wider than her old key's",
             ));
         }
-        if !(review.is_new(None) || (even_if_known && review.standing.may_be_enrolled(true))) {
-            return Err(Error::from(CallerError::KnownKey(review.standing)).into());
-        }
+        review.check_is_new(None, even_if_known).map_err(Error::from)?;
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 

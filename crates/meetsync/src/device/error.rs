@@ -118,6 +118,11 @@ pub enum CallerError {
         }
     )]
     KnownKey(Standing),
+    /// The request is that of a device whose earlier key, this one, is revoked.
+    #[error(
+        "the request comes from whoever has the revoked key {0:.8}, and that may be its thief; say `even_if_revoked` only if the device is back in safe hands, and in front of you"
+    )]
+    RevokedRequester(Key),
     /// This device's key does not consent to that sponsor.
     #[error(transparent)]
     NoConsent(ConsentRefusal),

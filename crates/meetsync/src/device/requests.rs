@@ -38,6 +38,19 @@ impl RequestReview {
             && !self.keeps_key
             && self.listed_in.iter().all(|one| Some(one) == team)
     }
+
+    /// Refuses a key that [is not new](Self::is_new), unless `even_if_known`, and a revoked key always.
+    pub fn check_is_new(&self, team: Option<&Scope>, even_if_known: bool) -> Result<(), CallerError> {
+        let may_enroll = self.is_new(team) || (even_if_known && self.standing.may_be_enrolled(true));
+        may_enroll.then_some(()).ok_or(CallerError::KnownKey(self.standing))
+    }
+
+    /// Refuses the request of a device whose earlier key is revoked, unless `even_if_revoked`.
+    pub fn check_not_revoked(&self, even_if_revoked: bool) -> Result<(), CallerError> {
+        self.revoked
+            .filter(|_| !even_if_revoked)
+            .map_or(Ok(()), |old| Err(CallerError::RevokedRequester(old)))
+    }
 }
 
 impl Device {
@@ -127,7 +140,8 @@ impl Device {
 /// The old key, whether the new one has signed for it, and the keys from the latest back to it.
 fn last_known_as(trust: &Trust, whole: &WholeRequest) -> Result<(Option<Key>, bool, Vec<Key>), Error> {
     let steps = whole.chained_steps();
-    if steps.is_empty() {
+    // A second sponsor only passes the trail on: the key takes no other's place.
+    if steps.is_empty() || (whole.keeps_key && whole.request.rescue.is_none()) {
         let claimed = whole.request.rescue.map(|proof| proof.old);
         return Ok((claimed, false, Vec::from_iter(claimed)));
     }

@@ -81,6 +81,14 @@ impl WholeRequest {
         Ok(())
     }
 
+    /// Says that the key is not a new one, and repeats the trail of its `last` request. The first sponsor's word on
+    /// that may be cut off, and then reaches nobody.
+    pub fn keep_key(&mut self, last: Option<Self>) {
+        self.keeps_key = true;
+        let last = last.filter(|last| last.request.consent.key == self.request.consent.key);
+        self.trail = last.map(|last| last.trail).unwrap_or_default();
+    }
+
     /// The earlier key that the next request will have no room for.
     pub fn key_about_to_drop(&self) -> Option<Key> {
         self.chained_steps().get(Trail::MAX_STEPS - 1).map(|step| step.proof.old)

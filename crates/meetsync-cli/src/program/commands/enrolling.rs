@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal};
 use itertools::Itertools;
 use meetsync::fact::{Basis, Body, Key, Role, Scope};
 use meetsync::ticket::{Nickname, Request, Ticket, WholeRequest};
-use meetsync::{RequestReview, Standing};
+use meetsync::{CallerError, RequestReview, Standing};
 use meetsync_admin::{Chain, ChainLink, SuccessorRoster};
 use meetsync_cli::api::{AllowanceRequest, EnrollRequest, Enrolled, FactView, RosterRequest, SuccessorQuery};
 use meetsync_cli::folder::Names;
@@ -117,6 +117,9 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         label,
         allowance_mb: 0,
         even_if_stale,
+        listed_in: args.team.clone(),
+        even_if_known: args.even_if_known,
+        even_if_revoked: args.even_if_revoked,
     };
     let enrolled = if let Some(enrolled) = already_enrolled(context, &request)? {
         context.output.advise(&format!("Already signed: {}", describe::body(&enrolled.enrollment.body)));
@@ -125,7 +128,9 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
         }
         // The request may first have come without its trail, or before this device was upgraded.
         if !old_keys::are_passed_on(context, key, &review.earlier)? {
-            context.client()?.enroll(&request).map_err(|error| describe::offer_override(context, error))?;
+            // It grants nothing that the key does not have.
+            let again = EnrollRequest { even_if_known: true, even_if_revoked: true, ..request.clone() };
+            context.client()?.enroll(&again).map_err(|error| describe::offer_override(context, error))?;
         }
         enrolled
     } else {
@@ -215,7 +220,8 @@ fn check(context: &Context, whole: &WholeRequest, args: &Enroll) -> Result<(Requ
     let review = context.client()?.review_requests(&[whole.to_text()])?.swap_remove(0);
     // Once the rescue is done the old key may be revoked, and showing the request again enrolls nobody.
     let is_done = !args.even_if_known && review.standing == Standing::Trusted;
-    if let Some(old) = review.revoked.filter(|_| !args.even_if_revoked && !is_done) {
+    if let Err(CallerError::RevokedRequester(old)) = review.check_not_revoked(args.even_if_revoked || is_done)
+    {
         return Err(Failure::Usage(format!(
             "the request comes from whoever has the revoked key {}, and that may be its thief. If the device is \
              back in safe hands, and in front of you, add --even-if-revoked",
@@ -284,8 +290,7 @@ fn give_name(context: &Context, shown: &Names, name: &Nickname, key: Key) -> Res
 fn check_is_new(context: &Context, args: &Enroll, key: &Key, review: &RequestReview) -> Result<()> {
     let known = format!("the key {} is {}", context.names().label(key), describe::standing(review.standing));
     match review.standing {
-        _ if review.is_new(args.team.as_ref()) => Ok(()),
-        standing if args.even_if_known && standing.may_be_enrolled(true) => Ok(()),
+        _ if review.check_is_new(args.team.as_ref(), args.even_if_known).is_ok() => Ok(()),
         Standing::Unknown => Err(Failure::Usage(format!(
             "the key {key:.8} {}, and stolen since. If its owner is in front of you, add --even-if-known",
             describe::NOT_NEW

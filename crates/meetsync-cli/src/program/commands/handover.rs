@@ -64,9 +64,16 @@ pub fn needs(names: &KeyNames, needs: &HandoverNeeds) -> impl Iterator<Item = St
             describe::some(names, &needs.without_deputy, usize::MAX)
         )
     });
+    let ahead = (!needs.ahead_of_deputy.is_empty()).then(|| {
+        format!(
+            "The deputy has not copied all the rosters of {}. Revoking such a coordinator would undo\n\
+             them, and her removals too. The deputy should run `meetsync deputy accept` again.",
+            describe::some(names, &needs.ahead_of_deputy, usize::MAX)
+        )
+    });
     let late = "Some of what this device has signed was cut off before it could follow a handover.\n\
         `meetsync handover recover` shows that, and offers to sign it again.";
-    without_deputy.into_iter().chain(needs.has_late_copy.then(|| late.into()))
+    without_deputy.into_iter().chain(ahead).chain(needs.has_late_copy.then(|| late.into()))
 }
 
 fn consent(context: &Context, args: &HandoverConsent, occasion: Occasion) -> Result<Exit> {

@@ -82,7 +82,7 @@ pub fn second_sponsor(context: &Context, args: &Join, even_if_stale: bool) -> Re
     context.output.advise("The sponsor knows this key already, so `enroll` will need --even-if-known.");
     let mut made =
         WholeRequest::from(Request { network, sponsor, consent, name: args.name.clone(), rescue: None });
-    made.keeps_key = true;
+    made.keep_key(context.folder.last_request()?);
     show(context, made, args)
 }
 

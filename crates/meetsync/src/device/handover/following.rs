@@ -10,7 +10,7 @@ use super::facts_to_copy::{Draft, FactsToCopy};
 use super::{FACTS_PER_COMMIT, Takeover, consent, is_sure_of, permits, require_for};
 use crate::device::answers::AnswerContext;
 use crate::device::{Device, Error, Staleness};
-use crate::fact::{Basis, Body, Fact, Key, Roster};
+use crate::fact::{Basis, Body, Fact, Key, Role, Roster};
 use crate::trust::{Grant, Trust};
 
 /// Copies of what is cut off, and the grants of the live chain under which they would be signed.
@@ -121,7 +121,17 @@ impl Device {
     #[doc(hidden)]
     pub fn is_handed_over(&self, key: &Key, leaver: &Key) -> Result<bool, Error> {
         let trust = self.trust()?;
-        Ok(Chains::of(&trust, key)?.handed(&trust)?.iter().any(|grants| !grants[0].chain.contains(leaver)))
+        let chains = Chains::of(&trust, key)?;
+        let mut lasting = chains.handed(&trust)?.concat();
+        lasting.retain(|new| !new.chain.contains(leaver));
+        // The handover of another sponsor may have given it a lesser role or another scope.
+        let is_replaced = |old: &Grant| {
+            lasting
+                .iter()
+                .any(|new| new.role <= old.role && (old.role != Role::Admin || new.scope.holds(&old.scope)))
+        };
+        let mut falling = chains.live.iter().flatten().filter(|old| old.chain.contains(leaver));
+        Ok(!lasting.is_empty() && falling.all(is_replaced))
     }
 
     /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,

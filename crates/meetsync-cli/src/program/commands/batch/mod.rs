@@ -112,6 +112,9 @@ fn sign(context: &Context, plan: &Plan, even_if_stale: bool) -> Result<()> {
             label: label.clone(),
             allowance_mb: 0,
             even_if_stale,
+            listed_in: row.team.clone(),
+            even_if_known: false,
+            even_if_revoked: false,
         };
         let signed = client.enroll_all(entries.iter().map(request).collect());
         signed.map_err(|error| describe::offer_override(context, error))?;

@@ -31,10 +31,7 @@ pub async fn enroll_all(
         (consent, Terms { role, scope, label, allowance_mb })
     };
     answer(node, move |node| {
-        let tickets = enrollments
-            .iter()
-            .filter_map(|one| super::earlier_keys::ticket_of(&node.device, one).transpose());
-        let tickets = tickets.collect::<Result<Vec<_>, _>>()?;
+        let tickets = super::earlier_keys::reviewed_tickets(&node.device, &enrollments)?;
         let keys = enrollments.into_iter().map(split).collect();
         let facts = node.device.enroll_all_with_requests(keys, &tickets, when_stale)?;
         Ok(BatchEnrolled { ids: facts.iter().map(Fact::id).collect() })

@@ -35,7 +35,7 @@ pub async fn consent(State(node): Shared, Json(request): Json<ConsentRequest>) -
 pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> Reply {
     answer(node, move |node| {
         let device = &node.device;
-        let whole = super::earlier_keys::ticket_of(device, &request)?;
+        let whole = super::earlier_keys::reviewed_tickets(device, std::slice::from_ref(&request))?.pop();
         let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale, .. } = request;
         let (key, terms) = (consent.key, Terms { role, scope, label, allowance_mb });
         let fact = match whole {

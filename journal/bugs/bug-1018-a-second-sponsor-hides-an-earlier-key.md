@@ -1,0 +1,19 @@
+# Bug 1018: a second sponsor hides an earlier key
+
+**Found by:** [the stories](../one-secret.md#the-stories), at seed 9110018.
+
+## How it showed
+
+A device moved to a sponsor who had not heard of her own revocation. It then asked a second sponsor with `join --keep-key`. Both its keys were trusted, and no admin was shown the old one.
+
+## Cause
+
+Only the first sponsor had passed the trail on. Her word was cut off, so it did not spread, and the second request had no trail.
+
+## Fix
+
+That request repeats the trail, and the second sponsor passes it on as any sponsor does. The review does not take it for a rescue. An app gives a second sponsor only a consent, so there this stays open, as a case of [bug 1015](bug-1015-a-request-without-its-trail.md).
+
+## Test
+
+`test_passes_the_earlier_key_on_if_the_first_had_been_revoked` in `test_nothing_unseen.py`.

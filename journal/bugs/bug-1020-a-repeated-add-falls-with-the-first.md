@@ -1,0 +1,19 @@
+# Bug 1020: a repeated addition is undone with no flag
+
+**Found by:** [the stories](../one-secret.md#the-stories), at seed 9106005.
+
+## How it showed
+
+An admin ran `roster add` for a member who was listed already. The admin who had first added him was cut off, and a higher version lacked him. Nothing was flagged.
+
+## Cause
+
+Since [bug 1010](bug-1010-a-repeated-add-hides-a-removal.md) a repeated command records no edit, and the first edit no longer counts once it is cut off.
+
+## Fix
+
+None. To record the repeat as an addition brings back bug 1010, which gave an unflagged yes, where this gives a no. A weaker kind of edit, which flags an absence and clears no removal, would end both, but changes the format of edits. The stories' judge is unchanged, and still reports it.
+
+## Test
+
+`test_one_that_was_repeated_is_flagged_when_the_first_falls` in `test_nothing_unseen.py`.
