@@ -567,7 +567,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1017](bugs/bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
 | [1018](bugs/bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | in part |
 | [1019](bugs/bug-1019-a-handover-in-another-scope.md) | A handover waits for a key that has nothing to follow | fixed |
-| [1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md) | A repeated addition is undone with no flag | open |
+| [1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md) | A repeated addition is undone with no flag | fixed |
 | [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
 | [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
 | [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |

@@ -1,6 +1,6 @@
 # Bug 1020: a repeated addition is undone with no flag
 
-**Found by:** [the stories](../one-secret.md#the-stories), at seed 9106005.
+**Found by:** [the stories](../one-secret.md#the-stories), at seeds 9103025 and 9106005.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Since [bug 1010](bug-1010-a-repeated-add-hides-a-removal.md) a repeated command 
 
 ## Fix
 
-None. To record the repeat as an addition brings back bug 1010, which gave an unflagged yes, where this gives a no. A weaker kind of edit, which flags an absence and clears no removal, would end both, but changes the format of edits. The stories' judge is unchanged, and still reports it.
+To record the repeat as an addition brings back bug 1010, which gave an unflagged yes, where this gives a no. What is needed flags an absence and clears no removal, and the change that swaps a device's keys does just that. So a repeat is recorded as the key taking its own place. The format, the flag's code and the stories' judge are unchanged.
 
 ## Test
 

@@ -66,7 +66,6 @@ class UndoneRemovals(Region):
 
 
 class UndoneAdditions(Region):
-    @known_issue(1020, "is_listed or flags")
     def test_one_that_was_repeated_is_flagged_when_the_first_falls(self):
         self.root.ok("roster", "sign", TEAM, self.dropped)
         self.gather(self.sam)
@@ -77,8 +76,9 @@ class UndoneAdditions(Region):
         for key in self.spare:
             self.root.ok("roster", "add", TEAM, key)
         self.sam.meet(self.root)
-        is_listed, flags = self.root.run("check", self.member, "--team", TEAM).returncode == YES, self.root.ok("status")["conflicts"]
-        self.assertTrue(is_listed or flags)
+        self.assertEqual([flag["left_out"] for flag in self.root.ok("status")["conflicts"]], [[self.member]])
+        self.root.ok("roster", "remove", TEAM, self.member)
+        self.assertEqual(self.root.ok("status")["conflicts"], [])
 
 
 class SecondSponsor(Region):

@@ -131,7 +131,13 @@ impl Device {
             // To repeat a command decides nothing, and must not overrule an edit that its signer has yet to hear of.
             let flagged = trust.undone_edits(team)?.map(|flag| [flag.brought_back, flag.left_out].concat());
             let is_flagged = |key| flagged.as_ref().is_some_and(|flagged| flagged.contains(key));
-            confirmed.retain(|key| old.binary_search(key).is_ok() != roster.lists(key) || is_flagged(key));
+            let repeated;
+            (confirmed, repeated) = confirmed
+                .into_iter()
+                .partition(|key| old.binary_search(key).is_ok() != roster.lists(key) || is_flagged(key));
+            // Such a member keeps his own place, so that he is missed even if the edit that added him falls.
+            let kept = repeated.into_iter().filter(|key| roster.lists(key));
+            edit.changes.extend(kept.map(|key| (*key, Change::Replaces(*key))));
         }
         let dropped: BTreeSet<_> = old.iter().filter(|key| !roster.lists(key)).collect();
         let mut replaced = BTreeSet::new();

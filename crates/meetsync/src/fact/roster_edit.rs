@@ -25,7 +25,8 @@ pub struct RosterEdit {
 pub enum Change {
     Dropped,
     Added,
-    /// It took the place of this earlier key of its device. Nobody decided thereby whether the device belongs.
+    /// It took the place of this earlier key of its device, or kept its own. Nobody decided thereby whether the
+    /// device belongs.
     Replaces(Key),
 }
 

@@ -74,7 +74,7 @@ impl HandedEdit {
         let dropped = changes.iter().filter_map(|(key, change)| match change {
             Change::Dropped => Some(*key),
             Change::Added => None,
-            Change::Replaces(earlier) => Some(*earlier),
+            Change::Replaces(earlier) => (earlier != key).then_some(*earlier),
         });
         Self { team, version, added: added.dedup().collect(), dropped: dropped.collect() }
     }
