@@ -58,6 +58,15 @@ In every row, `revoke` named each secret that the thief still had. One secret by
 We ran 371 fresh stories, of the 500 that we wanted. None broke a rule about keys. The last 287 judged edits too, and four found [bug 890](bugs/bug-890-roots-share-one-via.md). After its fix, 35 more found nothing.
 They judge only edits whose signer is live on every chain, so not those that a handover has copied.
 
+On `33baff92`, ten runs of 15 minutes (first seeds 9101000 to 9110000, in steps of 1,000) made 418 more stories. None allowed a revoked key. Four failed, each by a fault of the product, and the judge was not changed.
+Keys are random, so a seed cannot be replayed: each cause was read from the story's log, and then staged in a test that fails on that commit.
+
+| seed | the judge said | cause |
+| --- | --- | --- |
+| 9110018 | a trusted earlier key is not shown | [bug 1018](bugs/bug-1018-a-second-sponsor-hides-an-earlier-key.md), fixed but for apps |
+| 9110004 | a key never follows a handover | [bug 1019](bugs/bug-1019-a-handover-in-another-scope.md), fixed |
+| 9103025, 9106005 | a confirmed addition is undone with no flag | [bug 1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md), fixed |
+
 On a store of 3 million facts with no moves, in a test build on a busy machine, `replaced-keys` took 0.37 s and the review of a request 0.16 s.
 
 ## Tests that were restated
