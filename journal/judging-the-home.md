@@ -26,6 +26,9 @@ A first version let every revocation of every peer be quiet from a run's first t
 One allowance for 0.1.0 had to come back. It leaves no home in the second folder, so a device that is wiped under it and then upgraded does not take that folder for whole, and doubts its own chain until it has met a witness outside it.
 That gave three alarms in a mixed run. The refusal is safe and true.
 
+**One allowance is new.** A recruit's disk filled in the last moment of its first meeting. The report said `complete`, and that the device could not record it, and the device refused as `not_caught_up`. The contract allows that, and 0.1.0 has the same code.
+The documents' judge now allows it too, but only with under 1 MiB free and that reason in the report. The report's `witnessed` is still true then, which is not quite so.
+
 **A wrong guess:** that no device signs by itself any more, so that the strict check's one excuse for B15 could go. A device below a leaver still signs its enrollments again under its new chain, and three of those were on a disk that the test then wiped. The excuse stays.
 
 ## The contract's judge
