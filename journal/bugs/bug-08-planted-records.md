@@ -57,3 +57,6 @@ A conversion now verifies every fact once, which costs about as much as an audit
 **Left, with no test:** if a thief can sign every record that it plants, the flip hides the records that those cover, until a repair. A rewrite of the log would drop them. We did not find out whether such facts can be made.
 
 **Format 15 leaves that as it is.** Refusing to use an old log until it is rewritten would keep a full phone from starting, and would not help: the rewrite reads the same flipped bit. Searching inside every old record during the conversion would find the hidden ones, but lets a thief send a sound store into a repair by quoting a record. It needs a log of format 12 or 13, and a flip of the one bit that the thief chose.
+
+**That search was built and measured,** on the frozen store of format 13. It found no hidden record among its 29. After one fact of 291 bytes in which a thief quotes a record of its own, it found one, with no bit flipped. So any thief could make every store that took its fact before the upgrade look damaged.
+It took 0.3 to 0.4 ms, seven to nine times as long as reading those 7 KB, in one run on a busy server. Whether a thief can sign all the records of a planned flip is still not known.

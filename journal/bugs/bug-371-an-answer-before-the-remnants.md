@@ -55,3 +55,6 @@ A rule that believed only the records whose place in the log is certain might be
 
 **The narrower rule was thought through once the home was built, and is not sound either.** A place is certain if sound records lead up to it from an intact one. But a thief can plant a well-signed record of its own and a forged remnant behind it, inside a fact whose start is then lost. The first counts as intact, so the second looks certain.
 The home changes nothing here, since it holds only revocations. Storing each roster's team and version where no thief's bytes can lie would do, and is a change of the log's format. It would not help when the damage hits the roster's own record, which gives the same answer with one fault fewer.
+
+**The rule that needs no remnant's word was built and measured:** refuse everything while any remnant waits. In the marked test's store, with one lost enrollment, it ends the wrong `allowed`. But it refuses about all 24 teams, where today none is refused, and still does after further meetings with a root and after the absent key is revoked.
+So one wrong answer about one team would become a device that answers nothing for as long as that enrollment stays away. The forged remnants above are argued, and were not staged.

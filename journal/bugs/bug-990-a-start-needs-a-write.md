@@ -21,4 +21,11 @@ That passed in the library, and the real program still did not start. A full dis
 
 The first four of `library/store/faults/failing_starts.rs`.
 
-**Left:** a start still needs a write if whole commits lie behind the head: it must make them durable, since with an old head they may have been acknowledged. That takes a kill between the two writes, on a disk that then takes none. A folder that is mounted read-only gets a clear error.
+## What is left
+
+A start still needs a write if whole commits lie behind the head: it must make them durable, since with an old head they may have been acknowledged. That takes a kill between the two writes, on a disk that then takes none. A folder that is mounted read-only gets a clear error.
+
+A commit of ten facts was stopped at each of its five steps. On a disk that then took no write, the start failed after two of five kills, and after three of five errors.
+**To only sync those commits, where they cannot be written again, was built and measured.** All ten starts then succeed. But after a failed sync the pages count as clean, so the device held ten facts, of which one outlasted a power cut. That breaks promise 1, on just the kind of disk that takes no write.
+
+`a_disk_that_takes_no_write_starts_after_a_kill_in_a_commit` is an expected failure, and `what_such_a_start_holds_outlasts_a_power_cut` guards against that fix.

@@ -28,6 +28,9 @@ A device that hands on its second copy now skips the sector too, where it skippe
 ## What is open
 
 - A store that has lost its past waits for a bad sector of the second copy. The hourly check makes that two faults within an hour. To go on safely it would have to keep the old file, and read it again later.
+  Simply skipping the sector was measured: the device answers, and holds 81 of 100 revocations even after the sector is back. Today it holds all 100 then.
 - The manifest could count as lost by the same rule. But that costs the device its past, and the simulator's `NoFalseDamage` forbids it, so it needs a change of that check.
+  That was built: a start reads the manifest through `store/skipping.rs`. The marked test passes, and no fact is lost, whether the sector comes back before the repair or after it. But 16 of the first 800 seeds then fail that check, and none does once it excuses a bad sector of the manifest, as it does one of the index or the log.
+  That loosens a fault test, and nobody else has checked it, so it was not kept. It was not run on a real program.
 
 In both the error names the file. A person can copy what is readable with `ddrescue`, or remove the manifest, and the device then repairs itself.

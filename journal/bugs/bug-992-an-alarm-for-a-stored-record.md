@@ -14,6 +14,13 @@ The label counts all records, once the log or the second copy lacks any. A count
 
 To count only those that the log lacks, each record would need a number in the file. The label's count has already hidden one loss (see [the home](../home.md#the-files)). It takes three faults and gives no yes, so a new rule there is the greater risk.
 
+**The small fix was built and measured.** It counts only the records that have come since the log had all. The home had 100 stored revocations and one that the log lacked. One file was removed, and a bit flipped in the other.
+
+| the flip is in | today | with the small fix |
+| --- | --- | --- |
+| a stored record | the alarm, needlessly | it answers |
+| the record that the log lacks | the alarm | **a yes for the revoked key**, since any of the 100 makes up the count |
+
 ## Test
 
-`harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record`, an expected failure.
+`harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record`, an expected failure. `no_stored_record_of_the_home_stands_in_for_one_that_the_log_lacks` guards against the small fix.

@@ -15,6 +15,15 @@ A team's admin sent 3,000 revocations to a full device of release 0.1.0, which m
 A name for the subtree's top key would doubt just that subtree, and end with its revocation. But a marked key may come back under another sponsor. So the migration would also have to name every key whose first enrollment lies there, which needs a readable store of the same lineage.
 That is a new rule whose failure is a wrong yes, for a state that needs a flood on a full disk before the upgrade. `declare-current --handed-in-again` ends it, before or after, and the changelog now says so.
 
+**The small fix was built and measured,** on the frozen folder with a mark, whose 20 keys were all revoked. It names the top key of each of the four marked subtrees, in place of the alarm.
+
+| | yes for a bystander | yes for the 20 | the same, once another team's admin enrolls them |
+| --- | --- | --- | --- |
+| the alarm | no | 0 | 0 |
+| names for the top keys | yes | 0 | **4** |
+
+So it passes the marked test, and trusts four revoked keys. Naming every key below was not built.
+
 ## Test
 
-`a_mark_stops_no_answer_outside_its_subtree`, an expected failure.
+`a_mark_stops_no_answer_outside_its_subtree`, an expected failure. `a_marked_key_gets_no_yes_under_another_sponsor` guards against the small fix.

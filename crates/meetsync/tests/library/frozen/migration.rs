@@ -177,6 +177,16 @@ fn a_mark_stops_no_answer_outside_its_subtree() {
 }
 
 #[test]
+fn a_marked_key_gets_no_yes_under_another_sponsor() {
+    let net = Network::new();
+    let old = Old::of(&net, "marked");
+    let (device, thieves) = (old.start(), net.teams[5..9].iter().flat_map(|team| &team[1..]));
+    let again = thieves.map(|thief| net.enroll_again(&net.teams[13][0], thief, Role::Device).enrollment());
+    give(&device, &Vec::from_iter(again));
+    assert_eq!(old.yeses(&device, &old.keys), 0);
+}
+
+#[test]
 fn a_kill_a_power_loss_or_an_error_at_any_step_on_either_disk_loses_nothing() {
     let net = Network::new();
     let faults = [DiskFault::Kill, DiskFault::PowerLoss, DiskFault::Error];

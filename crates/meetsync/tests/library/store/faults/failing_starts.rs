@@ -7,6 +7,7 @@ use std::time::Duration;
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
 use meetsync::{Device, Intake, Platform};
+use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{count_held, give, settings};
 use meetsync_testkit::{FaultyDisk, Network};
@@ -171,4 +172,64 @@ fn harm_to_both_files_of_the_home_stops_no_answer_if_the_log_has_the_record() {
     tablet.copy.remove(&name).unwrap();
     tablet.store.make_room();
     assert!(answers_after_meetings(&tablet.mended()), "it waits for a person");
+}
+
+#[test]
+fn no_stored_record_of_the_home_stands_in_for_one_that_the_log_lacks() {
+    let net = Network::new();
+    let (tablet, thief) = (with_revocations(&net).0, &net.teams[1][3]);
+    tablet.store.fill_up();
+    tablet.copy.leave_free(0);
+    let only_at_home = [net.root.revoke(thief)];
+    give(&tablet.device, &only_at_home);
+    let (name, _) = file_on(&tablet.copy, "home-");
+    let at = super::support::find(&tablet.store.image()[&name], only_at_home[0].bytes());
+    tablet.store.corrupt(&name, |bytes| bytes[at] ^= 1);
+    tablet.copy.remove(&name).unwrap();
+    [&tablet.store, &tablet.copy].into_iter().for_each(FaultyDisk::make_room);
+    let tablet = tablet.mended();
+    answers_after_meetings(&tablet);
+    assert!(!says_yes(&tablet.device, thief));
+}
+
+/// For each write of a commit at which `fault` can strike: the disk, which then takes no write, and the device's start.
+fn starts_after<'a>(
+    net: &'a Network,
+    fault: DiskFault,
+    facts: &'a [Fact],
+) -> impl Iterator<Item = (FaultyDisk, Option<Device>)> + 'a {
+    (0..).map_while(move |step| {
+        let Tablet { store, owner, device, .. } = Tablet::new(net, &net.teams[20][4], &[], settings());
+        store.fail_after(step, fault);
+        device.add_facts(facts).err()?;
+        drop(device);
+        store.stop_failing();
+        store.recover_from(DiskFault::Kill);
+        store.fail_writes_after(0, ErrorKind::StorageFull);
+        let platform = Platform { disk: Arc::new(store.clone()), ..net.platform() };
+        Some((store, Device::open(platform, owner.identity(), settings()).ok()))
+    })
+}
+
+#[test]
+#[should_panic(expected = "it waits for room")] // Known issue: bug 990.
+fn a_disk_that_takes_no_write_starts_after_a_kill_in_a_commit() {
+    let net = Network::new();
+    let facts = net.filler(10);
+    assert!(starts_after(&net, DiskFault::Kill, &facts).all(|(_, it)| it.is_some()), "it waits for room");
+}
+
+#[test]
+fn what_such_a_start_holds_outlasts_a_power_cut() {
+    let net = Network::new();
+    let (facts, mut most) = (net.filler(10), 0);
+    let starts = [DiskFault::Kill, DiskFault::Error].map(|fault| starts_after(&net, fault, &facts));
+    for (store, device) in starts.into_iter().flatten() {
+        let held = device.map_or(0, |device| count_held(&device, &facts));
+        let platform = Platform { disk: store.durable(), ..net.platform() };
+        let device = Device::open(platform, net.teams[20][4].identity(), settings()).unwrap();
+        assert!(count_held(&device, &facts) >= held);
+        most = most.max(held);
+    }
+    assert_eq!(most, facts.len());
 }
