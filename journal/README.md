@@ -381,7 +381,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [365](bugs/bug-365-a-failed-write-at-the-end-of-a-repair.md) | One failed write at the end of a repair made a device catch up again | fixed |
 | [366](bugs/bug-366-an-app-cannot-compact.md) | An app was told to compact, and could not | fixed |
 | [370](bugs/bug-370-a-bad-sector-stops-every-answer.md) | A bad sector under a fact that was once pending stopped every answer | fixed |
-| [371](bugs/bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed; while an enrollment stays away, the plain rule is not sound, and a narrower one was not tried |
+| [371](bugs/bug-371-an-answer-before-the-remnants.md) | An answer came from an older roster before the remnants were back | partly fixed; while an enrollment stays away, the rules that were weighed are not sound, or stop all answers |
 | [372](bugs/bug-372-a-compaction-drops-remnants.md) | A compaction dropped the records that waited for a declined enrollment | fixed |
 | [380](bugs/bug-380-a-bad-sector-that-holds-nothing.md) | A bad sector that held nothing stopped all answers | fixed |
 | [381](bugs/bug-381-bare-keys-alone-are-not-written-again.md) | A removed spare was not written again for bare keys alone | fixed |
@@ -594,6 +594,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's home has only the key's name |
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
 | [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the home has only the old key's name, and not its revocation |
+| [69](home-check.md) | A disk that is too full to mend the second copy or the log leaves one copy for as long as that lasts. One of five runs that said yes was not traced |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
