@@ -67,6 +67,8 @@ Keys are random, so a seed cannot be replayed: each cause was read from the stor
 | 9110004 | a key never follows a handover | [bug 1019](bugs/bug-1019-a-handover-in-another-scope.md), fixed |
 | 9103025, 9106005 | a confirmed addition is undone with no flag | [bug 1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md), fixed |
 
+With those fixes (`d87e65ba`), 64 fresh stories found nothing (first seeds 9201000 to 9204000). At one failure in a hundred, that is too few to show that no more are left.
+
 On a store of 3 million facts with no moves, in a test build on a busy machine, `replaced-keys` took 0.37 s and the review of a request 0.16 s.
 
 ## Tests that were restated
