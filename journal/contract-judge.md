@@ -139,6 +139,41 @@ Failures of seeds. The judges and the library both changed between rows.
 | the finished home | 1 of 500 | 1 of 300; 6 of 1,000 fresh | gaps of the judges, and [bug 870](bugs/bug-870-a-quiet-revocation-stays-quiet.md) |
 | the same, judges mended | 4 of 3,000 fresh | | bug 871 three times, and [bug 872](bugs/bug-872-a-revocation-in-the-log-alone.md) |
 | the same | 3 of 2,000 fresh, with `--wide-damage` | | one like bug 871; [bug 873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md); a wait that a dying device noted on its second disk, which the judge now knows |
-| the same | | 4 of 2,000 fresh | two like bug 871; seeds 874000911 and 874001393, in which a device refuses as not agreed after a complete meeting. In both its witness had said that it does not vouch for a subtree. Whether it had cause is not traced |
+| the same | | 4 of 2,000 fresh | two like bug 871; seeds 874000911 and 874001393, in which a device refuses as not agreed after a complete meeting. The first is the judge's, below, and the second [bug 874](bugs/bug-874-a-widened-doubt-outlasts-its-keys.md) |
+| bugs 870 to 874 mended | 2 of 3,000 | 4 of 1,000 | the judges, below. All seeds from here on are fresh |
+| the same | 1 of 2,000; 2 of 1,000 with `--wide-damage` | 1 of 2,000 | the judges |
+| the same | 0 of 1,000; 2 of 2,000 | 3 of 1,000 | [bug 875](bugs/bug-875-a-record-that-no-label-counts.md) twice; the judges |
+| the same | 0 of 1,500; 0 of 1,000 | 3 of 1,000 | bug 875, [bug 876](bugs/bug-876-a-full-disk-leaves-a-snapshot-uncopied.md) and [bug 877](bugs/bug-877-a-caller-has-the-home-checked-again.md) |
+| bug 875 mended | 0 of 1,500; 0 of 1,000 | 1 of 1,000 | the judge, as in bug 873 |
+| bugs 876 and 877 mended | 2 of 3,000; 1 of 2,000 | 2 of 3,000 | the judges three times, and the two that are open |
 
-The aim of 30,000 fresh seeds with no failure was not met.
+The aim of 30,000 fresh seeds with no failure was not met. Two seeds still fail. Both are refusals that last, with no wrong answer, and neither has a test:
+
+- 885001071 with `--wide-damage`. A device doubts an admin after a repair, and refuses that team's roster for good. In the trace only a stranger sends that key's revocation. Probably the home kept only the name, and no member holds the revocation, which would be limit A.
+- 885002000 with `--at-home`. Every device has been wiped and provisioned from another's snapshot, and one stays unconfirmed. The judge of the contract counts that under limit C. The other does not let its operator speak, and why is not traced.
+
+## Where a judge was wrong
+Each was read from the seed's trace, and the seed passes with the change. None allows a yes. Only the first two have scripts, and nobody else has checked them yet.
+
+| seed | what happened | what the judge now allows or does |
+| --- | --- | --- |
+| 873001165, 883001482, 882006805 | [Bug 873](bugs/bug-873-a-doubt-that-outlasts-the-fault.md). Our first mending missed it, since a small reserve also makes the home small | Names in place of revocations, after a failed call beyond the share |
+| 874000911 | A witness with a small home was given a revocation during a repair, and kept its name. It is no witness for that key, so its peer cannot deny an unknown one (limit A) | Such a witness counts like one whose disk has failed |
+| 880000149 | A device died with a record in its second home alone, and that record was then damaged | The alarm, as it did with the disks the other way round |
+| 880000441 | A question put the home in force once the disk had room, and was judged by the listing from before | It lists again first. Nothing is loosened |
+| 880000535 | A start ended a device's being confirmed, unseen | It reads the status after every start. Nothing is loosened |
+| 880000729, 883000960 | A compaction, or a failed read, kept an announcement from being unpacked, and a small home had no room for it. So the device caught up again (limit A) | That refusal, with a small home only |
+| 881000329 | A refused peer's revocations are quiet from the 33rd on (limit D), and the judge's flood began at 50 | 33, for a device that has had a refused meeting |
+| 881002265 | A read failed while facts came that the device held already. It could not know that | The refusal that follows declined facts |
+| 882001120 | A write failed in the meeting that was to end that refusal | The refusal lasts until the next |
+| 883000446 | A bad sector of the log came after a flipped bit elsewhere, and a flipped bit may cost nothing | The facts in that sector, as without the bit |
+| 883002608 | What a device took while it could not be read was put down to a recording | As in a meeting, that call's new facts are not judged. A recording must still not be admitted |
+| 883002798 | A question found damage from long before | A refusal for damage after an answer, if the disk was harmed |
+| 883003891 | Both homes of a full disk were harmed (limit C), and the judge then expected a second copy of an old listing | It expects that only of a device that can be read |
+| 884000376, 884003108 | A device died in its second disk, in a commit during a job, and its reply counted as acknowledged | A dead device acknowledges nothing, whichever disk it died in |
+| 885000950 | A home with room for less than one name raised the alarm | The alarm with 12 more bytes of room, which the last name's frame needs |
+
+The marked seeds of bugs 872 and 873 are gone from `open_seeds.rs`. `found/full_homes.rs` has their stories as scripts. The tests of bugs 870 and 871 have lost their marks, and the first also hands in another revocation of the key.
+Every test of a fix of the library was seen to fail without it.
+
+**A gap.** To remove one file, the simulator remakes them all. On a disk that tells when a file was made, the folder then looks like a copy, and the device catches up. So only the other disks show what one lost file does by itself.

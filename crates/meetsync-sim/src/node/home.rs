@@ -21,6 +21,8 @@ use crate::machine::log::Log;
 const SMALL_HOME_BYTES: usize = 64 << 10;
 /// Around a revocation.
 const FRAME_BYTES_AT_MOST: usize = 16;
+/// The last name needs room for the longest frame.
+const SPARE_BYTES: usize = 12;
 /// In a record of its own.
 const NAME_BYTES_AT_MOST: usize = 18;
 
@@ -64,7 +66,7 @@ impl Node {
         }
         // Even their names may have had no room.
         let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
-        self.observer.may_have_alarm |= names * NAME_BYTES_AT_MOST > room;
+        self.observer.may_have_alarm |= names > 0 && names * NAME_BYTES_AT_MOST + SPARE_BYTES > room;
     }
 
     pub(super) fn has_small_home(&self) -> bool {
