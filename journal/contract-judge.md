@@ -145,10 +145,13 @@ Failures of seeds. The judges and the library both changed between rows.
 | the same | 0 of 1,000; 2 of 2,000 | 3 of 1,000 | [bug 875](bugs/bug-875-a-record-that-no-label-counts.md) twice; the judges |
 | the same | 0 of 1,500; 0 of 1,000 | 3 of 1,000 | bug 875, [bug 876](bugs/bug-876-a-full-disk-leaves-a-snapshot-uncopied.md) and [bug 877](bugs/bug-877-a-caller-has-the-home-checked-again.md) |
 | bug 875 mended | 0 of 1,500; 0 of 1,000 | 1 of 1,000 | the judge, as in bug 873 |
-| bugs 876 and 877 mended | 2 of 3,000; 1 of 2,000 | 2 of 3,000 | the judges three times, and the two that are open |
+| bugs 876 and 877 mended | 2 of 3,000; 1 of 2,000 | 2 of 3,000 | the judges three times, and two that are open |
+| the same, judges mended | 1 of 2,000 | | the third that is open |
 
-The aim of 30,000 fresh seeds with no failure was not met. Two seeds still fail. Both are refusals that last, with no wrong answer, and neither has a test:
+The aim of 30,000 fresh seeds with no failure was not met. Of the last 30,000, 25 failed, and three still do. None shows a wrong answer, and none has a test:
 
+- 886001106, which **may be a loss**. The judge of the contract says that a device with a second disk has forgotten a revocation, and the other judge passes the seed. The device was wiped several times, with a full disk, failed reads and a failed provisioning.
+  The judge holds that verdict back while a failure is unmended, so it probably went with a wipe, and not with the restart at which it shows. It may be another case of bug 876.
 - 885001071 with `--wide-damage`. A device doubts an admin after a repair, and refuses that team's roster for good. In the trace only a stranger sends that key's revocation. Probably the home kept only the name, and no member holds the revocation, which would be limit A.
 - 885002000 with `--at-home`. Every device has been wiped and provisioned from another's snapshot, and one stays unconfirmed. The judge of the contract counts that under limit C. The other does not let its operator speak, and why is not traced.
 
