@@ -102,6 +102,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
+| [console-says-what-is-so](console-says-what-is-so.md) | The console asks the device, where it had guessed |
 | [typed-and-saved](typed-and-saved.md) | One reader each for times, tickets, sheets and folders |
 | [three-days](three-days.md) | Where three new users stumbled, and what was changed |
 | [cold-read](cold-read.md) | Where a new developer stumbled, and what was changed |
