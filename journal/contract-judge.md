@@ -156,7 +156,7 @@ The aim of 30,000 fresh seeds with no failure was not met. Of the last 30,000, 2
 - 885002000 with `--at-home`. Every device has been wiped and provisioned from another's snapshot, and one stays unconfirmed. The judge of the contract counts that under limit C. The other does not let its operator speak, and why is not traced.
 
 ## Where a judge was wrong
-Each was read from the seed's trace, and the seed passes with the change. None allows a yes. Only the first two have scripts, and nobody else has checked them yet.
+Each was read from the seed's trace, and the seed passes with the change. Only the first two have scripts. [An independent check](restated-tests-checked.md#the-judges-late-changes) found eight wider than their arguments, and that one can excuse an answer.
 
 | seed | what happened | what the judge now allows or does |
 | --- | --- | --- |

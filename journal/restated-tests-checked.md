@@ -47,9 +47,53 @@ These were read, and not narrowed.
 - The five seeds of bugs 807 to 809 pass because their stories have changed. The scripts in `found/unstored.rs` are the evidence.
 - Bugs 870 to 872 were mended in the product. Bug 873 was ended by an excuse: a flood beyond its share of the home leaves only names. The seeds of 872 and 873 gave way to scripts, which were not read.
 - The last changes add more, each after a failing seed: the alarm after a death in a call, lapses with a small home, a longer refusal after a failed read or write, and a witness that kept only a name. The contract's judge now takes 33 orphans for a flood once a device has refused any peer, and so knows one of the design's caps.
-  None of these was run against a planted bug by this check. **That is the first thing to do next.**
+  None of these was run against a planted bug by this check. The next section does that.
 
-## Not checked
+## The judges' late changes
+
+A second independent check read [the 15 changes](contract-judge.md#where-a-judge-was-wrong) from their diffs, against [the contract](../docs/promises.md). It changed no code, and replayed none of their seeds.
+**Eight are wider than their arguments, and one of those can excuse an answer.** None was seen to hide a fault.
+
+| first seed | limit | verdict |
+| --- | --- | --- |
+| 873001165 | A | **Wider.** The flood is summed over all the revocations that the device holds, even those long out of the home. It excuses only a refusal and an operator |
+| 874000911 | A | **Wider.** The witness is excused for good, and not only while it doubts that key. It excuses only refusals |
+| 880000149 | C | Holds. Any harm to the second home counts, but only until the device is up again |
+| 880000441, 880000535 | none needed | Both hold: the judge only looks more often |
+| 880000729 | A | **Wider, and the worst.** See below |
+| 881000329 | D | **Wider.** Any refused meeting and any 33 orphans, on either side, excuse any missing revocation. Promise 9 is still checked apart |
+| 881002265 | none: a true refusal during a fault | Holds. A complete meeting ends it |
+| 882001120 | the same | **Wider.** Until the next start, a failed write also renews a refusal that had already ended |
+| 883000446 | none: promise 1 does not cover bad sectors | Holds |
+| 883002608 | none needed | Holds. A recording is still not admitted |
+| 883002798 | none: a true refusal | **Wider.** Any earlier harm counts, even if it was repaired |
+| 883003891 | C | **Wider.** It covers an unreadable device whatever the cause, but only puts the check off |
+| 884000376 | none needed | Holds: a dead device tells nobody anything |
+| 885000950 | A | The 12 bytes hold. The excuse that they extend is **wider than the contract**: this alarm needs an operator, which promise 10 allows only under C |
+
+**The worst.** With a small home, a compaction that drops facts counts as trouble of the disk (`interruptions` in `node/telling.rs`). So does a death in a call, with a small home or a second disk, which is not among the 15.
+The contract's judge never clears `has_had_disk_trouble`. Such a device, on disks that never failed, may then count as caught up while it lacks a revocation that its witness held, so promise 6 is not enforced there. It may also need an operator.
+In a scratch copy, only real trouble was let excuse those two things and a loss of revocations. Seeds 0 to 399 still passed that judge, as drawn and with `--at-home`. So those seeds do not need the width, and it should go.
+
+| the history checker's rule | limit | verdict |
+| --- | --- | --- |
+| `judge/quiet.py` | D, and A on a tight disk | **Wider.** After a wipe or damage, all that ever may have been quiet is assumed held while its key has no live enrollment. `second_copy.py` takes that for knowledge, so it can miss the loss of such a revocation. This was read, and not staged |
+| `certain_witness` | none: a true refusal | Holds. It needs under 1 MiB and the stated reason. It covers every caller, and not only a recruit |
+| the conversion drill | none needed | Holds. No fact may be missing, as before, and the old log must stay byte for byte |
+
+The unit tests of these three pass. No fleet or drill was run.
+
+**Planted bugs.** All 57 that the journal lists as caught still are, each by the judge named there. 55 fell to the same check at the same seed or script, which was tried first. Two no longer fail at their seeds:
+
+| bug | was | is |
+| --- | --- | --- |
+| `head-not-synced` | `RefusalsAreHonest`, seed 43 | `NoFactLost`, seed 164 |
+| `home-not-synced` | `RefusalsAreHonest`, seed 3 with `--at-home` | `DevicesConverge`, seed 8 with `--at-home` |
+
+Whether a looser judge or a changed story moved them was not traced. The judge of the design **missed all six** that were never shown to be caught, in seeds 0 to 399. The other judge was not tried on those again, and the run of 20,000 seeds was not made.
+No bug was planted inside one of the new excuses, so this shows that the old catches stand, and not that the excuses are safe.
+
+## Not checked by the first check
 
 - Only the tests named in the first table, and their neighbours, were run. The rest were read. No old test was run again: that they passed is taken from their having had no mark.
 - Tests and judges that are wholly new were not read: `thieves/home/`, `frozen/migration.rs`, and both judges of the contract. Nor were the planted bugs run. One of them, `declined-revocation-forgotten`, has given way to `doubted-key-trusted`.
