@@ -93,6 +93,9 @@ The unit tests of these three pass. No fleet or drill was run.
 Whether a looser judge or a changed story moved them was not traced. The judge of the design **missed all six** that were never shown to be caught, in seeds 0 to 399. The other judge was not tried on those again, and the run of 20,000 seeds was not made.
 No bug was planted inside one of the new excuses, so this shows that the old catches stand, and not that the excuses are safe.
 
+**One script's workload changed too,** 15 minutes after it was written: `a_liar_that_drops_its_account_…` in `found/unstored.rs`. Its ballast of 1,200 stays, and those of 1,201 and 750 are added steps. The assertions are the same, and it has 160 cases for 144.
+But the death moved from a lone disk to a second disk, and from the first six operations to the first four. So it is another story, and the first is no longer scripted there. That it fails on `867e3b94` is the author's word: this check only read it.
+
 ## Not checked by the first check
 
 - Only the tests named in the first table, and their neighbours, were run. The rest were read. No old test was run again: that they passed is taken from their having had no mark.
