@@ -150,10 +150,16 @@ Failures of seeds. The judges and the library both changed between rows.
 
 The aim of 30,000 fresh seeds with no failure was not met. Of the last 30,000, 25 failed, and three still do. None shows a wrong answer, and none has a test:
 
-- 886001106, which **may be a loss**. The judge of the contract says that a device with a second disk has forgotten a revocation, and the other judge passes the seed. The device was wiped several times, with a full disk, failed reads and a failed provisioning.
-  The judge holds that verdict back while a failure is unmended, so it probably went with a wipe, and not with the restart at which it shows. It may be another case of bug 876.
-- 885001071 with `--wide-damage`. A device doubts an admin after a repair, and refuses that team's roster for good. In the trace only a stranger sends that key's revocation. Probably the home kept only the name, and no member holds the revocation, which would be limit A.
-- 885002000 with `--at-home`. Every device has been wiped and provisioned from another's snapshot, and one stays unconfirmed. The judge of the contract counts that under limit C. The other does not let its operator speak, and why is not traced.
+- 886001106 is **a real loss**, [bug 878](bugs/bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md). The other judge passes the seed.
+- 885001071 with `--wide-damage` is **limit A**, as we read it. While a device's store is damaged, a peer with no chain hands it nearly 300 revocations. Those use up the strangers' share of the home, with 26,018 of its 131,072 bytes taken, and 214 leave only their names.
+  One is an admin's revocation of herself, which no member holds. So after the repair the device rightly doubts her, and refuses her team's roster until somebody brings it again.
+  The simulator's operator does that only for a small home, or after a failed `add_facts`. In a trial he did it here too, and the seed passed. A real change must allow that only where a meeting went beyond a carrier's share.
+  But line 10 allows an operator only under limit C, so by its letter this seed breaks the contract. Either that line must name limit A, or this is a bug. That is not decided. Whether a second meeting with the stranger would cure it was not tried.
+- 885002000 with `--at-home` is **the simulator's fault**. Every device was provisioned from another's snapshot, so one needs its operator (limit C). He acts only if `status` says that it is unconfirmed. That gives one reason, and a fact that is awaited comes first.
+  Such a fact is given up after a period with room. `Fleet::heal` lets a period pass only once, and did so before it had raised the allowances, when this device had no room.
+  In a trial `has_waited` was cleared after `raise_allowances`. The wait then ended, the operator spoke, and the seed passed. Our first guess, that he need only speak sooner, left the device refusing for the awaited fact.
+
+These were traced at commit `5fc9fb65`, with the code frozen. So no trial was kept, each ran on its own seed alone, and nobody else has checked them.
 
 ## Where a judge was wrong
 Each was read from the seed's trace, and the seed passes with the change. Only the first two have scripts. [An independent check](restated-tests-checked.md#the-judges-late-changes) found eight wider than their arguments, and that one can excuse an answer.
