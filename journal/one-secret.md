@@ -71,6 +71,11 @@ With those fixes (`d87e65ba`), 64 fresh stories found nothing (first seeds 92010
 
 On a store of 3 million facts with no moves, in a test build on a busy machine, `replaced-keys` took 0.37 s and the review of a request 0.16 s.
 
+On `d3e71cbf`, twelve runs of 14 minutes (first seeds 9201000 to 9212000) made 674 more. None hid an earlier key or an undone edit, and no device allowed a key whose revocation it held. **Three failed, and were not staged again:**
+
+- 9203017: all trust a subkey that its sponsor had revoked. The sponsor met nobody afterwards, asked for a rescue, and was refused. So by the log the revocation never left it, which would be limit A.
+- 9205010 and 9209049: a key never follows a handover. They were not traced, and may be a rest of bug 1019.
+
 ## Tests that were restated
 
 The old outcome of each was one that this change removes: a secret put aside, a key that revokes itself, a sealed revocation, or a file that is gone. The faults and sizes are the same unless a row says otherwise.

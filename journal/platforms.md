@@ -12,6 +12,8 @@ A review held the code against the systems' own documents and sources, and found
 | Any rustls 0.23 will do | The sources: 0.23.15 lacks `requires_raw_public_keys`, and 0.23.16 has it | The least version is 0.23.16 |
 | A refusing ssh-agent is locked; the permissions' list is whole; the example for sshd fits the package | The review alone, which ran the first | The message and the documents |
 
+The Android transport was compiled again against Android 10's sources. The changes to the Swift package and to the AAR's build were not built.
+
 ## The beacon
 
 A beacon that outlasts its address links two addresses. An alarm could wake the schedule, but Android puts alarms off while it dozes, and a wake lock costs battery. Instead the advertisement itself gets a duration of 300 s, which the radio counts. Its end is reported to the app, which asks the schedule for the next. If that report is late, the phone is silent for a while, which is the safe side.
