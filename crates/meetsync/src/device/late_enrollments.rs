@@ -3,7 +3,7 @@
 //! A witness tells of a key's revocation only once one of the two has a live enrollment of that key. So it may have
 //! held the revocation all along, if the enrollment came afterwards: in a request, in a file or from another peer.
 
-use super::answers::{AnswerContext, Support};
+use super::ask::answers::{AnswerContext, Support};
 use super::{Error, Staleness};
 use crate::fact::{FactId, Scope};
 use crate::meeting::Agreement;

@@ -5,7 +5,7 @@
 
 use itertools::Itertools;
 
-use super::answers::{AnswerContext, Support};
+use super::ask::answers::{AnswerContext, Support};
 use super::{Device, Error, Staleness};
 use crate::fact::{Fact, Key, Role, Scope};
 use crate::meeting::{Agreement, Hearsay, Past};

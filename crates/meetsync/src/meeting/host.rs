@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::channel::LinkKey;
+use super::opening::channel::LinkKey;
 use super::{CutSearches, Failure, Result, SurveyPlaces};
 use crate::fact::Fact;
 use crate::ingest::{DeadKeys, Delivery, Ledger, OrphanOffer};

@@ -14,7 +14,7 @@ fn a_peer_that_has_asked_for_the_secret_gets_the_time_that_the_announcement_and_
     let mut meeting = meeting(&fixture, Side::Listener);
     fixture.now = Duration::from_secs(1);
     meeting.heard_prelude(&fixture.host(), 100);
-    meeting.answers_secret_request(1000 - opening::SEALED_BYTES);
+    meeting.answers_secret_request(1000 - opening::frames::SEALED_BYTES);
     assert_eq!(meeting.time_left(&fixture.host()), limits::STRANGER_IDLE_TIMEOUT + Duration::from_secs(10));
 }
 

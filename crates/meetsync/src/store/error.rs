@@ -40,13 +40,13 @@ impl From<io::Error> for StoreError {
 
 /// Turns damage into `None`, for a caller that can do without the data. A failed read stays an error, since
 /// the data may be intact.
-pub(super) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(StoreError::Damaged(_)) => Ok(None),
         result => result.map(Some),
     }
 }
 
-pub(super) fn damaged(what: impl Into<String>) -> StoreError {
+pub(crate) fn damaged(what: impl Into<String>) -> StoreError {
     StoreError::Damaged(what.into())
 }

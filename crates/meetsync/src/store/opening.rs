@@ -4,16 +4,17 @@
 use std::sync::Arc;
 
 use super::appender::Appender;
-use super::bad_sectors::BadSectors;
 use super::error::{Result, StoreError, damaged, unless_damaged};
 use super::head::{HEAD, Head};
 use super::health::Health;
 use super::index::{CARD_FILES, TABLE_FILES};
 use super::log::{Log, Position, Record, SEGMENTS};
 use super::manifest::{MANIFEST, Manifest};
-use super::progress::{Progress, Stage};
+use super::recovery::bad_sectors::BadSectors;
+use super::recovery::damage_note;
+use super::recovery::progress::{Progress, Stage};
 use super::view::View;
-use super::{ManifestCache, STORE_FORMAT, Store, StoreOptions, damage_note, files};
+use super::{ManifestCache, STORE_FORMAT, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
@@ -204,7 +205,7 @@ pub(super) fn load(
 }
 
 /// The commits that reached the log but not the head. Keeping them makes it harmless if the head is an old
-/// copy. Damage here passes for a torn write, so they are verified, [as in a repair](super::salvage).
+/// copy. Damage here passes for a torn write, so they are verified, [as in a repair](super::recovery::salvage).
 fn whole_commits_after(
     disk: &dyn Disk,
     manifest: &Manifest,

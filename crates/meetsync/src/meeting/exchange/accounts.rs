@@ -2,8 +2,9 @@
 
 use super::Exchange;
 use crate::meeting::codec::{List, ShortId};
-use crate::meeting::left_behind::RevokedIn;
-use crate::meeting::mark_search::{self, MarkMessage};
+use crate::meeting::leftovers::left_behind::RevokedIn;
+use crate::meeting::leftovers::mark_search;
+use crate::meeting::leftovers::mark_search::MarkMessage;
 use crate::meeting::message::{Message, Step};
 use crate::meeting::{Failure, Host, Result};
 

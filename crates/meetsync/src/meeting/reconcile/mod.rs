@@ -8,6 +8,7 @@
 
 mod concurrent_changes;
 mod difference;
+pub(super) mod estimator;
 mod follower;
 mod leader;
 mod lookahead;
@@ -24,11 +25,11 @@ pub use leader::CutSearches;
 use leader::Leader;
 
 use super::codec::ShortId;
-use super::full::FullSubtrees;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
 use super::parameters::Parameters;
 use super::progress::MeetingProgress;
+use super::transfer::full::FullSubtrees;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
 use crate::store::address::{self, Address, Span, Tier};

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 
+use super::estimator::Estimator;
 use crate::meeting::Result;
 use crate::meeting::codec::{ShortId, short};
-use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_SPARE_DIFFERENCE, STREAMED_CELLS};
 use crate::store::View;
 use crate::store::address::{Span, Tier};

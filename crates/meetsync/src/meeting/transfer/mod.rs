@@ -6,11 +6,14 @@
 //! the peer.
 
 mod attempt;
+pub(super) mod full;
 pub mod group;
 mod inbox;
+pub(super) mod late;
 mod outbox;
 mod packing;
 mod samples;
+pub(super) mod shown;
 mod unpacking;
 mod window;
 

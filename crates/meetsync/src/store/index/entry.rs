@@ -4,6 +4,7 @@ use super::key::{ID_BYTES, IndexKey};
 use super::schema::{self, Keyspace};
 use crate::fact::FactId;
 use crate::store::log::Position;
+pub use crate::store::sums::{ItemState, Posting};
 
 /// Enough for a log of one terabyte.
 pub const POSITION_BYTES: usize = 5;
@@ -22,27 +23,8 @@ pub fn number(bytes: &[u8]) -> u64 {
     bytes.iter().fold(0, |number, byte| number << 8 | u64::from(*byte))
 }
 
-/// An entry of [`Keyspace::Items`], except for its address, which ends in `id`.
-#[derive(Clone, Copy, Debug)]
-pub struct Posting {
-    pub id: FactId,
-    pub state: ItemState,
-    /// What it counts against allowances. A tombstone repeats the cost of the entry that it cancels.
-    pub cost: u16,
-    pub at: Position,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ItemState {
-    /// Cancels the live entry of the same address, which has been cut off since. It sorts just before that one.
-    Tombstone,
-    Live,
-    /// It was cut off when it came, so it never was an item.
-    CutOff,
-}
-
 impl Posting {
-    pub(in crate::store) fn entry(&self, address: &[u8]) -> IndexKey {
+    pub(crate) fn entry(&self, address: &[u8]) -> IndexKey {
         schema::items().with(address).with((self.state, self.cost))
     }
 

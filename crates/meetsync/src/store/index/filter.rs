@@ -3,7 +3,8 @@
 //! A small keyspace has a Bloom filter, which is loaded on first use. A large one has only a negative cache,
 //! because reading a piece of a filter from disk costs as much as reading the leaf.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::schema::Keyspace;
 

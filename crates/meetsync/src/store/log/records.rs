@@ -48,7 +48,7 @@ impl Records {
     }
 
     /// The records from a place at which another reader has paused, up to `pause`.
-    pub(in crate::store) fn part(self, from: Place, pause: Position) -> Self {
+    pub(crate) fn part(self, from: Place, pause: Position) -> Self {
         let Place { position, doubtful_until } = from;
         Self { doubtful_until, pause, ..Self::new(self.log, position, self.end) }
     }
@@ -67,7 +67,7 @@ impl Records {
     /// What a thief has planted in a fact may reach over true records, and even have the right checksum: a record
     /// adds the same to that whatever its nonce is. So near damage it must be well signed, which in format 14 keeps
     /// it from covering a nonce. [`Self::next_hidden`] finds what it can still cover.
-    pub(in crate::store) fn salvage(&mut self) -> Result<Option<Record>> {
+    pub(crate) fn salvage(&mut self) -> Result<Option<Record>> {
         if self.position >= self.pause {
             return Ok(None);
         }

@@ -1,4 +1,4 @@
-//! Gives an index of format 14 the entries [by kind](crate::store::by_kind), without making it anew.
+//! Gives an index of format 14 the entries [by kind](crate::store::lookups::by_kind), without making it anew.
 //!
 //! They go into the memtable at each start, until a flush has written them. So it needs no room on the disk. Of the log
 //! it reads only the facts that get such entries.

@@ -3,7 +3,7 @@
 //! The first step replaces the index, which makes the store one of the current format. It leaves the log and
 //! the head alone, so a torn commit or damage is handled as at any other start. The second step rewrites the
 //! log in today's records, like a compaction that drops nothing. The store works without that, so if it fails it
-//! is tried again at a later start. Both note their [progress](crate::store::progress).
+//! is tried again at a later start. Both note their [progress](crate::store::recovery::progress).
 
 use crate::store::Store;
 use crate::store::compaction::Keep;
@@ -11,7 +11,8 @@ use crate::store::error::{Result, StoreError, unless_damaged};
 use crate::store::health::Health;
 use crate::store::log::{Form, Position};
 use crate::store::manifest::Manifest;
-use crate::store::progress::{self, Progress, Stage};
+use crate::store::recovery::progress;
+use crate::store::recovery::progress::{Progress, Stage};
 use crate::store::view::View;
 
 /// The free space that rewriting asks for, as a percentage of the old log. With the benchmarks' facts the new log

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crate::store::backlog::Backlog;
+use crate::store::lookups::recently_revoked::RecentlyRevoked;
 use crate::store::manifest::{Header, Indexing, Watched};
-use crate::store::recently_revoked::RecentlyRevoked;
 
 pub const FIRST_FORMAT: u32 = 12;
 

@@ -5,7 +5,7 @@
 //! | 12 to 14 | The manifest gets today's format, so that no earlier release opens the store | first of all |
 //! | 12, 13 | The index and the log are made anew ([`conversion`]) | at the start |
 //! | 14 | The index gets the entries by kind ([`backfill`]) | at the start |
-//! | 12 to 14 | What waited outside the store goes to the home ([`old_files`]) | at the start, or once there is room |
+//! | 12 to 14 | What waited outside the store goes to the home (`revocations/migration/`) | at the start, or once there is room |
 //! | 12 to 14 | Each fact's validity is checked again ([`recheck`]) | in maintenance |
 //!
 //! Every step can be repeated. To extend the present format before it is released, change today's types, see that
@@ -14,19 +14,13 @@
 mod backfill;
 mod conversion;
 pub(super) mod manifests;
-mod old_files;
 mod recheck;
-mod spare;
 
 use std::sync::atomic::Ordering;
 
 use super::Store;
 use super::error::{Result, StoreError};
 use super::manifest::Manifest;
-pub use old_files::{OldFiles, Waiting};
-
-/// The files, in either folder, that only earlier releases have a use for, and that nothing is taken from.
-const OBSOLETE: &[&str] = &["dropped-keys", "given-up", "retiring", "signed-past-a-fall"];
 
 impl Store {
     /// Gives the manifest today's format, if it has an earlier one. A disk that takes nothing must not keep the device

@@ -1,7 +1,6 @@
-use super::{Sum, Totals};
+use super::{ItemState, Posting, Sum, Totals};
 use crate::fact::FactId;
 use crate::store::files;
-use crate::store::index::entry::{ItemState, Posting};
 
 /// A cheap sum that gives the size of a set, and the counters from which the size of its difference from
 /// another is estimated.
@@ -12,7 +11,7 @@ pub struct Counts {
     /// the rest leave a random walk whose length is the size of the difference, even if the counts are equal.
     pub ones: [u8; Self::COUNTERS],
     /// The number of index entries and their cost, including those that are not live items.
-    pub(in crate::store) entries: u64,
+    pub(crate) entries: u64,
     pub(in crate::store) cost: u64,
     /// The part of `cost` that came cut off, or has a tombstone.
     pub(in crate::store) cut_off_cost: u64,

@@ -6,13 +6,14 @@
 
 mod counts;
 mod digest;
+mod posting;
 mod sketch;
 
 pub use counts::Counts;
 pub use digest::Digest;
+pub use posting::{ItemState, Posting};
 pub use sketch::Sketch;
 
-use super::index::entry::{ItemState, Posting};
 use crate::fact::FactId;
 
 pub trait Sum: Clone {

@@ -4,9 +4,9 @@ use itertools::Itertools;
 
 use super::{Leader, cut_off_around};
 use crate::meeting::codec::Bound;
-use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{MAX_AGREED_UNASKED, MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
 use crate::meeting::message::SpanId;
+use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::reconcile::{self, Action, ExchangeContext};
 use crate::meeting::schedule::Schedulable;

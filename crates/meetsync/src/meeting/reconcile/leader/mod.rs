@@ -9,6 +9,7 @@ use itertools::Itertools;
 pub use resuming::CutSearches;
 
 use super::concurrent_changes::ConcurrentChanges;
+use super::estimator::Estimator;
 use super::lookahead::Lookahead;
 use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
@@ -16,7 +17,6 @@ use super::sweeps::Sweeps;
 use super::task::{SpanSize, Task};
 use super::{Action, ExchangeContext, PeerState};
 use crate::meeting::codec::WireSpan;
-use crate::meeting::estimator::Estimator;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, NEGLIGIBLE_DIFFERENCE,
     OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,

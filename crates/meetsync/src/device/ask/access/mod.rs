@@ -1,0 +1,221 @@
+//! Access control: whether a key may act for a team, and signed requests that prove who is asking.
+//!
+//! Nothing here reads the date. A request includes a [`Challenge`] from the verifier, which is valid once and
+//! only for a short while, so a replay is of no use to anyone.
+
+mod challenges;
+mod envelope;
+
+use serde::{Deserialize, Serialize};
+
+use crate::device::{Answer, Device, Error};
+use crate::fact::{Challenge, Fact, Key, Scope};
+use crate::ingest::Obstacle;
+use crate::trust::{Standing, Trust};
+pub(in crate::device) use challenges::Challenges;
+use envelope::{Carried, Claims, Envelope};
+
+/// What a key must be to a team.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub enum Need {
+    /// The roster in force lets it act, as in [`Device::is_allowed`].
+    #[default]
+    Member,
+    /// It is a trusted admin or root whose scope holds the team, on the roster or not.
+    Admin,
+    /// Either of the two.
+    MemberOrAdmin,
+}
+
+/// Why the answer is no.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub enum Denial {
+    /// The key is revoked.
+    #[error("the key is revoked")]
+    Revoked,
+    /// A key above it is revoked.
+    #[error("the key is cut off, since one above it is revoked")]
+    CutOff,
+    /// No enrollment of the key is held, and the request carries none.
+    #[error("no enrollment of the key is known here; a request can carry it")]
+    Unknown,
+    /// The key is trusted, but the team's roster does not let it act.
+    #[error("the key is trusted, but the team's roster in force does not let it act")]
+    NotOnRoster,
+    /// The key is trusted, but is no admin of the team.
+    #[error("the key is trusted, but is not an admin of the team")]
+    NotAdmin,
+    /// The signature is wrong, or for another network.
+    #[error("the request's signature is wrong, or was made for another network")]
+    BadlySigned,
+    /// The bytes are no signed request, or too many.
+    #[error("that is not a signed request, or it is too large")]
+    Malformed,
+    /// It was signed for another device or team.
+    #[error("the request was signed for another device or another team")]
+    Misaddressed,
+    /// Its challenge is too old, or from before this device started.
+    #[error(
+        "the request's challenge is too old, or was not given out since this device started; ask for another"
+    )]
+    Expired,
+    /// Its challenge has been used.
+    #[error("the request's challenge has been used")]
+    Replayed,
+}
+
+/// Anything but a yes, so that a caller who overlooks a case lets nobody in.
+#[derive(Debug, thiserror::Error)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub enum AccessError {
+    /// The answer is no.
+    #[error(transparent)]
+    Denied(#[from] Denial),
+    /// Neither yes nor no. Above all, the device may be [stale](Error::Stale).
+    #[error(transparent)]
+    NoAnswer(#[from] Error),
+}
+
+/// A request that was verified. There is no other way to read one's body.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Accepted {
+    /// The key that signed it.
+    pub signer: Key,
+    /// What it asks for. Only the app gives that a meaning.
+    pub body: Vec<u8>,
+    /// As in an [`Answer`]: the oldest agreement that the yes rests on.
+    pub witness: Option<Key>,
+    /// How long ago that meeting began.
+    pub age_seconds: u64,
+}
+
+impl Device {
+    /// The most that [`Device::sign_request`] signs. For more, sign its hash.
+    pub const MAX_REQUEST_BODY_BYTES: usize = crate::fact::limits::MAX_REQUEST_BODY_BYTES;
+
+    /// May this key act for this team? A privileged request, for when the key has been proved in some other way,
+    /// such as by TLS or SSH.
+    pub fn check_access(&self, key: &Key, team: &Scope, need: Need) -> Result<Answer<()>, AccessError> {
+        let context = self.answer_context()?;
+        let (Answer { value, witness, age_seconds }, otherwise) = match need {
+            Need::Member => (context.verdict(key, Some(team))?, Denial::NotOnRoster),
+            Need::Admin => (context.is_admin(key, team)?, Denial::NotAdmin),
+            // A yes to either is enough, but a no needs both.
+            Need::MemberOrAdmin => match (context.verdict(key, Some(team)), context.is_admin(key, team)) {
+                (Ok(yes), _) | (_, Ok(yes)) if yes.value => (yes, Denial::NotOnRoster),
+                (member, admin) => (admin.and(member)?, Denial::NotOnRoster),
+            },
+        };
+        if value {
+            return Ok(Answer { value: (), witness, age_seconds });
+        }
+        Err(AccessError::Denied(match context.trust.standing(key).map_err(Error::from)? {
+            Standing::Revoked => Denial::Revoked,
+            Standing::CutOff => Denial::CutOff,
+            Standing::Unknown => Denial::Unknown,
+            Standing::Trusted => otherwise,
+        }))
+    }
+
+    /// A challenge for whoever wants to send this device a request. It is no secret, and is good for one yes
+    /// within two minutes.
+    pub fn challenge(&self) -> Result<Challenge, Error> {
+        self.check_process()?;
+        self.0.challenges.lock().issue(self.0.platform.clock.uptime(), || self.seed())
+    }
+
+    /// Signs `body`, of up to 8 KiB, as a request on behalf of `team`. It works when stale.
+    ///
+    /// `verifier` is the key of the device that the request is meant for. Take it from a source that you trust, and
+    /// not from whoever hands over the challenge: that one could be passing on another device's.
+    ///
+    /// With `carry`, the request holds this key's chain and the team's roster, for a verifier that may lack them.
+    pub fn sign_request(
+        &self,
+        verifier: Key,
+        challenge: Challenge,
+        team: &Scope,
+        body: &[u8],
+        carry: bool,
+    ) -> Result<Vec<u8>, Error> {
+        self.check_process()?;
+        let claims = Claims { signer: self.key(), verifier, team: team.clone(), challenge };
+        let carried = if carry { to_carry(&self.trust()?, &self.key(), team)? } else { Carried::default() };
+        Ok(Envelope::sign(&*self.0.identity.signer, self.network(), claims, body, carried)?.encode())
+    }
+
+    /// Was this signed by a key that may act for this team, for this device, just now? A privileged request.
+    ///
+    /// What the request carries is stored first, by the rules for a peer's facts. That is no meeting, and settles
+    /// nothing: the answer is that of [`Device::check_access`], and needs the same agreement.
+    pub fn verify_request(&self, request: &[u8], team: &Scope, need: Need) -> Result<Accepted, AccessError> {
+        self.answer_context()?;
+        let envelope = Envelope::decode(request).ok_or(Denial::Malformed)?;
+        let Claims { signer, verifier, team: signed_for, challenge } = &envelope.claims;
+        if !envelope.is_well_signed(self.network()) {
+            return Err(Denial::BadlySigned.into());
+        }
+        if (*verifier, signed_for) != (self.key(), team) {
+            return Err(Denial::Misaddressed.into());
+        }
+        let now = || self.0.platform.clock.uptime();
+        self.0.challenges.lock().check(challenge, now())?;
+
+        let shows_cut_off = self.take_carried(&envelope.carried)?;
+        let Answer { witness, age_seconds, .. } = match self.check_access(signer, team, need) {
+            Err(AccessError::Denied(Denial::Unknown)) if shows_cut_off => Err(Denial::CutOff.into()),
+            answer => answer,
+        }?;
+        // Only a yes spends the challenge, or anyone who had overheard it could spend it.
+        self.0.challenges.lock().spend(challenge, now())?;
+        Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds })
+    }
+
+    /// Stores the facts that a request carries. Returns whether the signer's chain is valid but cut off,
+    /// which the store cannot tell, since it takes no such facts.
+    fn take_carried(&self, Carried { chain, roster }: &Carried) -> Result<bool, Error> {
+        let mut chain_is_valid = true;
+        for (is_chain, group) in [(true, chain), (false, roster)] {
+            let Some(last) = group.last() else { continue };
+            if self.fact(&last.id())?.is_some() {
+                continue;
+            }
+            for delivery in self.0.ledger.deliver(std::slice::from_ref(group), || ())? {
+                // As in a meeting: the device now knows that it lacks facts there.
+                if let Some(Obstacle::OverAllowance(subtree)) = &delivery.obstacle {
+                    self.0.agreements.lock().note_full(subtree, None);
+                }
+                chain_is_valid &= !is_chain || delivery.obstacle.is_none();
+            }
+        }
+        let trust = self.trust()?;
+        match trust.shown_grant(chain).filter(|_| chain_is_valid) {
+            Some(grant) => Ok(!trust.is_live(&grant.chain)?),
+            None => Ok(false),
+        }
+    }
+}
+
+/// The roster in force, and the chain that does the most for `key` in that team.
+fn to_carry(trust: &Trust, key: &Key, team: &Scope) -> Result<Carried, Error> {
+    let in_force = trust.apparent_roster(team)?;
+    let letting_in = in_force.as_ref().map(|roster| trust.grants_letting_in(key, roster)).transpose()?;
+    let mut grants = trust.grants_as_admin(key, team)?.into_iter().chain(letting_in.into_iter().flatten());
+    let chain = match grants.next().or(trust.best_grant(key)?) {
+        Some(grant) => trust.ancestry(&grant.id)?,
+        None => Vec::new(),
+    };
+    let mut roster: Vec<Fact> = Vec::new();
+    if let Some(fact) = in_force.map(|in_force| trust.fact(&in_force.id)).transpose()?.flatten() {
+        roster = fact.via().map(|via| trust.ancestry(&via)).transpose()?.unwrap_or_default();
+        roster.push(fact);
+    }
+    Ok(Carried { chain, roster })
+}

@@ -1,0 +1,98 @@
+use serde::{Deserialize, Serialize};
+
+use crate::device::{AllowanceWarning, Device, DiskError, Error, Staleness};
+use crate::fact::{Key, NetworkId};
+use crate::store::Position;
+use crate::trust::{Standing, Trust};
+
+/// A look at a device. It works when the device is stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema), schema(as = DeviceStatus))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Status {
+    /// The id of its network's charter.
+    #[cfg_attr(feature = "openapi", schema(value_type = crate::fact::FactId))]
+    pub network: NetworkId,
+    /// Its public key.
+    pub key: Key,
+    /// What this device's own facts say of its key.
+    pub standing: Standing,
+    /// Valid facts, the charter among them.
+    pub facts: u64,
+    /// Facts that wait for their author's enrollment.
+    pub pending_facts: u64,
+    /// The present, for [`Device::watch_from`] and for a list of arrivals.
+    #[cfg_attr(feature = "openapi", schema(value_type = u64))]
+    pub cursor: Position,
+    /// Whether it has held all that a peer held, and has lost nothing since.
+    pub caught_up: bool,
+    /// Whether it has caught up and needs no confirming, and so can be a witness for others.
+    pub confirmed: bool,
+    /// Why all privileged requests are refused, if they are.
+    pub stale: Option<Staleness>,
+    /// Why some are refused, if only some are. Without either reason, every question is answered.
+    pub partly_stale: Option<Staleness>,
+    /// Whether it answers about its own key, and about the roster of its own scope.
+    pub answers_own_team: bool,
+    /// Without it, the device meets only peers that already know its key. It comes in a welcome, or from the first
+    /// such peer that has it.
+    pub has_members_secret: bool,
+    /// How long it goes on answering without another meeting.
+    pub fresh_for_seconds: u64,
+    /// Whether the disk is so full that only revocations are taken.
+    pub disk_full: bool,
+    /// The damage that this store was last repaired from, since the device started.
+    pub mended: Option<String>,
+    /// The subtrees that are near their allowances.
+    pub allowances: Vec<AllowanceWarning>,
+}
+
+impl Device {
+    /// How the device stands. It works when stale, so it is for showing, never for deciding.
+    pub fn status(&self) -> Result<Status, Error> {
+        self.check_process()?;
+        // If this fails, so does the context below.
+        drop(self.settled_trust());
+        let trust = self.trust()?;
+        let view = trust.view();
+        let mut freshness = self.freshness()?;
+        let partly_stale = match self.answer_context() {
+            Err(Error::Stale(_)) => None,
+            // There is no room for the pending facts that are due, and no question is answered without them.
+            Err(Error::Disk(DiskError::Full)) => {
+                freshness = Err(Staleness::NoRoom { subtree: None });
+                None
+            }
+            context => context?.partial_staleness()?,
+        };
+        let answers_own_team =
+            freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);
+        self.0.ledger.settle_cursors();
+        Ok(Status {
+            network: self.network(),
+            key: self.key(),
+            standing: trust.standing(&self.key())?,
+            facts: view.len() + 1,
+            pending_facts: view.count_pending()? as u64,
+            cursor: view.cursor_at(view.end())?,
+            caught_up: self.store().is_caught_up(),
+            confirmed: self.store().is_confirmed(),
+            fresh_for_seconds: freshness.as_ref().map_or(0, |left| left.as_secs()),
+            stale: freshness.err(),
+            partly_stale,
+            answers_own_team,
+            has_members_secret: self.members_secret().is_some(),
+            disk_full: self.store().is_low_on_space(),
+            mended: self.store().repaired(),
+            allowances: self.allowance_warnings(&trust)?,
+        })
+    }
+
+    fn answers_own_team(&self, trust: &Trust) -> Result<bool, Error> {
+        let Some(own) = trust.best_grant(&self.key())? else { return Ok(false) };
+        match self.is_trusted(&own.key).and_then(|_| self.roster(&own.scope)) {
+            Err(Error::Stale(_)) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+}

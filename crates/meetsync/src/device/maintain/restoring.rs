@@ -1,0 +1,79 @@
+//! Gives a store back what it may lack after a start, a repair or a disk that took nothing.
+
+use crate::device::meet::datagram;
+use crate::device::{Device, Error};
+use crate::fact::Fact;
+use crate::revocations::{HomeRecord, Origin};
+use crate::store::View;
+use crate::{meeting, store};
+
+impl Device {
+    /// Whether revocations, or the device's own chain, are waiting for the disk to take them. Nothing announces that
+    /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
+    pub fn is_waiting_for_disk(&self) -> bool {
+        let ledger = &self.0.ledger;
+        self.check_process().is_ok()
+            && (ledger.is_home_behind() || ledger.lacks_own_chain() || ledger.migration_due_at().is_some())
+    }
+
+    /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost
+    /// enrollments, and takes back those that it can.
+    #[doc(hidden)]
+    pub fn carry_over_remnants(&self, old: &Device) -> Result<(), Error> {
+        self.store().carry_over_remnants(old.store())?;
+        Ok(self.0.ledger.has_remnants_left().map(drop)?)
+    }
+
+    /// Restores what a new or repaired store may lack: the revocations in the second copy and the home, pending
+    /// facts that are due, and this device's own chain.
+    pub(in crate::device) fn restore_missing(&self) {
+        if let Err(error) = self.0.ledger.maintain_second_copy() {
+            tracing::error!(%error, "could not check the store against the second copy of the revocations");
+        }
+        self.0.ledger.migrate();
+        // Once the log has a tail, that needs room on the store's disk. A failure is reported below.
+        _ = self.0.ledger.fill_second_copy();
+        if let Err(error) = self.0.ledger.apply_home() {
+            tracing::warn!(%error, "could not yet put the latest revocations in force");
+        }
+        // A repair leaves no marker for what is overdue, a snapshot has none, and one can be lost.
+        let may_have_overdue = !self.store().is_caught_up()
+            || self.store().view().is_ok_and(|view| view.was_rebuilt() || view.has_waiting().unwrap_or(true));
+        // A long release is left to maintenance, so that the device starts.
+        if may_have_overdue
+            && !self.0.ledger.is_releasing()
+            && let Err(error) = self.0.ledger.release_overdue()
+        {
+            tracing::warn!(%error, "could not release the pending facts that are due");
+        }
+        self.0.ledger.store_own_chain(&self.0.identity.chain);
+        self.retry_unstored();
+        if let Err(error) = self.0.ledger.fill_second_copy() {
+            tracing::error!(%error, "could not fill the second copy of the revocations");
+        }
+        self.0.ledger.maintain_home();
+    }
+
+    /// Returns whether there was a search to make. One that fails is made again after the next commit or start.
+    pub(in crate::device) fn take_back_remnants(&self) -> bool {
+        self.0.ledger.take_back_remnants().unwrap_or_else(|error| {
+            tracing::warn!(%error, "could not take back the facts that referred to lost enrollments");
+            true
+        })
+    }
+
+    /// Tries again to store what the disk did not take, and returns whether that got anywhere.
+    pub(in crate::device) fn retry_unstored(&self) -> bool {
+        let ledger = &self.0.ledger;
+        let has_stored = ledger.retry_own_chain() | ledger.migrate();
+        ledger.maintain_home() || has_stored
+    }
+}
+
+pub(in crate::device) fn unpack(view: &View, record: &HomeRecord) -> store::Result<Vec<Fact>> {
+    match record.origin {
+        Origin::Announcement => meeting::unpack_announced(view, &record.bytes),
+        Origin::Datagram => datagram::unpack_kept(view, &record.bytes).map(Vec::from_iter),
+        _ => Ok(Vec::from_iter(record.revocation())),
+    }
+}

@@ -1,0 +1,108 @@
+//! **Scrubbing**: maintenance reads the whole store, a part each hour, to find the damage that no question meets.
+//!
+//! Otherwise it would lie there until a second fault took the last copy, or the peers that hold it were gone.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::device::Device;
+use crate::store::{Result, StoreError, View};
+
+/// Where the next part begins. A device may never stay up for a whole pass.
+const NOTE: &str = "scrubbed";
+/// Not at the start, when a meeting is most likely.
+const FIRST_AFTER: Duration = Duration::from_secs(10 * 60);
+const EVERY: Duration = Duration::from_secs(60 * 60);
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+const PARTS: u64 = 24;
+const LEAST_RECORDS: u64 = 4096;
+
+pub(in crate::device) struct Scrubbing(Mutex<Plan>);
+
+#[derive(Clone, Copy)]
+struct Plan {
+    /// An uptime.
+    due_at: Duration,
+    /// The uptime from which the sectors of a failed read may be probed again.
+    probe_at: Duration,
+    /// It goes before the note, which a full disk may not take.
+    cursor: Option<u64>,
+}
+
+impl Scrubbing {
+    pub fn starting_at(uptime: Duration) -> Self {
+        Self(Plan { due_at: uptime + FIRST_AFTER, probe_at: uptime + PROBE_EVERY, cursor: None }.into())
+    }
+}
+
+impl Device {
+    /// Nothing announces that a check of the store, the second copy or the home has come due. So ask
+    /// [`Device::needs_maintenance`] again after this long, even if nothing changes. It is an hour at most.
+    pub fn next_check_in(&self) -> Duration {
+        /// One that is due already may have to wait for a repair, and the caller must not spin meanwhile.
+        const SOONEST: Duration = Duration::from_secs(10);
+        if self.check_process().is_err() {
+            return EVERY;
+        }
+        if self.store().has_suspects() {
+            return PROBE_EVERY;
+        }
+        let (now, scrub_at) = (self.clock().uptime(), self.0.scrubbing.0.lock().due_at);
+        // A copy that is overdue has failed, and is tried again on another timer.
+        let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
+        let first = copy_at.into_iter().chain(self.0.ledger.home_check_at()).fold(scrub_at, Duration::min);
+        first.saturating_sub(now).clamp(SOONEST, EVERY)
+    }
+
+    pub(in crate::device) fn is_scrub_due(&self) -> bool {
+        let (now, Plan { due_at, probe_at, .. }) = (self.clock().uptime(), *self.0.scrubbing.0.lock());
+        (now >= due_at && self.store().view().is_ok()) || (now >= probe_at && self.store().has_suspects())
+    }
+
+    fn probe_if_due(&self) -> bool {
+        let (now, mut plan) = (self.clock().uptime(), self.0.scrubbing.0.lock());
+        if now < plan.probe_at || !self.store().has_suspects() {
+            return false;
+        }
+        plan.probe_at = now + PROBE_EVERY;
+        drop(plan);
+        self.store().probe_suspects();
+        true
+    }
+
+    /// Reads the next part if it is due, and returns whether it was. Damage then makes a repair due.
+    pub(in crate::device) fn scrub(&self) -> bool {
+        self.probe_if_due() | self.scrub_if_due()
+    }
+
+    fn scrub_if_due(&self) -> bool {
+        let (now, Ok(view)) = (self.clock().uptime(), self.store().view()) else { return false };
+        let mut plan = self.0.scrubbing.0.lock();
+        if now < plan.due_at {
+            return false;
+        }
+        plan.due_at = now + EVERY;
+        let cursor = plan.cursor;
+        drop(plan);
+        self.0.ledger.scrub_home();
+        let cursor = cursor.or_else(|| self.store().read_note(NOTE)).unwrap_or(0);
+        let scrubbed =
+            self.store().check_sectors_aside().and_then(|()| read_part(&view, cursor)).and_then(|next| {
+                self.0.scrubbing.0.lock().cursor = Some(next);
+                if next == cursor { Ok(()) } else { self.store().write_note(NOTE, &next) }
+            });
+        match scrubbed {
+            Ok(()) | Err(StoreError::Damaged(_)) => {}
+            Err(error) => tracing::warn!(%error, "could not scrub the store, and will try again in an hour"),
+        }
+        true
+    }
+}
+
+/// Returns the cursor of the next part. The last part has the index too.
+fn read_part(view: &View, cursor: u64) -> Result<u64> {
+    let records = view.len().div_ceil(PARTS).max(LEAST_RECORDS) as usize;
+    let (_, next) = view.page(view.position_of(cursor)?.unwrap_or(0), records, |_| Ok(false))?;
+    if next < view.end() { view.cursor_at(next) } else { view.read_whole_index().map(|_| 0) }
+}

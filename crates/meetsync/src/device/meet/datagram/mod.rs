@@ -1,0 +1,169 @@
+//! Sends revocations without a connection: each in one datagram, for any radio that can broadcast a hundred
+//! bytes.
+//!
+//! A datagram counts as a peer's revocation, so it is verified and is taken only if its key is trusted. It is
+//! not a meeting, and makes no agreement.
+
+mod broadcast;
+mod packing;
+mod sealing;
+
+use std::collections::HashMap;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::device::{CallerError, Device, DiskError, Error};
+use crate::fact::{Fact, Key};
+use crate::ingest::{Obstacle, Refusal};
+use crate::store::{self, View};
+
+pub use broadcast::Broadcast;
+use packing::{PackedRevocation, UnpackOutcome};
+
+/// What came of a datagram.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "result", rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub enum Heard {
+    /// The key was trusted, and its revocation is now durable and in force.
+    Revoked {
+        /// The key that it revokes.
+        key: Key,
+    },
+    /// It is a valid revocation of a key that was revoked already.
+    AlreadyRevoked {
+        /// The key that it revokes.
+        key: Key,
+    },
+    /// It names an enrollment that is not held, or a key that is not trusted here. It changed nothing.
+    UnknownKey,
+    /// A holder of the members' secret made it, but it is no valid revocation. It changed nothing.
+    Invalid,
+    /// It is damaged or from another network, or this device lacks the members' secret. It changed nothing.
+    Unreadable,
+}
+
+/// Packed revocations that were heard and verified, and that suit a datagram better than the one stored for
+/// their key.
+///
+/// A store keeps only a key's first revocation, and a thief can get there first with one that fits no
+/// datagram. There is at most one substitute for each [recently revoked](View::recently_revoked) key, in
+/// memory only.
+#[derive(Default)]
+pub(in crate::device) struct Substitutes(Mutex<HashMap<Key, Vec<u8>>>);
+
+impl Substitutes {
+    fn get(&self, key: &Key) -> Option<Vec<u8>> {
+        self.0.lock().get(key).cloned()
+    }
+}
+
+/// The revocation in a datagram that was kept, if the store has the enrollment that it names.
+pub(in crate::device) fn unpack_kept(view: &View, bytes: &[u8]) -> store::Result<Option<Fact>> {
+    Ok(match packing::unpack(view, bytes)? {
+        UnpackOutcome::Revocation(_, revocation, _) => Some(revocation),
+        UnpackOutcome::UnknownEnrollment | UnpackOutcome::Malformed => None,
+    })
+}
+
+impl Device {
+    /// The revocation of `key` as a datagram: 106 bytes, or 171 with a cosigner. Every call gives other bytes.
+    /// It is `None` if that needs more than `max_bytes`, or if the device lacks the members' secret.
+    ///
+    /// To let the library choose what to send and when, use [`Device::broadcast`].
+    pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
+        self.seal_best(self.packed_revocations(self.trust()?.view(), key)?, max_bytes)
+    }
+
+    fn whole_datagram(&self, revocation: &Fact, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
+        self.seal_best(vec![packing::whole(revocation)], max_bytes)
+    }
+
+    fn seal_best(
+        &self,
+        candidates: Vec<PackedRevocation>,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        let fits = |packed: &PackedRevocation| packed.bytes.len() + sealing::OVERHEAD_BYTES <= max_bytes;
+        let best = candidates.into_iter().filter(fits).min_by_key(PackedRevocation::rank);
+        let Some((packed, secret)) = best.zip(self.members_secret()) else { return Ok(None) };
+        Ok(sealing::seal(secret, &packed.bytes, self.seed()?))
+    }
+
+    /// Takes whatever a radio has received. It costs at most nine signature checks, and none unless a holder of the
+    /// members' secret made it. It never makes the device fresh.
+    pub fn hear_datagram(&self, datagram: &[u8]) -> Result<Heard, Error> {
+        self.check_process()?;
+        let Some(bytes) = self.members_secret().and_then(|secret| sealing::open(secret, datagram)) else {
+            return Ok(Heard::Unreadable);
+        };
+        self.hear_opened(bytes.clone()).inspect_err(|error| {
+            // A full disk has had the revocation itself kept.
+            if matches!(error, Error::Disk(DiskError::Damaged(_) | DiskError::Io(_))) {
+                self.0.ledger.keep_packed(crate::revocations::Origin::Datagram, &bytes);
+            }
+        })
+    }
+
+    fn hear_opened(&self, bytes: Vec<u8>) -> Result<Heard, Error> {
+        let trust = self.trust()?;
+        let (key, revocation, packed) = match packing::unpack(trust.view(), &bytes)? {
+            UnpackOutcome::Revocation(key, revocation, packed) => (key, revocation, packed),
+            UnpackOutcome::UnknownEnrollment => return Ok(Heard::UnknownKey),
+            UnpackOutcome::Malformed => return Ok(Heard::Invalid),
+        };
+        let heard = match trust.revocation(&key)? {
+            None if trust.looks_trusted(&key)? => self.hear_first(key, revocation.clone())?,
+            None => Heard::UnknownKey,
+            Some(stored) => {
+                let is_known = stored == revocation || self.0.substitutes.get(&key) == Some(bytes);
+                let is_valid = is_known || self.0.ledger.check(trust.view(), &revocation)?.is_ok();
+                if is_valid { Heard::AlreadyRevoked { key } } else { Heard::Invalid }
+            }
+        };
+        if let Heard::Revoked { .. } | Heard::AlreadyRevoked { .. } = heard {
+            self.0.ledger.check_kept()?;
+            self.keep_if_better(key, &revocation, packed)?;
+        }
+        Ok(heard)
+    }
+
+    fn hear_first(&self, key: Key, revocation: Fact) -> Result<Heard, Error> {
+        let delivery =
+            self.0.ledger.deliver(&[vec![revocation]], || {})?.pop().expect("each group has a delivery");
+        match delivery.obstacle {
+            Some(Obstacle::Refused(Refusal::DiskFull)) => Err(Error::Disk(DiskError::Full)),
+            Some(_) => Ok(Heard::Invalid),
+            None if delivery.new > 0 => Ok(Heard::Revoked { key }),
+            // A meeting has revoked it, or cut it off, in the meantime.
+            None if self.trust()?.is_revoked(&key)? => Ok(Heard::AlreadyRevoked { key }),
+            None => Ok(Heard::UnknownKey),
+        }
+    }
+
+    fn keep_if_better(&self, key: Key, revocation: &Fact, as_heard: PackedRevocation) -> Result<(), Error> {
+        let view = self.store().view()?;
+        let best = std::cmp::min_by_key(as_heard, packing::pack(&view, revocation)?, PackedRevocation::rank);
+        if self.packed_revocations(&view, &key)?.iter().all(|known| best.rank() < known.rank()) {
+            let recent = view.recently_revoked()?;
+            let mut substitutes = self.0.substitutes.0.lock();
+            substitutes.insert(key, best.bytes);
+            substitutes.retain(|key, _| recent.contains(key));
+        }
+        Ok(())
+    }
+
+    /// The revocation of `key`, and its substitute if it has one.
+    fn packed_revocations(&self, view: &View, key: &Key) -> Result<Vec<PackedRevocation>, Error> {
+        let held = view.revocation(key)?.or_else(|| self.0.ledger.unapplied_revocation(key));
+        let mut all = vec![packing::pack(view, &held.ok_or(CallerError::NotRevoked(*key))?)?];
+        if let Some(bytes) = self.0.substitutes.get(key)
+            && let UnpackOutcome::Revocation(_, _, substitute) = packing::unpack(view, &bytes)?
+        {
+            all.push(substitute);
+        }
+        Ok(all)
+    }
+}

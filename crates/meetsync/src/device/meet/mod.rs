@@ -1,0 +1,7 @@
+//! How a device exchanges facts with others: in meetings, and by datagrams.
+
+pub(super) mod budget;
+pub(super) mod datagram;
+pub(super) mod reach;
+pub(super) mod secret_request;
+pub(super) mod session;

@@ -1,0 +1,292 @@
+//! A meeting as an app drives it: bytes in, bytes out.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::budget::BudgetedMeeting;
+use super::secret_request::{ANSWER_BYTES, Prelude};
+use crate::device::{CallerError, Device, DiskError, Error};
+use crate::fact::{Key, MembersSecret};
+use crate::meeting::{Agreement, Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
+use crate::store::StoreError;
+
+/// One side of a meeting, over any reliable byte stream.
+///
+/// Until [`is_over`](Self::is_over): send whatever [`transmit`](Self::transmit) gives until it gives nothing,
+/// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`time_left`](Self::time_left).
+/// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
+///
+/// A [`Driver`](crate::transport::Driver) does all this over a stream.
+///
+/// A device's sessions take turns to work, so a call may wait for those on other threads.
+/// In a process that was forked since the device was opened, a session is over, and its report says why.
+pub struct Session {
+    device: Device,
+    side: Side,
+    prelude: Prelude,
+    budgeted: BudgetedMeeting,
+    /// Counted here, since a meeting that was cut for memory no longer sees the bytes.
+    bytes_received: u64,
+    witnessed: AtomicBool,
+    /// Why the last agreement could not be recorded.
+    uncounted: Mutex<Option<String>>,
+    was_complete: AtomicBool,
+}
+
+impl Device {
+    /// Starts a meeting on a link that has just come up.
+    ///
+    /// While the store is damaged or cannot be read, the meeting only swaps revocations with the home, and is then cut.
+    pub fn meet(&self, side: Side) -> Result<Session, Error> {
+        self.check_process()?;
+        Ok(Session {
+            prelude: Prelude::new(self, side),
+            side,
+            budgeted: self.0.budget.register(self.new_meeting(side, self.members_secret())?),
+            device: self.clone(),
+            bytes_received: 0,
+            witnessed: AtomicBool::new(false),
+            uncounted: Mutex::default(),
+            was_complete: AtomicBool::new(false),
+        })
+    }
+
+    fn new_meeting(&self, side: Side, secret: Option<&MembersSecret>) -> Result<Meeting, Error> {
+        // A store that may have lost revocations could let a thief in.
+        let unusable = match self.trust() {
+            Err(Error::Disk(DiskError::Damaged(what))) => Some(StoreError::Damaged(what)),
+            Err(Error::Disk(DiskError::Io(error))) => Some(StoreError::Io(error)),
+            trust => trust.map(|_| None)?,
+        };
+        let secret = match secret {
+            Some(secret) => secret.clone(),
+            // Until the request for the secret is answered, this meeting only keeps the timeouts and the
+            // report.
+            None => MembersSecret::from_bytes(self.seed()?),
+        };
+        let now = || self.0.platform.clock.uptime();
+        Ok(Meeting::new(&self.0.ledger, &self.0.link_key, &secret, side, self.seed()?, now, unusable))
+    }
+
+    fn host<'a>(&'a self, share: &'a dyn Share) -> Host<'a> {
+        let inner = &*self.0;
+        Host {
+            share,
+            surveys: &inner.surveys,
+            searches: &inner.searches,
+            ledger: &inner.ledger,
+            link_key: &inner.link_key,
+            idle_timeout: inner.settings.idle_timeout,
+            now: inner.platform.clock.uptime(),
+            generation: None,
+        }
+    }
+}
+
+impl Session {
+    /// Whether a caller has `said` all that it will before it is answered: its announcement, or that it lacks the members'
+    /// secret. A listener with too many callers can let each wait until then, and so never cuts one unheard.
+    pub fn are_whole_first_words(said: &[u8]) -> bool {
+        said.len() >= crate::meeting::DIALERS_FIRST_BYTES || said.starts_with(&super::secret_request::MARKER)
+    }
+
+    /// Takes bytes from the peer, in pieces of any size. All the facts in one call share one commit, so
+    /// hand over as much as has arrived.
+    pub fn receive(&mut self, bytes: &[u8]) {
+        if self.is_inherited() {
+            return;
+        }
+        self.bytes_received += bytes.len() as u64;
+        self.take_in(bytes);
+    }
+
+    /// The next bytes for the peer, or `None` until more has been received.
+    pub fn transmit(&mut self) -> Option<Vec<u8>> {
+        if self.is_inherited() {
+            return None;
+        }
+        let prelude = self.prelude.transmit();
+        let is_silent = self.prelude.awaits_handshake && !self.budgeted.meeting.lock().has_peer();
+        if prelude.is_some() || self.prelude.lacks_secret() || is_silent {
+            return prelude;
+        }
+        self.work(0, Meeting::transmit).flatten()
+    }
+
+    /// Fewer bytes than this would be of no use yet.
+    pub(crate) fn bytes_awaited(&self) -> usize {
+        self.budgeted.meeting.lock().bytes_awaited()
+    }
+
+    /// How long to wait for the link before giving up. Once it is zero, the meeting is over.
+    pub fn time_left(&self) -> Duration {
+        if self.is_inherited() {
+            return Duration::ZERO;
+        }
+        self.budgeted.meeting.lock().time_left(&self.host())
+    }
+
+    /// Whether there is nothing left to send or to wait for.
+    pub fn is_over(&self) -> bool {
+        if self.is_inherited() {
+            return true;
+        }
+        let is_over = self.budgeted.meeting.lock().is_over() || self.prelude.is_turned_away();
+        (is_over && !self.prelude.has_unsent()) || self.time_left().is_zero()
+    }
+
+    /// Whether the peer has proved a key that earns it a full meeting.
+    pub fn is_admitted(&self) -> bool {
+        !self.is_inherited() && self.budgeted.meeting.lock().is_admitted()
+    }
+
+    /// The keys from a root down to the peer, once it is admitted. Share any places for meetings by these, and not
+    /// by what the store says of the peer: a full subtree does not hold its enrollment.
+    pub fn peer_chain(&self) -> Option<Vec<Key>> {
+        if self.is_inherited() {
+            return None;
+        }
+        let meeting = self.budgeted.meeting.lock();
+        meeting.is_admitted().then(|| meeting.subtree().to_vec())
+    }
+
+    /// How it stands so far.
+    pub fn report(&self) -> Report {
+        if self.is_inherited() {
+            let reason = Some(CallerError::OtherProcess.to_string());
+            return Report { reason, fault: Some(Fault::Limit), ..Report::default() };
+        }
+        let mut report = self.budgeted.meeting.lock().report(&self.host());
+        report.bytes_received = self.bytes_received;
+        report.bytes_sent += self.prelude.bytes_sent;
+        report.witnessed = self.witnessed.load(Ordering::Relaxed);
+        if matches!(report.outcome, Outcome::Complete | Outcome::Partial) {
+            report.reason = self.uncounted.lock().clone().or(report.reason);
+        }
+        if let Some(refusal) = self.prelude.refusal.filter(|_| report.peer.is_none()) {
+            (report.outcome, report.fault) = (Outcome::Refused, None);
+            report.reason = Some(refusal.into());
+        }
+        report
+    }
+
+    /// Ends the meeting, over or not. What crossed is kept.
+    pub fn finish(self) -> Report {
+        if self.is_inherited() {
+            return self.report();
+        }
+        self.work(0, Meeting::drain_received);
+        let meeting = self.budgeted.meeting.lock().id;
+        self.device.0.agreements.lock().conclude(meeting);
+        let shared = self.budgeted.meeting.lock().take_shared();
+        if let Some(shared) = shared {
+            self.device.0.reach.lock().record(shared);
+        }
+        // A watcher may be waiting for the meeting to end.
+        self.device.store().notify();
+        self.report()
+    }
+
+    /// Whether this is a forked copy. That must send nothing either: it would use its parent's nonces again.
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.device.check_process().is_err()
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.device.clock().uptime()
+    }
+
+    fn take_in(&mut self, bytes: &[u8]) {
+        if !self.prelude.is_over() {
+            return self.receive_prelude(bytes);
+        }
+        if self.prelude.awaits_token() {
+            let Some((is_token, rest)) = self.prelude.take_token(bytes) else { return };
+            if is_token {
+                self.begin_again();
+            }
+            return self.take_in(&rest);
+        }
+        self.work(bytes.len(), |meeting, host| meeting.receive(host, bytes));
+    }
+
+    fn receive_prelude(&mut self, bytes: &[u8]) {
+        let lacked_secret = self.prelude.lacks_secret();
+        let rest = self.budgeted.work(bytes.len(), |meeting| {
+            let rest = self.prelude.receive(&self.device, bytes);
+            if !self.prelude.is_turned_away() {
+                let passed_on = rest.as_ref().map_or(0, Vec::len);
+                meeting
+                    .heard_prelude(&self.device.host(&self.budgeted), bytes.len().saturating_sub(passed_on));
+            }
+            if rest.is_some() && self.prelude.has_unsent() {
+                meeting.answers_secret_request(ANSWER_BYTES);
+            }
+            rest
+        });
+        let Some(rest) = rest.flatten() else { return };
+        if lacked_secret {
+            self.begin_again();
+        }
+        self.take_in(&rest);
+    }
+
+    /// Replaces the meeting by one under the secret that was given in the prelude.
+    fn begin_again(&self) {
+        match self.device.new_meeting(self.side, self.prelude.secret.as_ref()) {
+            Ok(mut meeting) => {
+                if self.prelude.is_giver_unknown {
+                    meeting.be_wary();
+                }
+                *self.budgeted.meeting.lock() = meeting;
+            }
+            Err(error) => {
+                tracing::warn!(%error, "could not begin the meeting after the request for the secret")
+            }
+        }
+    }
+
+    fn host(&self) -> Host<'_> {
+        self.device.host(&self.budgeted)
+    }
+
+    fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
+        self.budgeted.work(input_bytes, |meeting| {
+            let host = Host { generation: Some(meeting.generation()), ..self.host() };
+            let result = step(meeting, &host);
+            meeting.end_call(self.now());
+            self.act_on(meeting);
+            result
+        })
+    }
+
+    fn act_on(&self, meeting: &mut Meeting) {
+        let (MeetingFindings { full, retracted, agreement, refused_with }, agreements) =
+            (meeting.take_findings(), &self.device.0.agreements);
+        full.iter().for_each(|subtree| agreements.lock().note_full(subtree, Some(meeting.id)));
+        retracted
+            .iter()
+            .for_each(|subtree| agreements.lock().withdraw(subtree, |one| one.meeting == meeting.id));
+        let is_complete = agreement.as_ref().is_some_and(Agreement::is_whole);
+        match agreement.map(|agreement| self.device.record(agreement)) {
+            Some(Ok(true)) => {
+                self.witnessed.store(true, Ordering::Relaxed);
+                *self.uncounted.lock() = None;
+            }
+            Some(Err(error)) => {
+                tracing::warn!(%error, "the meeting could not be counted");
+                *self.uncounted.lock() = Some(format!("this device could not record it: {error}"));
+            }
+            Some(Ok(false)) | None => {}
+        }
+        if let Some(chains) = refused_with {
+            self.device.note_refusal(&chains);
+        }
+        // Only once, since a peer can have its agreement recorded again at will.
+        if is_complete && !self.was_complete.swap(true, Ordering::Relaxed) {
+            self.device.note_second_word();
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A guardian's agreement to another device's plan to revoke, and checking that agreement.
+
+use super::signing::cosignatures_needed;
+use crate::device::{CallerError, Device, Error, RevocationPlan};
+use crate::fact::Cosignature;
+use crate::ticket::Cosigned;
+use crate::trust::Standing;
+
+impl Device {
+    /// Agrees, as a guardian, to another device's plan. It works when stale. It gives
+    /// [`CallerError::UntrustedAsker`] if a thief may have made the plan: see [`Device::untrusted_asker`].
+    pub fn cosign(&self, plan: &RevocationPlan) -> Result<Cosignature, Error> {
+        self.cosign_even_if(plan, Standing::Trusted)
+    }
+
+    /// As [`Device::cosign`], once a person has been told that the plan's author has this standing, and has agreed
+    /// all the same. That must be possible, since a stolen admin can revoke the guardians below it first.
+    pub fn cosign_even_if(&self, plan: &RevocationPlan, shown: Standing) -> Result<Cosignature, Error> {
+        if let Some(standing) = self.untrusted_asker(plan)?.filter(|standing| *standing != shown) {
+            return Err(CallerError::UntrustedAsker(standing).into());
+        }
+        Ok(Cosignature::sign(&*self.0.identity.signer, self.network(), plan.author, plan.key)?)
+    }
+
+    /// The standing of the plan's author, if a guardian must be told of it: the author is revoked or cut off, or is
+    /// a stranger here. A guardian of the key that is to be revoked may be a stranger, until any key has been revoked.
+    /// A revocation that the disk has declined counts too.
+    pub fn untrusted_asker(&self, plan: &RevocationPlan) -> Result<Option<Standing>, Error> {
+        let trust = self.trust()?;
+        let doubts = self.0.ledger.doubts();
+        match trust.standing(&plan.author)? {
+            Standing::Trusted | Standing::Unknown if doubts.is_on(&[plan.author]) => {
+                Ok(Some(Standing::Revoked))
+            }
+            Standing::Trusted
+                if !doubts.is_empty()
+                    && trust
+                        .live_grants(&plan.author)?
+                        .iter()
+                        .all(|grant| doubts.is_on(&grant.subtree())) =>
+            {
+                Ok(Some(Standing::CutOff))
+            }
+            Standing::Trusted => Ok(self.0.ledger.alarm().map(|_| Standing::Unknown)),
+            // A revoked guardian's thief could otherwise ask with a fresh key, and cosign for that itself.
+            Standing::Unknown => {
+                // A key that is cut off is unknown after a compaction, and wherever the revocation came first.
+                if !trust.view().revoked_keys(0..trust.view().end(), 1)?.is_empty() {
+                    return Ok(Some(Standing::Unknown));
+                }
+                let mut doubt = None;
+                for grant in trust.all_grants(&plan.key)? {
+                    if grant?.guardians.keys.contains(&plan.author) {
+                        return Ok(None);
+                    }
+                    doubt = Some(Standing::Unknown);
+                }
+                Ok(doubt)
+            }
+            fallen => Ok(Some(fallen)),
+        }
+    }
+
+    /// Whether a guardian has signed this answer, and its plan is true. Anyone can write an answer in any name, so
+    /// ask before showing it as a guardian's or keeping it.
+    pub fn is_genuine(&self, Cosigned { plan, cosignature }: &Cosigned) -> Result<bool, Error> {
+        let Some(grant) = self.trust()?.grant(&plan.enrollment, &plan.key)? else { return Ok(false) };
+        Ok(grant.guardians == plan.guardians
+            && cosignatures_needed(&grant, &plan.author) == Some(plan.cosignatures_needed)
+            && grant.guardians.keys.contains(&cosignature.signer)
+            && cosignature.holds(self.network(), plan.author, plan.key))
+    }
+}

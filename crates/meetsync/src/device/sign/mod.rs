@@ -1,0 +1,6 @@
+//! What a device signs with its own key.
+
+pub(super) mod attestation;
+pub(super) mod consenting;
+pub(super) mod cosigning;
+pub(super) mod signing;

@@ -1,0 +1,343 @@
+//! Signing with the device's own key. Each fact is stored before it is returned, unless it is for later.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::device::{CallerError, Device, DiskError, Error};
+use crate::fact::{
+    Author, Body, Consent, Cosignature, Date, Enrollment, Fact, FactId, Guardians, Key, Label, Notice,
+    Revocation, Role, Scope,
+};
+use crate::ingest::Intake;
+use crate::store::{EnrollmentLink, Subtree};
+use crate::trust::{Grant, Standing, Trust};
+
+/// What a privileged signature does on a stale device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WhenStale {
+    /// Fail with [`Error::Stale`].
+    Refuse,
+    /// A network's founder has nobody to meet yet.
+    // Off by default wherever it is offered, as `even_if_stale`, since the signer may have missed a revocation or a
+    // newer roster. It lets a device sign without a meeting (gain not measured). Use it for a founder, or when no
+    // peer can be reached and the signature cannot wait. It has no journal entry of its own; journal/agreement.md
+    // says what stale means.
+    SignAnyway,
+}
+
+/// What a sponsor chooses when it enrolls a key. The key's consent covers none of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Terms {
+    /// What the key may do.
+    pub role: Role,
+    /// By default, the sponsor's.
+    pub scope: Option<Scope>,
+    /// What people are to call it.
+    pub label: Option<Label>,
+    /// Zero leaves it at the default.
+    pub allowance_mb: u32,
+}
+
+impl Terms {
+    /// The role in the sponsor's scope, with no label and the default allowance.
+    pub fn new(role: Role) -> Self {
+        Self { role, scope: None, label: None, allowance_mb: 0 }
+    }
+}
+
+/// A revocation that is yet to be signed: what its cosigners agree to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct RevocationPlan {
+    /// The key that is to sign it.
+    pub author: Key,
+    /// The key that is to be revoked.
+    pub key: Key,
+    /// The enrollment of `key` whose consent it is to carry: the network's id for a root.
+    pub enrollment: FactId,
+    /// Those that the key named in that enrollment.
+    pub guardians: Guardians,
+    /// How many guardians besides the author must cosign.
+    pub cosignatures_needed: u8,
+}
+
+impl Device {
+    /// Sponsors the key that gave `consent`. Without a scope, it gets that of this device.
+    pub fn enroll(
+        &self,
+        consent: Consent,
+        role: Role,
+        scope: Option<Scope>,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        self.enroll_with(consent, Terms { scope, ..Terms::new(role) }, when_stale)
+    }
+
+    /// As [`Device::enroll`], with a label or an allowance.
+    pub fn enroll_with(&self, consent: Consent, terms: Terms, when_stale: WhenStale) -> Result<Fact, Error> {
+        let (fact, under) = self.sign_enrollment(consent, terms, when_stale)?;
+        self.keep_while_live(std::slice::from_ref(&fact), &[under]).map(|()| fact)
+    }
+
+    /// As [`Device::enroll_with`] for each, in one commit. After an error some of them may be in force.
+    pub fn enroll_all(&self, keys: Vec<(Consent, Terms)>, when_stale: WhenStale) -> Result<Vec<Fact>, Error> {
+        self.enroll_all_with_requests(keys, &[], when_stale)
+    }
+
+    /// Enrolls a key of this sponsor's again, with a larger allowance and all else as it was. It reuses the
+    /// consent, so the key need not be near. If the key has that much already, nothing is signed, and the
+    /// enrollment that gives it is returned.
+    pub fn raise_allowance(
+        &self,
+        key: &Key,
+        allowance_mb: u32,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        self.grant_to_sign(when_stale, None, |_| true)?;
+        let trust = self.trust()?;
+        let mut largest: Option<Arc<EnrollmentLink>> = None;
+        for link in trust.view().enrollments(key)? {
+            let link = link?;
+            let is_larger = largest
+                .as_ref()
+                .is_none_or(|held| link.enrollment().allowance_mb > held.enrollment().allowance_mb);
+            if is_larger && link.fact.author() == self.key() && trust.is_live(&link.chain.child(*key))? {
+                largest = Some(link);
+            }
+        }
+        let Some(largest) = largest else {
+            let is_known = trust.standing(key)? != Standing::Unknown;
+            return Err(if is_known {
+                Error::Caller(CallerError::NotEntitled)
+            } else {
+                Error::Caller(CallerError::UnknownKey(*key))
+            });
+        };
+        if largest.enrollment().allowance_mb >= allowance_mb {
+            return Ok(largest.fact.clone());
+        }
+        let raised = Enrollment { allowance_mb, ..largest.enrollment().clone() };
+        let fact =
+            self.sign(largest.fact.via().expect("an enrollment has a `via`"), Body::Enrollment(raised))?;
+        self.keep_while_live(std::slice::from_ref(&fact), &[largest.subtree()]).map(|()| fact)
+    }
+
+    /// Finds the way for this device to revoke `key` that needs no cosigners, or else by the guardians of
+    /// its live enrollment in the highest role that has been held longest: the key's thief can give it others.
+    pub fn plan_revocation(&self, key: Key) -> Result<RevocationPlan, Error> {
+        let author = self.key();
+        let trust = self.trust()?;
+        let mut best: Option<(_, u8, Grant)> = None;
+        // All its sponsors: an accomplice can give a key any number of them, to hide the one that matters.
+        // Every peer holds the first, if it is live, and so can be sent the revocation without its consents.
+        let first = trust
+            .view()
+            .first_enrollment(&key)?
+            .map(|link| trust.grant(&link.fact.id(), &key))
+            .transpose()?;
+        for target in first.flatten().map(Ok).into_iter().chain(trust.all_grants(&key)?) {
+            let target = target?;
+            let Some(needed) = cosignatures_needed(&target, &author) else { continue };
+            let rank =
+                (needed > 0, !trust.is_live(&target.chain)?, if needed > 0 { target.role as u8 } else { 0 });
+            if best.as_ref().is_none_or(|(best, ..): &((bool, bool, u8), _, _)| rank < *best) {
+                best = Some((rank, needed, target));
+            }
+            if rank == (false, false, 0) {
+                break;
+            }
+        }
+        match best {
+            Some((_, cosignatures_needed, Grant { id: enrollment, guardians, .. })) => {
+                Ok(RevocationPlan { author, key, enrollment, guardians, cosignatures_needed })
+            }
+            // Its revocation may be held, but that does not show who is above it.
+            None if trust.all_grants(&key)?.next().transpose()?.is_none() => {
+                Err(Error::Caller(CallerError::UnknownKey(key)))
+            }
+            None => Err(Error::Caller(CallerError::NotEntitled)),
+        }
+    }
+
+    /// Revokes a key, and returns the revocation. It works when stale, and when this device is itself cut off or
+    /// revoked. That of an admin or a device is stored with a notice, unless it cuts this device off.
+    ///
+    /// A [`DiskError`] does not undo it: a revocation that was signed is kept, and takes effect once the disk takes it.
+    pub fn revoke(&self, plan: &RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<Fact, Error> {
+        let (revocation, notice) = self.sign_revocation(plan, cosignatures)?;
+        self.keep_with(revocation, notice)
+    }
+
+    /// Signs and checks a revocation, but does not store it. Whoever is given the facts that this returns can
+    /// revoke the key at any time, by adding them to any device: they are its notice, if it has one, and the revocation.
+    pub fn revoke_later(
+        &self,
+        plan: &RevocationPlan,
+        cosignatures: Vec<Cosignature>,
+    ) -> Result<Vec<Fact>, Error> {
+        let (revocation, notice) = self.sign_revocation(plan, cosignatures)?;
+        Ok(notice.into_iter().chain([revocation]).collect())
+    }
+
+    /// The enrollments from a root down to `key`, by its best way: what a new device needs besides the charter.
+    pub fn chain(&self, key: &Key) -> Result<Vec<Fact>, Error> {
+        let trust = self.trust()?;
+        let grant = trust.best_grant(key)?.ok_or(CallerError::UnknownKey(*key))?;
+        Ok(trust.ancestry(&grant.id)?)
+    }
+
+    /// The enrollment, and the chain that it is signed under.
+    pub(in crate::device) fn sign_enrollment(
+        &self,
+        consent: Consent,
+        terms: Terms,
+        when_stale: WhenStale,
+    ) -> Result<(Fact, Subtree), Error> {
+        let Terms { role, scope, label, allowance_mb } = terms;
+        let fits = |grant: &Grant| grant.may_enroll(role, scope.as_ref().unwrap_or(&grant.scope));
+        let via = self.grant_to_sign(when_stale, None, fits)?;
+        let under = via.subtree();
+        let enrollment = Enrollment::new(consent, role, scope.unwrap_or(via.scope));
+        Ok((self.sign(via.id, Body::Enrollment(Enrollment { label, allowance_mb, ..enrollment }))?, under))
+    }
+
+    /// The enrollment to sign under. Its chain must be agreed on, and for a roster, the team's highest version.
+    pub(in crate::device) fn grant_to_sign(
+        &self,
+        when_stale: WhenStale,
+        team: Option<&Scope>,
+        fits: impl Fn(&Grant) -> bool,
+    ) -> Result<Grant, Error> {
+        if when_stale == WhenStale::SignAnyway {
+            return self.own_grant(&self.trust()?, fits);
+        }
+        let context = self.answer_context()?;
+        let grant = self.own_grant(&context.trust, fits)?;
+        context.require(&grant, team).map(|()| grant)
+    }
+
+    /// A live enrollment of this device that `fits`. What it signed under any other would be cut off at once.
+    fn own_grant(&self, trust: &Trust, fits: impl Fn(&Grant) -> bool) -> Result<Grant, Error> {
+        if !trust.is_revoked(&self.key())? {
+            for grant in trust.all_grants(&self.key())? {
+                let grant = grant?;
+                if fits(&grant) && trust.is_live(&grant.chain)? {
+                    return Ok(grant);
+                }
+            }
+        }
+        Err(Error::Caller(CallerError::NotEntitled))
+    }
+
+    /// A valid revocation, and its notice if it is due one.
+    fn sign_revocation(
+        &self,
+        plan: &RevocationPlan,
+        cosignatures: Vec<Cosignature>,
+    ) -> Result<(Fact, Option<Fact>), Error> {
+        let (trust, key) = (self.trust()?, plan.key);
+        let charter = self.charter().as_charter().ok_or(CallerError::BadCharter)?;
+        let planned = trust.grant(&plan.enrollment, &key)?.ok_or(CallerError::UnknownKey(key))?;
+        // A cosignature names no enrollment, so the true guardians can revoke even if the plan fell on a thief's decoy.
+        let signers: Vec<Key> = cosignatures.iter().map(|cosignature| cosignature.signer).collect();
+        let suffices = |grant: &Grant| {
+            cosignatures_needed(grant, &self.key()).is_some_and(|needed| {
+                signers.iter().filter(|signer| grant.guardians.keys.contains(signer)).count() >= needed.into()
+            })
+        };
+        let mut grants = [Ok(planned)].into_iter().chain(trust.all_grants(&key)?);
+        let basis = grants.find(|grant| grant.as_ref().map_or(true, suffices)).transpose()?;
+        let ancestry = trust.ancestry(&basis.map_or(plan.enrollment, |grant| grant.id))?;
+        let body = Revocation::by(self.key(), key, charter, &ancestry, cosignatures);
+        let author =
+            Author { signer: &*self.0.identity.signer, network: self.network(), via: self.network() };
+        let revocation = author.sign(self.date_of_next_revocation(&trust), Body::Revocation(body))?;
+        self.0.ledger.check(trust.view(), &revocation)??;
+
+        let highest = trust.view().enrollments(&key)?.next().transpose()?;
+        if highest.is_none_or(|link| link.enrollment().role == Role::Subkey) {
+            return Ok((revocation, None));
+        }
+        let notice = match self.own_grant(&trust, |grant| !grant.subtree().contains(&key)) {
+            Err(Error::Caller(CallerError::NotEntitled)) => None,
+            grant => Some(self.sign(grant?.id, Body::Notice(Notice { revocation: revocation.clone() }))?),
+        };
+        Ok((revocation, notice))
+    }
+
+    /// Now, or a second after this device's last one: only their dates tell a carrier which of them is the latest.
+    fn date_of_next_revocation(&self, trust: &Trust) -> Date {
+        let now = self.0.platform.clock.date();
+        // A failed read must not hold up a revocation.
+        let last = trust.view().latest_member_revocations().ok().and_then(|mut latest| latest.next()?.ok());
+        // A script can sign thousands in a row. One that is further ahead was signed by a wrong clock.
+        let soon = now..now.saturating_add(3600);
+        let last = last.as_ref().and_then(|last| last.fact.revocation());
+        let last = last.filter(|last| last.author() == self.key() && soon.contains(&last.date()));
+        last.map_or(now, |last| last.date() + 1)
+    }
+
+    pub(in crate::device) fn sign(&self, via: FactId, body: Body) -> Result<Fact, Error> {
+        let author = Author { signer: &*self.0.identity.signer, network: self.network(), via };
+        Ok(author.sign(self.0.platform.clock.date(), body)?)
+    }
+
+    /// Stores facts of this device's own, unless one of `chains` was cut off while its key store waited.
+    pub(in crate::device) fn keep_while_live(&self, facts: &[Fact], chains: &[Subtree]) -> Result<(), Error> {
+        self.keep_if(&[facts, &self.copies_under_other_chains(facts)?].concat(), |trust| {
+            for chain in chains {
+                if !trust.is_live(chain)? {
+                    return Err(CallerError::NotEntitled.into());
+                }
+            }
+            Ok(())
+        })
+    }
+
+    /// Stores both facts. On a full disk the first may be taken without the other.
+    pub(super) fn keep_with(&self, fact: Fact, other: Option<Fact>) -> Result<Fact, Error> {
+        let facts = [&fact].into_iter().chain(&other).collect::<Vec<_>>();
+        is_in_force(self.0.ledger.add_own(&facts)?.into_iter().next()).map(|()| fact)
+    }
+
+    pub(in crate::device) fn keep_all(&self, facts: &[Fact]) -> Result<(), Error> {
+        self.0.ledger.add_own(facts)?.into_iter().map(Some).try_for_each(is_in_force)
+    }
+
+    /// Stores the facts only if `check` passes, under the lock that stores them. It must take no other lock.
+    pub(in crate::device) fn keep_if(
+        &self,
+        facts: &[Fact],
+        check: impl Fn(&Trust) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut checked = Ok(());
+        let intakes = self.0.ledger.add_own_if(facts, &mut |trust| {
+            checked = check(trust);
+            checked.is_ok()
+        })?;
+        checked?;
+        intakes.into_iter().map(Some).try_for_each(is_in_force)
+    }
+}
+
+fn is_in_force(intake: Option<Intake>) -> Result<(), Error> {
+    match intake {
+        Some(Intake::Stored | Intake::AlreadyHeld) => Ok(()),
+        Some(Intake::Refused(refusal)) => Err(refusal.into()),
+        // The fact's `via` was held a moment ago.
+        Some(Intake::Pending) | None => {
+            Err(Error::Disk(DiskError::Damaged("a repair lost a fact that this one names".into())))
+        }
+    }
+}
+
+/// How many guardians besides `author` must sign to revoke `target`, if that can be done at all.
+pub(in crate::device) fn cosignatures_needed(target: &Grant, author: &Key) -> Option<u8> {
+    if target.subtree().contains(author) {
+        return Some(0);
+    }
+    (target.guardians.quorum > 0).then(|| target.guardians.needed_besides(author))
+}

@@ -1,0 +1,79 @@
+//! Showing and revoking the keys that a device had before. It has erased their secrets, but a backup or a copy of its
+//! folder may hold them. Nothing revokes one until a person has seen it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::device::{Device, Error, RevocationPlan};
+use crate::fact::{Body, Fact, Key};
+use crate::trust::Trust;
+pub use crate::trust::earlier_keys::EarlierKey;
+use crate::trust::earlier_keys::Word;
+
+/// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
+/// bring back one that is cut off.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct EarlierKeys {
+    /// This device can revoke them alone, and no team is known to hang from them.
+    pub to_end: Vec<Key>,
+    /// They are an admin's, or this device is not above them. Each needs a revocation of its own.
+    pub left: Vec<Key>,
+}
+
+impl Device {
+    /// The keys that the device with `key` had before, the latest first, as far as their sponsors have said.
+    pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>, Error> {
+        Ok(self.trust()?.earlier_keys(&key)?)
+    }
+
+    /// Those of them that are not revoked. Show them after enrolling `key`, and before revoking it.
+    pub fn unrevoked_earlier_keys(&self, key: Key) -> Result<EarlierKeys, Error> {
+        let mut keys = EarlierKeys::default();
+        for (old, plan) in self.plans_for_earlier_keys(key)? {
+            if plan.is_some() { keys.to_end.push(old) } else { keys.left.push(old) }
+        }
+        Ok(keys)
+    }
+
+    /// Revokes those of [`EarlierKeys::to_end`] that a person has been `shown`, and gives the ones that remain.
+    pub fn revoke_earlier_keys(&self, key: Key, shown: &[Key]) -> Result<EarlierKeys, Error> {
+        let plans = self.plans_for_earlier_keys(key)?.into_iter().filter(|(old, _)| shown.contains(old));
+        for plan in plans.filter_map(|(_, plan)| plan) {
+            self.revoke(&plan, Vec::new())?;
+        }
+        self.unrevoked_earlier_keys(key)
+    }
+
+    /// Only for a store that was converted from format 12 or 13. Such a store may have been wiped, and confirmed by a
+    /// thief, while the device had one of these `keys`. No fact of that time links them to the present one.
+    pub fn name_keys_before_upgrade(&self, keys: &[Key]) -> Result<(), Error> {
+        self.check_process()?;
+        Ok(self.0.ledger.doubt_earlier_confirmation(&[keys, &[self.key()]].concat())?)
+    }
+
+    fn plans_for_earlier_keys(&self, key: Key) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
+        let (trust, mut found) = (self.trust()?, Vec::new());
+        for old in trust.earlier_keys(&key)? {
+            if !trust.is_revoked(&old.key)? {
+                found.push((old.key, self.plan_alone(old.key).filter(|_| !old.was_admin)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// How this device can revoke another's `key` without cosigners.
+    pub(super) fn plan_alone(&self, key: Key) -> Option<RevocationPlan> {
+        self.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0 && key != self.key())
+    }
+}
+
+/// The new key of which `body` speaks, if it is a sponsor's word on earlier keys.
+pub(super) fn new_key_in(body: &Body) -> Option<Key> {
+    Word::read(body).map(|word| word.new_key())
+}
+
+/// Whether all its signatures are good, as in every honest sponsor's word.
+pub(super) fn is_true(trust: &Trust, word: &Fact) -> bool {
+    Word::read(word.body()).is_none_or(|word| word.proved(trust.view().network()).len() == word.steps().len())
+}

@@ -1,0 +1,234 @@
+//! What a key below a leaver signs again under its new chain: by itself while the old one is live, and only on a
+//! person's word once that is cut off.
+
+use std::collections::{HashMap, HashSet};
+
+use itertools::Itertools;
+
+use super::chains::Chains;
+use super::facts_to_copy::{Draft, FactsToCopy};
+use super::{FACTS_PER_COMMIT, Takeover, consent, is_sure_of, permits, require_for};
+use crate::device::ask::answers::AnswerContext;
+use crate::device::{Device, Error, Staleness};
+use crate::fact::{Basis, Body, Fact, Key, Role, Roster};
+use crate::trust::{Grant, Trust};
+
+/// Copies of what is cut off, and the grants of the live chain under which they would be signed.
+struct LateCopy {
+    grants: Vec<Grant>,
+    drafts: Vec<Draft>,
+}
+
+impl Device {
+    /// Signs this device's live enrollments and rosters under each chain that a handover has given it, and
+    /// says how many facts that were. Call it after the store has changed: see [`Device::on_change`].
+    ///
+    /// What the leaver's revocation has cut off first stays so: see [`Device::plan_late_copy`].
+    ///
+    /// With one chain it costs one look-up. What the device would not answer for yet waits for a later call.
+    pub fn follow_handovers(&self) -> Result<usize, Error> {
+        let (own, first_look) = (self.key(), self.trust()?);
+        if Chains::of(&first_look, &own)?.handed(&first_look)?.is_empty() {
+            return Ok(0);
+        }
+        let Some(context) = unless_stale(self.answer_context())? else { return Ok(0) };
+        let trust = &context.trust;
+        let (chains, mut signed) = (Chains::of(trust, &own)?, 0);
+        let live = FactsToCopy::of(trust, &own, &chains.live.concat())?;
+        for grants in chains.handed(trust)? {
+            self.renew_consent(trust, &chains, &grants)?;
+            let drafts =
+                copies(trust, &live, &live, &grants, |grant, body| may_follow_with(&context, grant, body))?;
+            signed += drafts.len();
+            self.sign_drafts(drafts)?;
+        }
+        Ok(signed)
+    }
+
+    /// What [`Device::copy_late`] would sign: all that this device had signed under a leaver who was revoked before the
+    /// device had followed the handover. Its rosters lack whomever another admin has dropped since. It is refused when stale.
+    ///
+    /// Show it to a person. Those keys may since have been rescued or stolen, and those rosters replaced.
+    pub fn plan_late_copy(&self) -> Result<Takeover, Error> {
+        self.describe(&self.key(), &self.checked_late_copy()?, Vec::new())
+    }
+
+    /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan has
+    /// changed since it was shown, this signs nothing and gives
+    /// [`CallerError::TakeoverChanged`](crate::CallerError::TakeoverChanged).
+    pub fn copy_late(&self, keys: &[Key], basis: Basis) -> Result<Takeover, Error> {
+        self.sign_plan(&self.key(), keys, basis, || Ok((self.checked_late_copy()?, Vec::new())))
+    }
+
+    /// Whether [`Device::plan_late_copy`] has anything to show, as far as this device has heard. It works when stale.
+    pub fn has_late_copy(&self) -> Result<bool, Error> {
+        Ok(self.draft_late_copy(&self.trust()?)?.is_some())
+    }
+
+    fn checked_late_copy(&self) -> Result<Vec<Draft>, Error> {
+        let context = self.answer_context()?;
+        let Some(LateCopy { grants, drafts }) = self.draft_late_copy(&context.trust)? else {
+            return Ok(Vec::new());
+        };
+        for grant in &grants {
+            let mut under_it = drafts.iter().filter(|draft| draft.via == grant.id);
+            under_it.try_for_each(|draft| require_for(&context, grant, &draft.body))?;
+            self.require_room(&context.trust, grant, &drafts)?;
+        }
+        Ok(drafts)
+    }
+
+    /// It is under one chain, since the device then follows with any others.
+    fn draft_late_copy(&self, trust: &Trust) -> Result<Option<LateCopy>, Error> {
+        let (own, chains) = (self.key(), Chains::of(trust, &self.key())?);
+        for grants in chains.handed(trust)? {
+            let cut_off = chains.cut_off_before(trust, &grants[0])?;
+            if !cut_off.is_empty() {
+                let [old, new] = [&cut_off, &grants].map(|grants| FactsToCopy::of(trust, &own, grants));
+                let drafts = copies(trust, &old?, &new?, &grants, |_, _| Ok(true))?;
+                let drafts = without_the_dropped(trust, &grants[0], drafts)?;
+                if !drafts.is_empty() {
+                    return Ok(Some(LateCopy { grants, drafts }));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// The same new `facts` of this device's under its other chains, if it has been handed over. A later call of
+    /// [`Device::follow_handovers`] may come after the leaver's revocation, which would have cut them off.
+    pub(in crate::device) fn copies_under_other_chains(&self, facts: &[Fact]) -> Result<Vec<Fact>, Error> {
+        let trust = self.trust()?;
+        let (chains, mut copies) = (Chains::of(&trust, &self.key())?, Vec::new());
+        if chains.handed(&trust)?.is_empty() {
+            return Ok(copies);
+        }
+        for fact in facts {
+            let (chain, body) = (trust.view().chain_of(fact)?, fact.body());
+            let others = chains.live.iter().filter(|grants| grants[0].subtree() != chain);
+            for grant in others.filter_map(|grants| grants.iter().find(|grant| permits(grant, body))) {
+                copies.push(self.sign_draft(Draft {
+                    via: grant.id,
+                    date: fact.date(),
+                    body: body.clone(),
+                })?);
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Whether a handover has given `key` a chain without `leaver`, so that it signs its facts again by itself.
+    #[doc(hidden)]
+    pub fn is_handed_over(&self, key: &Key, leaver: &Key) -> Result<bool, Error> {
+        let trust = self.trust()?;
+        let chains = Chains::of(&trust, key)?;
+        let mut lasting = chains.handed(&trust)?.concat();
+        lasting.retain(|new| !new.chain.contains(leaver));
+        // The handover of another sponsor may have given it a lesser role or another scope.
+        let is_replaced = |old: &Grant| {
+            lasting
+                .iter()
+                .any(|new| new.role <= old.role && (old.role != Role::Admin || new.scope.holds(&old.scope)))
+        };
+        let mut falling = chains.live.iter().flatten().filter(|old| old.chain.contains(leaver));
+        Ok(!lasting.is_empty() && falling.all(is_replaced))
+    }
+
+    /// Publishes the consent to a successor under the chain that it led to. The first one is cut off with the leaver,
+    /// and is then lost in a wipe.
+    fn renew_consent(&self, trust: &Trust, chains: &Chains, grants: &[Grant]) -> Result<(), Error> {
+        if let Some(&successor) = grants[0].chain.last()
+            && consent::is_missing(trust, &grants[0].subtree(), successor)?
+            && let Some(consent) = chains.consent_to(trust, successor)?
+            && let Some(grant) = grants.iter().find(|grant| grant.guardians == consent.guardians)
+        {
+            self.sign_drafts(vec![Draft {
+                via: grant.id,
+                date: 0,
+                body: consent::body(successor, &consent),
+            }])?;
+        }
+        Ok(())
+    }
+
+    fn sign_drafts(&self, drafts: Vec<Draft>) -> Result<(), Error> {
+        for drafts in &drafts.into_iter().chunks(FACTS_PER_COMMIT) {
+            self.keep_all(&drafts.map(|draft| self.sign_draft(draft)).collect::<Result<Vec<_>, _>>()?)?;
+        }
+        Ok(())
+    }
+}
+
+/// Those of a device's `originals` that are not `held` under the chain of `grants`, and that it `may_sign` there.
+fn copies(
+    trust: &Trust,
+    originals: &FactsToCopy,
+    held: &FactsToCopy,
+    grants: &[Grant],
+    may_sign: impl Fn(&Grant, &Body) -> Result<bool, Error>,
+) -> Result<Vec<Draft>, Error> {
+    let (mut drafts, mut moved) = (Vec::new(), HashSet::new());
+    for original in originals.bodies(trust) {
+        let (body, date) = original?;
+        let Some(grant) = grants.iter().find(|grant| permits(grant, &body)) else { continue };
+        if let Body::Enrollment(one) = &body
+            && let Some(word) = originals.word_on_move(trust, one.key, grant, held)
+            && moved.insert(one.key)
+            && may_sign(grant, &word.body)?
+        {
+            drafts.push(word);
+        }
+        if !held.has(trust, grant, &body)? && may_sign(grant, &body)? {
+            drafts.push(Draft { via: grant.id, date, body });
+        }
+    }
+    Ok(drafts)
+}
+
+/// Takes out of each roster whomever another admin has dropped since. That removal may have fallen with the leaver, or
+/// fall later, and a conflict would then put the copy in force. To leave the roster out would lose her own removals.
+fn without_the_dropped(trust: &Trust, grant: &Grant, drafts: Vec<Draft>) -> Result<Vec<Draft>, Error> {
+    let (mut kept, mut last_lacking) = (Vec::new(), HashMap::new());
+    let rosters = drafts.iter().filter_map(|draft| match &draft.body {
+        Body::Roster(roster) => Some(roster),
+        _ => None,
+    });
+    for (team, rosters) in rosters.into_group_map_by(|roster| &roster.team) {
+        let keys = rosters.iter().flat_map(|roster| &roster.members).copied().unique().collect_vec();
+        last_lacking.insert(team.clone(), trust.last_lacking_without_edit(team, &keys, &grant.key)?);
+    }
+    for mut draft in drafts {
+        if let Body::Roster(Roster { team, version, members }) = &mut draft.body {
+            let listed = members.len();
+            for key in std::mem::take(members) {
+                let is_dropped = last_lacking[&*team].get(&key).is_some_and(|last| *last > *version)
+                    || trust.was_dropped_since(team, &key, *version, Some(&grant.key))?;
+                members.extend((!is_dropped).then_some(key));
+            }
+            let mut signed = trust.view().rosters_by(team, &grant.subtree())?;
+            signed.skip_down_to(*version)?;
+            // An earlier late copy has signed it, and a second list would be a conflict.
+            if members.len() < listed && signed.next_listing()?.is_some_and(|one| one.version == *version) {
+                continue;
+            }
+        }
+        kept.push(draft);
+    }
+    Ok(kept)
+}
+
+/// As [`is_sure_of`], but a key that the device has just enrolled does not wait for a meeting, which may bring the
+/// leaver's revocation and cut that key off. The copy gives no yes before such a meeting either.
+fn may_follow_with(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<bool, Error> {
+    match (is_sure_of(context, grant, body), body) {
+        (Err(Error::Stale(Staleness::EnrolledSince { key })), Body::Enrollment(one)) => Ok(key == one.key),
+        (is_sure, _) => Ok(unless_stale(is_sure)? == Some(true)),
+    }
+}
+
+fn unless_stale<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::Stale(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}

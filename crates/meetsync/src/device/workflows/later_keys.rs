@@ -1,0 +1,238 @@
+//! The keys that a device took after a given one. A device that is stolen just after it has moved is still known by its
+//! old key, and revoking that leaves the new one trusted.
+//!
+//! No index leads from the old key to the [sponsor's word](super::earlier_keys), so this reads what every sponsor has said.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::rc::Rc;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::device::{Device, Error};
+use crate::fact::{Key, KeyUse, Role};
+use crate::store::address::Tier;
+use crate::store::{Position, Subtree, View};
+use crate::trust::Grant;
+use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
+
+/// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
+/// each device, notice and move.
+const MAX_READ: usize = 131_072;
+const MAX_VERIFIED: usize = 256;
+/// Of those, the false signatures in one key's words. Any stolen tablet can sign such words, about anyone's key.
+const MAX_FALSE_EACH: usize = 8;
+
+/// The keys that a device is said to have taken after another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct LaterKeys {
+    /// Those that are not revoked. The key before each has signed for it.
+    pub keys: Vec<Key>,
+    /// False if there was too much to read. There may then be more.
+    pub is_complete: bool,
+}
+
+/// A key that is still trusted, although its device has taken another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct ReplacedKey {
+    /// The old key, which this device can revoke alone.
+    pub key: Key,
+    /// A key that its device has taken since.
+    pub by: Key,
+    /// It is or may be an admin's, so hand over those whom it enrolled first.
+    pub was_admin: bool,
+}
+
+/// The earlier keys that wait for a person to revoke them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct ReplacedKeys {
+    /// In the order of the old keys.
+    pub keys: Vec<ReplacedKey>,
+    /// False if there was too much to read. There may then be more.
+    pub is_complete: bool,
+}
+
+impl Device {
+    /// The keys that the device with `key` has taken since, as far as sponsors have said. If that device is stolen, revoke
+    /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
+    pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
+        // A backup can bring an earlier key back, and the device has then gone on from that one.
+        let earlier = self.earlier_keys(key)?.into_iter().map(|old| old.key);
+        let all = self.keys_after([key].into_iter().chain(earlier).collect())?;
+        let (trust, mut keys) = (self.trust()?, Vec::new());
+        for later in all.keys {
+            keys.extend((!trust.is_revoked(&later)?).then_some(later));
+        }
+        Ok(LaterKeys { keys, ..all })
+    }
+
+    /// The same, with those that are revoked.
+    #[doc(hidden)]
+    pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
+        self.keys_after(vec![key])
+    }
+
+    /// The keys below this device that are still trusted, although their devices have been enrolled under others. It does
+    /// not find a subkey's, unless this device has enrolled the new one.
+    pub fn replaced_keys(&self) -> Result<ReplacedKeys, Error> {
+        let (trust, mut keys, mut verified) = (self.trust()?, Vec::new(), 0);
+        let Some(own) = trust.member_grant(&self.key())? else {
+            return Ok(ReplacedKeys { keys, is_complete: true });
+        };
+        let Search { said, mut is_complete, .. } = Search::run(trust.view(), Reach::AdminsAnd(&own))?;
+        for (old, words) in said.into_iter().sorted_by_key(|(old, _)| *old) {
+            if !trust.looks_trusted(&old)? || self.plan_alone(old).is_none() {
+                continue;
+            }
+            for (signer, word) in words {
+                if !trust.grants(&word.new_key())?.iter().any(|new| new.chain.last() == Some(&signer)) {
+                    continue;
+                }
+                if verified == MAX_VERIFIED {
+                    is_complete = false;
+                    break;
+                }
+                verified += 1;
+                if let Some(step) = word.proved(self.network()).into_iter().find(|step| step.proof.old == old)
+                {
+                    let was_admin = step.used_as == KeyUse::Admin || trust.is_known_as_admin(&old)?;
+                    keys.push(ReplacedKey { key: old, by: word.new_key(), was_admin });
+                    break;
+                }
+            }
+        }
+        Ok(ReplacedKeys { keys, is_complete })
+    }
+
+    fn keys_after(&self, mut found: Vec<Key>) -> Result<LaterKeys, Error> {
+        let trust = self.trust()?;
+        let Search { said, mut is_complete, .. } = Search::run(trust.view(), Reach::Everyone)?;
+        let (given, mut searched, mut verified) = (found.len(), 0, 0);
+        let mut false_by = HashMap::<Key, usize>::new();
+        while let Some(&old) = found.get(searched) {
+            searched += 1;
+            for (signer, word) in said.get(&old).into_iter().flatten() {
+                let new = &word.new_key();
+                let false_so_far = false_by.entry(*signer).or_default();
+                if verified == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
+                    is_complete = false;
+                } else if !found.contains(new) {
+                    verified += 1;
+                    let is_proved = word.proved(self.network()).iter().any(|step| step.proof.old == old);
+                    if is_proved { found.push(*new) } else { *false_so_far += 1 }
+                }
+            }
+        }
+        Ok(LaterKeys { keys: found.split_off(given), is_complete })
+    }
+}
+
+/// What is left to read of a sponsor's facts, and below that sponsor.
+enum Unread {
+    Enrollment {
+        sponsor: Subtree,
+        at: Position,
+    },
+    Facts(Vec<Position>),
+    /// They take turns, so that a thief's flood gets no more reads than its siblings do, until those are done.
+    InTurn(VecDeque<Unread>),
+}
+
+/// Whose words are read. Devices outnumber admins, and speak only of subkeys.
+#[derive(Clone, Copy)]
+enum Reach<'a> {
+    Everyone,
+    /// Only an admin has members below it, so a device reads just its own.
+    AdminsAnd(&'a Grant),
+}
+
+struct Search<'a> {
+    reach: Reach<'a>,
+    view: &'a View,
+    opened: HashSet<Subtree>,
+    /// By the old key: who has said so, and what. They are not verified.
+    said: HashMap<Key, Vec<(Key, Rc<Word>)>>,
+    is_complete: bool,
+}
+
+impl<'a> Search<'a> {
+    fn run(view: &'a View, reach: Reach<'a>) -> Result<Self, Error> {
+        let mut search =
+            Self { reach, view, opened: HashSet::new(), said: HashMap::new(), is_complete: true };
+        let tops = match reach {
+            Reach::AdminsAnd(own) if own.role != Role::Admin => vec![own.subtree()],
+            _ => view.roots().iter().map(|root| Subtree::default().child(*root)).collect(),
+        };
+        let mut unread = Unread::InTurn(tops.into_iter().map(|top| search.open(top)).try_collect()?);
+        for _ in 0..MAX_READ {
+            if !search.read_one(&mut unread)? {
+                return Ok(search);
+            }
+        }
+        Ok(Self { is_complete: false, ..search })
+    }
+
+    /// Cut-off sponsors count too, since their word may not have been copied. So do devices, which enroll subkeys.
+    fn open(&mut self, sponsor: Subtree) -> Result<Unread, Error> {
+        let mut parts = VecDeque::new();
+        if self.opened.insert(sponsor.clone()) {
+            let facts = Word::positions(self.view, &sponsor)?;
+            // Few devices have said anything, so most teams need not be gone through.
+            let is_worth_it = self.view.has_kinds_below(&sponsor)?;
+            let enrolled = |role, most| match is_worth_it {
+                true => self.view.positions_ever_in(&Tier::Members.slots(&sponsor, role), most),
+                false => Ok(Vec::new()),
+            };
+            let admins = enrolled(Role::Admin, MAX_READ_EACH)?;
+            self.is_complete &= facts.len().max(admins.len()) < MAX_READ_EACH;
+            let devices = match self.reach {
+                Reach::Everyone => enrolled(Role::Device, MAX_READ)?,
+                Reach::AdminsAnd(_) => Vec::new(),
+            };
+            self.is_complete &= devices.len() < MAX_READ;
+            // The oldest is read first, which is from before any theft.
+            parts.push_back(Unread::Facts(facts.into_iter().rev().collect()));
+            let unread = |at| Unread::Enrollment { sponsor: sponsor.clone(), at };
+            parts.extend(admins.into_iter().sorted().map(unread));
+            // All of them get one turn, lest they crowd out the admins.
+            parts.push_back(Unread::InTurn(devices.into_iter().sorted().map(unread).collect()));
+        }
+        Ok(Unread::InTurn(parts))
+    }
+
+    /// False if nothing was left.
+    fn read_one(&mut self, unread: &mut Unread) -> Result<bool, Error> {
+        match unread {
+            Unread::Enrollment { sponsor, at } => {
+                let Some(key) = self.view.read(*at)?.fact.subject() else { return Ok(false) };
+                *unread = self.open(sponsor.child(key))?;
+                Ok(true)
+            }
+            Unread::Facts(positions) => {
+                let Some(at) = positions.pop() else { return Ok(false) };
+                let fact = self.view.read(at)?.fact;
+                if let Some(word) = Word::read(fact.body()).map(Rc::new) {
+                    for step in word.steps() {
+                        self.said.entry(step.proof.old).or_default().push((fact.author(), word.clone()));
+                    }
+                }
+                Ok(true)
+            }
+            Unread::InTurn(parts) => {
+                while let Some(mut part) = parts.pop_front() {
+                    if self.read_one(&mut part)? {
+                        parts.push_back(part);
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What a device gives up when it takes a new key. It keeps one secret, so that cannot be taken back.
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::handover;
+use crate::device::{Device, Error};
+use crate::fact::{Key, KeyUse, Role};
+use crate::ticket::WholeRequest;
+use crate::trust::{Standing, Trust};
+
+/// What ends when this device answers an invitation with a new key. Show it first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct MovePlan {
+    /// That of the present key, whose secret is to be erased.
+    pub standing: Standing,
+    /// What the request is to say of that key.
+    pub used_as: KeyUse,
+    /// Its subkeys, the newest first. Revoke them before the secret goes, since nothing else would end them.
+    pub subkeys: Vec<Key>,
+    /// If there are any, only a person who has seen them may go on.
+    pub risks: Vec<MoveRisk>,
+}
+
+/// Why giving up a key needs more than the usual yes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+#[serde(rename_all = "snake_case")]
+pub enum MoveRisk {
+    /// The key is a trusted admin's, or may be by a handover of which this device has yet to hear.
+    #[error(
+        "its key is a trusted admin's, or may be by a handover that it has yet to hear of, and the new one cannot \
+         revoke those whom it enrolled until they are handed over"
+    )]
+    AdminKey,
+    /// The device has lost its past, so it cannot tell.
+    #[error("it has lost its past, so its key may be an admin's, or a root's")]
+    ForgottenKey,
+    /// The key is trusted, and the invitation's sponsor is not known to be able to replace it.
+    #[error("its key is trusted, and it does not know the invitation's sponsor as a trusted admin")]
+    UnknownSponsor,
+    /// So many requests have come to nothing that the next cannot name the key before them.
+    #[error(
+        "it has made so many requests that the next cannot name its oldest key, which a revoker would then miss"
+    )]
+    UnnamedKey,
+}
+
+impl Device {
+    /// What would end if this device took a new key for `sponsor`. `last` is the request that its present key has made.
+    pub fn plan_move(&self, sponsor: &Key, last: Option<&WholeRequest>) -> Result<MovePlan, Error> {
+        let (trust, key) = (self.trust()?, self.key());
+        let (standing, role) = (trust.standing(&key)?, trust.best_grant(&key)?.map(|own| own.role));
+        let is_admin = trust.is_known_as_admin(&key)?;
+        let has_recovered = self.store().is_confirmed() && self.0.ledger.provided_by().is_empty();
+        let may_have_forgotten = !(self.store().is_made_with(&key) || has_recovered);
+        let used_as = match standing {
+            _ if is_admin || may_have_forgotten => KeyUse::Admin,
+            Standing::Unknown => KeyUse::Unused,
+            _ => KeyUse::Member,
+        };
+        let can_enroll = trust
+            .member_grant(sponsor)?
+            .is_some_and(|grant| grant.role == Role::Admin || role == Some(Role::Subkey));
+        let (is_trusted, has_fallen) =
+            (standing == Standing::Trusted, matches!(standing, Standing::Revoked | Standing::CutOff));
+        let risks = [
+            (MoveRisk::AdminKey, is_admin && (is_trusted || handover::may_be_taken_over(&trust, &key)?)),
+            (MoveRisk::ForgottenKey, may_have_forgotten && !is_admin && !has_fallen),
+            (MoveRisk::UnknownSponsor, is_trusted && !can_enroll),
+            (MoveRisk::UnnamedKey, last.map_or(Ok(false), |last| would_lose_a_key(&trust, last))?),
+        ];
+        let risks = risks.into_iter().filter_map(|(risk, holds)| holds.then_some(risk)).collect();
+        Ok(MovePlan { standing, used_as, subkeys: own_subkeys(&trust, key)?, risks })
+    }
+}
+
+/// The sponsor of any later key has passed the oldest one on already.
+fn would_lose_a_key(trust: &Trust, last: &WholeRequest) -> Result<bool, Error> {
+    let Some(oldest) = last.key_about_to_drop() else { return Ok(false) };
+    let earlier = last.chained_steps().into_iter().map(|step| step.proof.old);
+    for later in earlier.chain([last.request.consent.key]) {
+        if trust.earlier_keys(&later)?.iter().any(|old| old.key == oldest) {
+            return Ok(false);
+        }
+    }
+    Ok(!trust.is_revoked(&oldest)?)
+}
+
+/// A key that another has enrolled too does not end with this one. Nor need any, once `key` is revoked.
+fn own_subkeys(trust: &Trust, key: Key) -> Result<Vec<Key>, Error> {
+    let mut subkeys = Vec::new();
+    if trust.is_revoked(&key)? {
+        return Ok(subkeys);
+    }
+    for record in trust.view().enrollments_by(&key)? {
+        let fact = record?.fact;
+        let Some(subkey) = fact.as_enrollment().filter(|one| one.role == Role::Subkey) else { continue };
+        if fact.author() == key
+            && !trust.is_revoked(&subkey.key)?
+            && trust
+                .grants(&subkey.key)?
+                .iter()
+                .all(|one| one.role == Role::Subkey && one.chain.last() == Some(&key))
+        {
+            subkeys.push(subkey.key);
+        }
+    }
+    Ok(subkeys.into_iter().rev().unique().collect())
+}

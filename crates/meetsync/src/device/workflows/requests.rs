@@ -1,0 +1,176 @@
+//! The sponsor's side of a request: what is known of its keys, and enrolling it.
+
+use std::collections::{HashMap, HashSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::device::{CallerError, Device, Error, Terms, WhenStale};
+use crate::fact::{Consent, Fact, Key, KeyUse, Scope};
+use crate::ticket::WholeRequest;
+use crate::trust::{Grant, Standing, Trust};
+
+/// What a sponsor must know of a request before it enrolls the key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct RequestReview {
+    /// That of the key that asks.
+    pub standing: Standing,
+    /// The request says that this key is not a new one.
+    pub keeps_key: bool,
+    /// The teams whose rosters in force list the key. If it is unknown, a compaction may have dropped its enrollment.
+    pub listed_in: Vec<Scope>,
+    /// In a move or a rescue, the key by which the device was last known.
+    pub old: Option<Key>,
+    /// Whether the new key has signed for `old` too. If not, it may be another's request, and inherits nothing unasked.
+    pub inherits: bool,
+    /// `old`, or a key that followed it, if that is revoked. The request may then be its thief's.
+    pub revoked: Option<Key>,
+    /// The keys that the request proves its device to have had, the latest first.
+    pub earlier: Vec<Key>,
+}
+
+impl RequestReview {
+    /// False if the key may have been enrolled before, and so stolen since. A place in `team`, which the sponsor is about
+    /// to give it anyway, is no sign of that.
+    pub fn is_new(&self, team: Option<&Scope>) -> bool {
+        self.standing == Standing::Unknown
+            && !self.keeps_key
+            && self.listed_in.iter().all(|one| Some(one) == team)
+    }
+
+    /// Refuses a key that [is not new](Self::is_new), unless `even_if_known`, and a revoked key always.
+    pub fn check_is_new(&self, team: Option<&Scope>, even_if_known: bool) -> Result<(), CallerError> {
+        let may_enroll = self.is_new(team) || (even_if_known && self.standing.may_be_enrolled(true));
+        may_enroll.then_some(()).ok_or(CallerError::KnownKey(self.standing))
+    }
+
+    /// Refuses the request of a device whose earlier key is revoked, unless `even_if_revoked`.
+    pub fn check_not_revoked(&self, even_if_revoked: bool) -> Result<(), CallerError> {
+        self.revoked
+            .filter(|_| !even_if_revoked)
+            .map_or(Ok(()), |old| Err(CallerError::RevokedRequester(old)))
+    }
+}
+
+impl Device {
+    /// Reviews requests that have passed [`Request::check`](crate::ticket::Request::check). It reads every team's roster,
+    /// so give it many at once.
+    pub fn review_requests(&self, requests: &[WholeRequest]) -> Result<Vec<RequestReview>, Error> {
+        let trust = self.trust()?;
+        let listings = listings(&trust, requests.iter().map(|whole| whole.request.consent.key).collect())?;
+        let review = |whole: &WholeRequest| {
+            let key = whole.request.consent.key;
+            let (old, inherits, since) = last_known_as(&trust, whole)?;
+            let mut revoked = None;
+            for key in since.into_iter().rev() {
+                // In this order, so that a revocation which is stored meanwhile is found in either.
+                if self.0.ledger.unapplied_revocation(&key).is_some() || self.trust()?.is_revoked(&key)? {
+                    revoked = Some(key);
+                }
+            }
+            Ok(RequestReview {
+                standing: trust.standing(&key)?,
+                keeps_key: whole.keeps_key,
+                listed_in: listings.get(&key).cloned().unwrap_or_default(),
+                earlier: whole.earlier_keys(),
+                old,
+                inherits,
+                revoked,
+            })
+        };
+        requests.iter().map(review).collect()
+    }
+
+    /// Refuses a key that has been enrolled before, or that a roster lists already. Call it before enrolling a key that
+    /// someone asks for, and say `even_if_known` only if its owner is there and wants to keep it.
+    pub fn check_is_new(&self, key: &Key, even_if_known: bool) -> Result<(), Error> {
+        let trust = self.trust()?;
+        let standing = trust.standing(key)?;
+        if standing.may_be_enrolled(even_if_known)
+            && (even_if_known || listings(&trust, [*key].into())?.is_empty())
+        {
+            Ok(())
+        } else {
+            Err(CallerError::KnownKey(standing).into())
+        }
+    }
+
+    /// As [`Device::enroll_with`], for the key that `whole` asks for. If its device had others, the same commit says
+    /// so, for [`Device::earlier_keys`] on every device. The revocations of their subkeys that it carries are stored too.
+    pub fn enroll_request(
+        &self,
+        whole: &WholeRequest,
+        terms: Terms,
+        when_stale: WhenStale,
+    ) -> Result<Fact, Error> {
+        let one = vec![(whole.request.consent.clone(), terms)];
+        Ok(self.enroll_all_with_requests(one, std::slice::from_ref(whole), when_stale)?.swap_remove(0))
+    }
+
+    /// As [`Device::enroll_all`], and as [`Device::enroll_request`] for the keys that have `requests`.
+    #[doc(hidden)]
+    pub fn enroll_all_with_requests(
+        &self,
+        keys: Vec<(Consent, Terms)>,
+        requests: &[WholeRequest],
+        when_stale: WhenStale,
+    ) -> Result<Vec<Fact>, Error> {
+        let (mut facts, mut under, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
+        for (consent, terms) in keys {
+            let whole = requests.iter().find(|whole| whole.request.consent == consent);
+            let (enrollment, grant) = self.sign_enrollment(consent, terms, when_stale)?;
+            if let Some((via, word)) = enrollment.via().zip(whole.and_then(WholeRequest::word)) {
+                facts.push(self.sign(via, word.into_body(&self.trust()?)?)?);
+            }
+            // After the word, since a disk that fills up may take only the first.
+            facts.push(enrollment);
+            under.push(grant);
+            revocations.extend(whole.into_iter().flat_map(WholeRequest::subkey_revocations));
+        }
+        if !revocations.is_empty() {
+            self.add_facts(&revocations)?;
+        }
+        self.keep_while_live(&facts, &under)?;
+        facts.retain(|fact| fact.as_enrollment().is_some());
+        Ok(facts)
+    }
+}
+
+/// The old key, whether the new one has signed for it, and the keys from the latest back to it.
+fn last_known_as(trust: &Trust, whole: &WholeRequest) -> Result<(Option<Key>, bool, Vec<Key>), Error> {
+    let steps = whole.chained_steps();
+    // A second sponsor only passes the trail on: the key takes no other's place.
+    if steps.is_empty() || (whole.keeps_key && whole.request.rescue.is_none()) {
+        let claimed = whole.request.rescue.map(|proof| proof.old);
+        return Ok((claimed, false, Vec::from_iter(claimed)));
+    }
+    let mut since = Vec::new();
+    for step in &steps {
+        since.push(step.proof.old);
+        // A newcomer's first request may have been granted, and then it is no rescue: it has never worked under that key.
+        let has_been_used = steps[since.len() - 1..].iter().any(|step| step.used_as != KeyUse::Unused);
+        // The thief of an earlier key can enroll a later one below it, to hide behind that.
+        let is_independent = |grant: Grant| steps.iter().all(|other| !grant.chain.contains(&other.proof.old));
+        if has_been_used && trust.best_grant(&step.proof.old)?.is_some_and(is_independent) {
+            return Ok((Some(step.proof.old), true, since));
+        }
+    }
+    let used = steps.iter().position(|step| step.used_as != KeyUse::Unused);
+    since.truncate(used.map_or(steps.len(), |at| at + 1));
+    Ok((used.map(|at| steps[at].proof.old), used.is_some(), since))
+}
+
+/// The teams whose rosters in force list each of `keys`.
+fn listings(trust: &Trust, keys: HashSet<Key>) -> Result<HashMap<Key, Vec<Scope>>, Error> {
+    let mut listed = HashMap::<_, Vec<_>>::new();
+    for team in trust.view().teams_from(&Scope::ALL)? {
+        let team = team?;
+        for key in trust.apparent_roster(&team)?.into_iter().flat_map(|roster| roster.members) {
+            if keys.contains(&key) {
+                listed.entry(key).or_default().push(team.clone());
+            }
+        }
+    }
+    Ok(listed)
+}

@@ -1,0 +1,204 @@
+//! The revocations that may stay behind in a full subtree which a meeting leaves out.
+//!
+//! Nobody searches such a subtree, and only a few of its facts are sent. So neither side can tell from what crosses
+//! whether a revocation has not. Instead the sender accounts for **every** mark that it holds there: it names the key, or
+//! says that it has more below some sponsor than it names. The side without room awaits whatever it cannot show that it
+//! has.
+//! A side that has room asks for the named keys instead, and searches for the others (`mark_search`).
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::fact::limits::MAX_CHAIN;
+use crate::ingest::MAX_NAMED_KEYS;
+use crate::meeting::codec::{List, ShortId};
+use crate::meeting::limits::MAX_NAMED_SUBTREES;
+use crate::meeting::transfer::full::FullSubtrees;
+use crate::meeting::transfer::prefix;
+use crate::meeting::{Failure, Host, Result};
+use crate::store::address::{self, Spans, Tier};
+use crate::store::{self, Position, Subtree, SubtreeSet, View, busiest_subtree, in_fair_order};
+
+/// Its number on the wire.
+pub const NUMBER: u8 = 66;
+/// The most subtrees in each of its lists.
+const MAX_PARTS: usize = 16;
+/// The most that a side sends in a meeting: one for each subtree that either knows to be full, or its peer has declined in.
+const MAX_ACCOUNTS: usize = 3 * MAX_NAMED_SUBTREES;
+/// So many marks are read at once, and so often. Each time but the last, a crowd is set aside.
+const MAX_MARKS: usize = 1024;
+const MAX_READINGS: usize = 4;
+
+/// All the revoked keys that the sender has in one subtree.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RevokedIn {
+    /// The first bytes of keys, under a subtree that holds their sponsors.
+    pub named: List<(Subtree, List<ShortId>)>,
+    /// The subtrees that hold the sponsors of all the others.
+    pub unnamed: List<Subtree>,
+}
+
+#[derive(Default)]
+pub struct LeftBehind {
+    /// The subtrees for which this side has accounted since the peer is full there, and since only this side is.
+    told_full: Vec<Subtree>,
+    told_with_room: Vec<Subtree>,
+    /// How many accounts it has sent, and how many of those the peer must be through with before the meeting ends.
+    sent: u8,
+    awaited: Option<u8>,
+    /// Wherever this side has said in this meeting that it has no room. The peer's word makes it wait nowhere else.
+    was_full: SubtreeSet,
+    /// How many accounts have come, and with how many this side has said that it is through.
+    heard: usize,
+    through: u8,
+}
+
+impl LeftBehind {
+    pub fn note_full(&mut self, subtree: &Subtree) {
+        self.was_full.insert(subtree, MAX_ACCOUNTS);
+    }
+
+    pub fn was_full(&self) -> &SubtreeSet {
+        &self.was_full
+    }
+
+    /// Whether the peer may yet ask for keys that it has room for.
+    pub fn awaits_peer(&self) -> bool {
+        self.awaited.is_some()
+    }
+
+    pub fn hear_through(&mut self, accounts: u8) {
+        self.awaited.take_if(|awaited| *awaited <= accounts);
+    }
+
+    /// The number of accounts that have come, unless the peer has been told it.
+    pub fn say_through(&mut self) -> Option<u8> {
+        let accounts = u8::try_from(self.heard).ok()?;
+        (std::mem::replace(&mut self.through, accounts) != accounts).then_some(accounts)
+    }
+
+    /// A subtree that is full on either side and not searched, for which an account is still due.
+    /// A peer awaits nothing while it has room, so one that fills up later is given another.
+    pub fn untold<'a>(&self, full: &'a FullSubtrees, left_out: &[Subtree]) -> Option<&'a Subtree> {
+        let is_in = |told: &[Subtree], full: &Subtree| told.iter().any(|told| told.holds(full));
+        let is_due = |full: &&Subtree| {
+            left_out.iter().any(|left| narrower(left, full).is_some()) && !is_in(&self.told_full, full)
+        };
+        let here = full.here().filter(|full| !is_in(&self.told_with_room, full));
+        let may_tell = self.told_full.len() + self.told_with_room.len() < MAX_ACCOUNTS;
+        full.all_at_peer().chain(here).find(is_due).filter(|_| may_tell)
+    }
+
+    /// The next account that is due.
+    pub fn tell(
+        &mut self,
+        host: &Host,
+        full: &FullSubtrees,
+        left_out: &[Subtree],
+    ) -> Result<Option<RevokedIn>> {
+        let Some(subtree) = self.untold(full, left_out) else { return Ok(None) };
+        let account = RevokedIn::of(&host.view()?, subtree)?;
+        self.sent += u8::from(!account.is_empty());
+        if full.all_at_peer().contains(subtree) {
+            self.told_full.push(subtree.clone());
+        } else {
+            self.told_with_room.push(subtree.clone());
+            self.awaited = if account.is_empty() { self.awaited } else { Some(self.sent) };
+        }
+        Ok(Some(account))
+    }
+
+    /// Returns the keys to ask for, and the subtrees to search.
+    pub fn hear(
+        &mut self,
+        host: &Host,
+        RevokedIn { named, unnamed }: RevokedIn,
+    ) -> Result<(Vec<ShortId>, Vec<Subtree>)> {
+        self.heard += 1;
+        let names: usize = named.0.iter().map(|(_, keys)| keys.0.len()).sum();
+        let mut subtrees = named.0.iter().map(|(subtree, _)| subtree).chain(&unnamed.0);
+        if self.heard > MAX_ACCOUNTS
+            || names > MAX_NAMED_KEYS
+            || named.0.len().max(unnamed.0.len()) > MAX_PARTS
+            || subtrees.any(|subtree| subtree.len() > MAX_CHAIN + 1)
+        {
+            return Err(Failure::Protocol("it names too many revoked keys"));
+        }
+        let (without_room, with_room): (Vec<_>, Vec<_>) =
+            named.0.into_iter().partition(|(subtree, _)| self.was_full.holds(subtree));
+        let (unnamed, to_search): (Vec<_>, Vec<_>) =
+            unnamed.0.into_iter().partition(|subtree| self.was_full.holds(subtree));
+        let named = without_room.into_iter().map(|(subtree, keys)| (subtree, Some(keys.0)));
+        host.ledger.await_revocations(unnamed.into_iter().map(|subtree| (subtree, None)).chain(named))?;
+
+        let (view, mut wanted) = (host.view()?, Vec::new());
+        for key in with_room.into_iter().flat_map(|(_, keys)| keys.0) {
+            wanted.extend(view.revoking_any(&key)?.next().is_none().then_some(key));
+        }
+        Ok((wanted, to_search))
+    }
+}
+
+impl RevokedIn {
+    pub fn is_empty(&self) -> bool {
+        self.named.0.is_empty() && self.unnamed.0.is_empty()
+    }
+
+    /// The names are shared down the tree, so a thief's crowd leaves only its own subtree unnamed.
+    fn of(view: &View, full: &Subtree) -> store::Result<Self> {
+        let (marks, mut unnamed) = marks_beside_crowds(view, full)?;
+        let marks = in_fair_order(marks, 1, |(sponsor, _)| (sponsor, 1));
+        for (sponsor, _) in marks.iter().skip(MAX_NAMED_KEYS) {
+            unnamed.insert(sponsor, MAX_PARTS);
+        }
+        let mut named: BTreeMap<Subtree, Vec<ShortId>> = BTreeMap::new();
+        for (sponsor, at) in marks.into_iter().filter(|(sponsor, _)| !unnamed.holds(sponsor)) {
+            named.entry(sponsor).or_default().extend(view.read(at)?.fact.subject().map(|key| prefix(&key.0)));
+        }
+        while named.len() > MAX_PARTS {
+            let wider = busiest_subtree(named.keys());
+            let keys =
+                named.extract_if(.., |sponsor, _| wider.holds(sponsor)).flat_map(|(_, keys)| keys).collect();
+            named.insert(wider, keys);
+        }
+        Ok(Self {
+            named: named.into_iter().map(|(subtree, keys)| (subtree, List(keys))).collect(),
+            unnamed: unnamed.iter().cloned().collect(),
+        })
+    }
+}
+
+/// The sponsor and the enrollment of each mark in `full`, but for those in some subtrees that have too many to read.
+fn marks_beside_crowds(view: &View, full: &Subtree) -> store::Result<(Vec<(Subtree, Position)>, SubtreeSet)> {
+    let mut crowds = SubtreeSet::default();
+    for _ in 0..MAX_READINGS {
+        let (set_aside, mut marks): (Spans, _) =
+            (crowds.iter().flat_map(address::below).collect(), Vec::new());
+        for tier in [Tier::RevokedMembers, Tier::RevokedSubkeys] {
+            for span in set_aside.gaps(&tier.subtree(full)) {
+                let items = view.items(&span, MAX_MARKS - marks.len())?;
+                marks.extend(items.iter().map(|item| (address::chain_at(&item.address), item.at)));
+            }
+        }
+        if marks.len() < MAX_MARKS {
+            return Ok((marks, crowds));
+        }
+        // A subtree that has most of them has the middle one.
+        marks.sort();
+        let middle = &marks[MAX_MARKS / 2].0;
+        let has_most = |crowd: &Subtree| {
+            marks.iter().filter(|(sponsor, _)| crowd.holds(sponsor)).count() > MAX_MARKS / 2
+        };
+        let crowd = (full.len()..=middle.len()).rev().map(|depth| middle.up_to(depth)).find(has_most);
+        crowds.insert(crowd.as_ref().unwrap_or(full), MAX_PARTS);
+    }
+    crowds.insert(full, MAX_PARTS);
+    Ok((Vec::new(), crowds))
+}
+
+/// The one that lies in the other, if either does.
+fn narrower<'a>(a: &'a Subtree, b: &'a Subtree) -> Option<&'a Subtree> {
+    if a.holds(b) { Some(b) } else { b.holds(a).then_some(a) }
+}

@@ -1,0 +1,547 @@
+//! Swaps the orphans, once all else has been asked about. `ingest/orphans` says what they are, and which may cross.
+//!
+//! The follower tells the leader a fingerprint of its revoked keys. If the leader never has the same, there is a
+//! **round**: each side names its orphans, and asks for those that it lacks. No answer rests on an orphan until its key
+//! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
+//! One that ends before the round is partial only if the two have told each other that they hold the same orphans.
+//! Listing them can take seconds after a flood, so the first round waits until that is done or holds up nothing else.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use super::orphan_inquiry::{self, Inquiry};
+use super::orphan_pages::{self, Lot, Reserve, pack, tag, unpack};
+use crate::fact::{Fact, Key, file};
+use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page};
+use crate::meeting::codec::{List, ShortId};
+use crate::meeting::limits::{
+    KEYS_IN_INQUIRY, LEAST_LISTING_READS, LISTING_READS, LISTING_READS_PER_FACT, MAX_INQUIRIES,
+    ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE,
+};
+use crate::meeting::message::{Message, MoreOrphans, OrphanMessage};
+use crate::meeting::parameters::Parameters;
+use crate::meeting::{Failure, Host, Result, Side};
+use crate::platform::work;
+use crate::store::Position;
+
+/// One when the leader has stopped asking, and one for what has changed until all else was done.
+const MAX_ROUNDS: usize = 2;
+
+type Fingerprint = [u8; 16];
+
+pub struct OrphanSwap {
+    side: Side,
+    salt: [u8; 32],
+    peer: Option<Key>,
+    /// Both sides have had the same revoked keys at some moment, or the leader has said that no round follows.
+    is_needless: bool,
+    /// The last fingerprint that the follower has told.
+    followers: Option<Fingerprint>,
+    /// The leader's and the follower's, when the last round began.
+    at_last_round: Option<(Fingerprint, Option<Fingerprint>)>,
+    /// What the leader's would be if only this meeting's orphans had come since. `None` once others are known to have.
+    expected: Option<Fingerprint>,
+    rounds: usize,
+    /// Before the first round: a fingerprint of this side's orphans, the last that it has told, and the peer's.
+    held: Option<Fingerprint>,
+    held_as_told: Option<Fingerprint>,
+    held_by_peer: Option<Fingerprint>,
+    /// The reads that this meeting has spent on the list while it had other things to do, and the facts that pay for them.
+    listing_reads: u64,
+    new_facts: u64,
+    /// The end of the view whose list it has worked for since it had nothing else to do.
+    listing_to: Option<Position>,
+    /// The leader's first `Names`, while the follower has no offer. All is as if they were still on their way.
+    put_off: Option<OrphanMessage>,
+    /// The leader has heard something since it last considered a further round.
+    has_news: bool,
+    round: Option<Round>,
+    /// This side's, as of the last round, and those of its pages that the peer has yet to ask for.
+    offer: Arc<OrphanOffer>,
+    unserved: Vec<(ShortId, Page)>,
+    /// What the peer has said ahead of its next offer.
+    more: Option<MoreOrphans>,
+    /// The keys that either side has named outside a page.
+    named: BTreeSet<ShortId>,
+    /// Those that this side has asked for, and those that the peer has.
+    asked: BTreeSet<ShortId>,
+    served: BTreeSet<ShortId>,
+    /// How many of the first are not paid for.
+    unpaid: usize,
+    /// Either side has declined an orphan for that reason.
+    pub is_disk_full: bool,
+    /// The revocations that were sent, and those that were new here.
+    pub sent: u64,
+    pub taken: u64,
+    /// Their bytes, and those of the names.
+    pub useful_bytes: u64,
+}
+
+#[derive(Default)]
+struct Round {
+    has_heard_names: bool,
+    /// The peer's names that are still to be gone through, and how many pages of the first lot are on their way.
+    lots: VecDeque<Lot>,
+    pages_awaited: usize,
+    reserve: Reserve,
+    inquiry: Option<Inquiry>,
+    inquiries_answered: usize,
+    wanted: VecDeque<ShortId>,
+    /// The keys of the last `Want`, and how many more revocations may come for them.
+    awaited: BTreeSet<ShortId>,
+    left: usize,
+    is_done: bool,
+    is_peer_done: bool,
+}
+
+/// How far the rest of the exchange has come.
+#[derive(Clone, Copy)]
+pub enum Rest {
+    Asking,
+    Surveying,
+    /// It has ended, with some subtrees left out.
+    Partial,
+    Complete,
+    /// Nothing differed from the start, so the follower may hang up after one round.
+    Same,
+}
+
+impl OrphanSwap {
+    pub fn new(parameters: &Parameters) -> Self {
+        Self {
+            side: parameters.side,
+            salt: parameters.salt,
+            peer: parameters.peer.last().copied(),
+            is_needless: false,
+            followers: None,
+            at_last_round: None,
+            expected: None,
+            rounds: 0,
+            held: None,
+            held_as_told: None,
+            held_by_peer: None,
+            listing_reads: 0,
+            new_facts: 0,
+            listing_to: None,
+            put_off: None,
+            has_news: false,
+            round: None,
+            offer: Arc::default(),
+            unserved: Vec::new(),
+            more: None,
+            named: BTreeSet::new(),
+            asked: BTreeSet::new(),
+            served: BTreeSet::new(),
+            unpaid: 0,
+            is_disk_full: false,
+            sent: 0,
+            taken: 0,
+            useful_bytes: 0,
+        }
+    }
+
+    /// The first fingerprints were the same, and those cover the revoked keys.
+    pub fn note_same(&mut self) {
+        self.is_needless = true;
+    }
+
+    /// Whether nothing more is to be swapped, unless another round begins.
+    pub fn is_done(&self) -> bool {
+        self.round.is_none() && (self.is_needless || self.rounds > 0)
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.rounds > 0
+    }
+
+    /// Whether what the peer held when the meeting began has been swapped.
+    pub fn has_had_round(&self) -> bool {
+        self.is_done() || self.rounds > 1
+    }
+
+    /// Whether the leader has yet to begin a further round, or to say that none follows. It does once all is agreed.
+    pub fn awaits_leader(&self) -> bool {
+        self.side == Side::Dialer && !self.is_needless && self.rounds < MAX_ROUNDS
+    }
+
+    /// Whether the next [`Self::poll`] may begin a further round.
+    pub fn may_go_on(&self) -> bool {
+        self.has_news && !self.is_needless && self.rounds < MAX_ROUNDS
+    }
+
+    /// Whether it is known before any round that neither side lacks an orphan of the other.
+    pub fn is_none_lacking(&self) -> bool {
+        self.is_needless || (self.held.is_some() && self.held == self.held_by_peer)
+    }
+
+    /// Takes this side's orphans anew, from the first time that this `is_due`.
+    pub fn review(&mut self, host: &Host, is_due: bool, new_facts: u64) -> Result<()> {
+        self.new_facts = new_facts;
+        if !self.is_needless && self.rounds == 0 && (self.held.is_some() || is_due) {
+            let digest = self.list_a_little(|reads| host.ledger.orphans_digest(reads))?;
+            self.held = Some(digest.map_or_else(|| self.unlisted(), |digest| self.salted(&digest)));
+        }
+        Ok(())
+    }
+
+    /// Stands for a list that is behind. It takes back what was told before, and matches nothing that the peer tells.
+    fn unlisted(&self) -> Fingerprint {
+        self.salted(&[u8::from(self.side == Side::Listener); 32])
+    }
+
+    fn list_a_little<T>(&mut self, list: impl FnOnce(u64) -> T) -> T {
+        let left =
+            (LISTING_READS + LISTING_READS_PER_FACT * self.new_facts).saturating_sub(self.listing_reads);
+        let before = work::so_far().reads;
+        let result = list(left.max(LEAST_LISTING_READS));
+        self.listing_reads += (work::so_far().reads - before).saturating_sub(LEAST_LISTING_READS);
+        result
+    }
+
+    /// Whether the first round can begin without holding up anything else. Once nothing else is left, each call does one
+    /// piece of the listing, so that the meeting can end with its link.
+    fn may_begin(&mut self, host: &Host, is_quiet: bool) -> Result<bool> {
+        Ok(if is_quiet {
+            host.ledger.finish_orphans_pass(&mut self.listing_to)?
+        } else {
+            self.list_a_little(|reads| host.ledger.can_offer_orphans(reads))?
+        })
+    }
+
+    /// Tells the peer nothing new. But only a call that has sent something is sure to be followed by another.
+    fn still_listing(&self) -> OrphanMessage {
+        OrphanMessage::Held(self.held.unwrap_or_else(|| self.unlisted()))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let in_round = self.round.as_ref().map_or(0, |round| {
+            let in_lots: usize = round.lots.iter().map(|lot| lot.names.len() + lot.unheard.len()).sum();
+            in_lots + round.wanted.len() + round.awaited.len()
+        });
+        let keys = self.named.len() + self.asked.len() + self.served.len() + in_round;
+        let inquiry =
+            self.round.as_ref().and_then(|round| round.inquiry.as_ref()).map_or(0, Inquiry::memory_bytes);
+        let more = self.more.as_ref().map_or(0, |more| size_of_val(&more.strangers.0[..]));
+        let put_off = self.put_off.clone().map_or(0, |names| Message::Orphans(names).memory_bytes());
+        2 * size_of::<ShortId>() * keys + size_of_val(&self.unserved[..]) + inquiry + more + put_off
+    }
+
+    /// Adds what is due to `outgoing`. Call it after the other messages have been made. It `is_quiet` if no earlier ones
+    /// wait. If any do, another call follows once they have left.
+    pub fn poll(
+        &mut self,
+        host: &Host,
+        rest: Rest,
+        is_quiet: bool,
+        outgoing: &mut Vec<Message>,
+    ) -> Result<()> {
+        self.has_news &= !matches!(rest, Rest::Complete);
+        if std::mem::replace(&mut self.held_as_told, self.held) != self.held {
+            outgoing.splice(..0, self.held.map(OrphanMessage::Held).map(Message::Orphans));
+        }
+        let is_quiet = is_quiet && outgoing.is_empty();
+        if self.put_off.is_some()
+            && self.may_begin(host, is_quiet)?
+            && let Some(names) = self.put_off.take()
+        {
+            outgoing.extend(self.reply(host, rest, names)?.into_iter().map(Message::Orphans));
+        } else if self.put_off.is_some() && is_quiet {
+            outgoing.push(Message::Orphans(self.still_listing()));
+        }
+        let mut say = |message| outgoing.push(Message::Orphans(message));
+        match (self.side, rest) {
+            _ if self.is_needless => {}
+            (Side::Listener, Rest::Asking) => {}
+            (Side::Listener, _) if self.round.is_none() => {
+                let both = (self.fingerprint(host)?, self.followers);
+                let has_changed = self.rounds < MAX_ROUNDS && self.at_last_round != Some(both);
+                if self.rounds == 0 && Some(both.0) == both.1 {
+                    self.is_needless = true;
+                    say(OrphanMessage::Same);
+                } else if self.rounds == 0 && !self.may_begin(host, is_quiet)? {
+                    // The last agreements and acknowledgements leave first.
+                    if is_quiet {
+                        say(self.still_listing());
+                    }
+                } else if self.rounds == 0 || (matches!(rest, Rest::Partial) && has_changed) {
+                    (self.at_last_round, self.expected) = (Some(both), Some(both.0));
+                    self.begin_round(host, rest)?.into_iter().for_each(say);
+                } else if matches!(rest, Rest::Complete)
+                    && has_changed
+                    && ![both.1, self.expected].contains(&Some(both.0))
+                {
+                    // A side that has heard of a sponsor's fall drops the revocations below it, which the other may not
+                    // have named yet. This goes ahead of the last agreement, with which the follower would be complete.
+                    let place = outgoing.iter().rposition(|said| matches!(said, Message::Orphans(_)));
+                    let place = place.map_or(0, |last| last + 1);
+                    outgoing.splice(
+                        place..place,
+                        self.begin_round(host, rest)?.into_iter().map(Message::Orphans),
+                    );
+                } else if matches!(rest, Rest::Complete) && self.rounds < MAX_ROUNDS {
+                    self.is_needless = true;
+                    say(OrphanMessage::Same);
+                }
+            }
+            (Side::Dialer, _) if !outgoing.is_empty() => {
+                let now = self.fingerprint(host)?;
+                if self.followers.replace(now) != Some(now) {
+                    outgoing.insert(0, Message::Orphans(OrphanMessage::Fingerprint(now)));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the messages to send in reply.
+    pub fn handle(&mut self, host: &Host, rest: Rest, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
+        if self.put_off.is_some() {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        let is_first =
+            self.side == Side::Dialer && self.rounds == 0 && matches!(message, OrphanMessage::Names { .. });
+        if is_first && !self.may_begin(host, false)? {
+            // Saying so ends this call before the long work, so that what was agreed in it counts at once.
+            (self.put_off, self.held, self.held_as_told) = (Some(message), Some(self.unlisted()), None);
+            return Ok(Vec::new());
+        }
+        self.reply(host, rest, message)
+    }
+
+    fn reply(&mut self, host: &Host, rest: Rest, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
+        self.has_news = self.side == Side::Listener;
+        let replies = match (message, self.side) {
+            (OrphanMessage::Fingerprint(theirs), Side::Listener) => {
+                self.followers = Some(theirs);
+                Vec::new()
+            }
+            (OrphanMessage::Held(theirs), _) => {
+                self.held_by_peer = Some(theirs);
+                Vec::new()
+            }
+            (OrphanMessage::Same, Side::Dialer) if self.round.is_none() => {
+                self.is_needless = true;
+                Vec::new()
+            }
+            (OrphanMessage::Names { signers, keys, chosen, further }, _) => {
+                self.on_names(host, rest, unpack(&signers.0, &keys.0)?, &chosen.0, &further.0)?
+            }
+            (OrphanMessage::More(more), _) => {
+                self.more = Some(more);
+                Vec::new()
+            }
+            (OrphanMessage::Inquire(List(hints)), _) => vec![self.answer(&hints)?],
+            (OrphanMessage::Found { keys, pages }, _) => vec![self.on_found(host, &keys.0, &pages.0)?],
+            (OrphanMessage::WantPages(List(tags)), _) => self.serve_pages(&tags)?,
+            (OrphanMessage::Page { signers, keys }, _) => {
+                self.on_page(host, &unpack(&signers.0, &keys.0)?)?
+            }
+            (OrphanMessage::Want(List(keys)), _) => self.serve(host, &keys)?,
+            (OrphanMessage::Revocations { facts, is_last }, _) => self.take(host, &facts, is_last)?,
+            (OrphanMessage::Done { is_disk_full }, _) => {
+                self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?.is_peer_done = true;
+                self.is_disk_full |= is_disk_full;
+                Vec::new()
+            }
+            _ => return Err(Failure::OUT_OF_TURN),
+        };
+        self.round.take_if(|round| round.is_done && round.is_peer_done);
+        Ok(replies)
+    }
+
+    fn fingerprint(&self, host: &Host) -> Result<Fingerprint> {
+        Ok(self.salted(&host.ledger.revoked_digest(&host.view()?)?))
+    }
+
+    fn salted(&self, digest: &[u8; 32]) -> Fingerprint {
+        blake3::keyed_hash(&self.salt, digest).as_bytes().as_chunks().0[0]
+    }
+
+    /// Makes this side's offer, without the first names that either side has given already.
+    fn begin_round(&mut self, host: &Host, rest: Rest) -> Result<Vec<OrphanMessage>> {
+        (self.rounds, self.round) = (self.rounds + 1, Some(Round::default()));
+        self.offer = host.offered_orphans()?;
+        let tag = |page| tag(&self.salt, page);
+        self.unserved = self.offer.pages().map(|page| (tag(page), page.clone())).collect();
+        let new = self.offer.first.iter().filter(|name| self.named.insert(name.key)).copied().collect_vec();
+        self.useful_bytes += ((new.len() + self.unserved.len()) * size_of::<ShortId>()) as u64;
+        let ((signers, keys), groups) = (pack(&new), self.offer.further.iter().zip(0..=u8::MAX));
+        let further = groups.flat_map(|(pages, group)| pages.iter().map(move |page| (tag(page), group)));
+        let chosen = self.offer.chosen.iter().map(tag).collect();
+        let names = OrphanMessage::Names { signers, keys, chosen, further: further.collect() };
+        let is_agreed = matches!(rest, Rest::Complete);
+        let more = orphan_inquiry::announce(host, &self.salt, &self.offer, is_agreed)?;
+        Ok(more.map(OrphanMessage::More).into_iter().chain([names]).collect())
+    }
+
+    fn on_names(
+        &mut self,
+        host: &Host,
+        rest: Rest,
+        mut first: Vec<Offered>,
+        chosen: &[ShortId],
+        further: &[(ShortId, u8)],
+    ) -> Result<Vec<OrphanMessage>> {
+        first.retain(|name| self.named.insert(name.key));
+        self.useful_bytes += ((first.len() + chosen.len() + further.len()) * size_of::<ShortId>()) as u64;
+        let mut replies = Vec::new();
+        if self.side == Side::Dialer && self.round.is_none() && self.rounds < MAX_ROUNDS {
+            replies = self.begin_round(host, rest)?;
+        }
+        let round = self.round.as_mut().filter(|round| !round.has_heard_names).ok_or(Failure::OUT_OF_TURN)?;
+        let known = (&*self.offer, host.ledger.heard_pages());
+        round.has_heard_names = true;
+        round.inquiry = self.more.take().map(|more| Inquiry::new(self.salt, self.peer, more, &self.offer));
+        let skip =
+            |unheard: &mut _| round.inquiry.as_mut().map_or(Ok(()), |it| it.skip_strangers(host, unheard));
+        (round.lots, round.reserve) = orphan_pages::plan(&self.salt, known, first, chosen, further, skip)?;
+        replies.push(self.ask_on(host)?);
+        Ok(replies)
+    }
+
+    fn answer(&mut self, hints: &[[u8; 3]]) -> Result<OrphanMessage> {
+        let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
+        round.inquiries_answered += 1;
+        if round.inquiries_answered > MAX_INQUIRIES || !(1..=KEYS_IN_INQUIRY).contains(&hints.len()) {
+            return Err(Failure::Protocol("it asks about too many orphans, or about none"));
+        }
+        let (keys, pages) = orphan_inquiry::answer(&self.salt, &self.offer, hints);
+        self.useful_bytes += size_of_val(hints) as u64;
+        Ok(OrphanMessage::Found { keys, pages })
+    }
+
+    fn on_found(&mut self, host: &Host, keys: &[ShortId], pages: &[ShortId]) -> Result<OrphanMessage> {
+        let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
+        round.lots.extend(round.inquiry.as_mut().ok_or(Failure::OUT_OF_TURN)?.on_found(host, keys, pages)?);
+        self.ask_on(host)
+    }
+
+    /// Each page is served once.
+    fn serve_pages(&mut self, tags: &[ShortId]) -> Result<Vec<OrphanMessage>> {
+        const NOT_OFFERED: Failure = Failure::Protocol("it asks for pages that were not offered");
+        if !(1..=PAGES_AT_ONCE).contains(&tags.len()) {
+            return Err(NOT_OFFERED);
+        }
+        let serve = |wanted: &ShortId| {
+            let place = self.unserved.iter().position(|(tag, _)| tag == wanted).ok_or(NOT_OFFERED)?;
+            let (signers, keys) = pack(&self.unserved.swap_remove(place).1.names);
+            self.useful_bytes += (keys.0.len() * size_of::<ShortId>()) as u64;
+            Ok(OrphanMessage::Page { signers, keys })
+        };
+        tags.iter().map(serve).collect()
+    }
+
+    fn on_page(&mut self, host: &Host, names: &[Offered]) -> Result<Vec<OrphanMessage>> {
+        const UNASKED: Failure = Failure::Protocol("it sends a page that was not asked for");
+        let round = self.round.as_mut().filter(|_| names.len() <= NAMES_IN_PAGE).ok_or(UNASKED)?;
+        round.pages_awaited = round.pages_awaited.checked_sub(1).ok_or(UNASKED)?;
+        round.lots.front_mut().ok_or(UNASKED)?.names.extend(names);
+        host.ledger.heard_pages().remember(Page::of(names));
+        self.useful_bytes += (names.len() * size_of::<ShortId>()) as u64;
+        (round.pages_awaited == 0).then(|| self.ask_on(host)).into_iter().collect()
+    }
+
+    /// Each orphan is served once, so a peer cannot ask without end.
+    fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<OrphanMessage>> {
+        if keys.is_empty()
+            || keys.len() > ORPHANS_AT_ONCE
+            || !keys.iter().all(|key| self.offer.keys.contains(key) && self.served.insert(*key))
+        {
+            return Err(Failure::Protocol("it asks for orphans that were not offered"));
+        }
+        let (view, mut files) = (host.view()?, vec![Vec::new()]);
+        for key in keys {
+            // Nearly always one. A thief can find two keys that begin alike, but hardly more.
+            for record in view.revoking_any(key)?.take(2) {
+                let entry = file::encode(record?.fact.revocation());
+                (self.sent, self.useful_bytes) = (self.sent + 1, self.useful_bytes + entry.len() as u64);
+                match files.last_mut().filter(|file| file.len() < ORPHANS_MESSAGE_BYTES) {
+                    Some(file) => file.extend(entry),
+                    None => files.push(entry),
+                }
+            }
+        }
+        let last = files.len() - 1;
+        let message = |(place, facts): (usize, Vec<u8>)| OrphanMessage::Revocations {
+            facts: facts.into(),
+            is_last: place == last,
+        };
+        Ok(files.into_iter().enumerate().map(message).collect())
+    }
+
+    fn take(&mut self, host: &Host, facts: &[u8], is_last: bool) -> Result<Vec<OrphanMessage>> {
+        const UNASKED: Failure = Failure::Protocol("it sends orphans that were not asked for");
+        let round = self.round.as_mut().filter(|round| !round.awaited.is_empty()).ok_or(UNASKED)?;
+        let is_awaited = |fact: &Fact| {
+            let start = fact.as_revocation().and_then(|revocation| revocation.key.0.first_chunk());
+            start.is_some_and(|start| round.awaited.contains(start))
+        };
+        let decode = |entry: std::result::Result<_, _>| {
+            entry.ok().and_then(|bytes| Fact::decode(bytes).ok()).filter(is_awaited)
+        };
+        let facts: Vec<Fact> = file::entries(facts).map(decode).collect::<Option<_>>().ok_or(UNASKED)?;
+        round.left = round.left.checked_sub(facts.len().max(1)).ok_or(UNASKED)?;
+        let taken = self.store(host, &facts)?;
+        (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
+        self.is_disk_full |= taken.is_disk_full;
+        // A request's worth goes to the home, also if the first names were fewer.
+        let stops = taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE;
+        if let Some(round) = self.round.as_mut().filter(|_| stops) {
+            round.wanted.clear();
+            round.lots.clear();
+            (round.reserve, round.inquiry) = Default::default();
+        }
+        is_last.then(|| self.ask_on(host)).into_iter().collect()
+    }
+
+    fn store(&mut self, host: &Host, facts: &[Fact]) -> Result<OrphansTaken> {
+        let is_as_expected = self.expected.is_some() && self.expected == Some(self.fingerprint(host)?);
+        let taken = host.ledger.take_orphans(facts, &host.pause())?;
+        self.expected = is_as_expected.then(|| self.fingerprint(host)).transpose()?;
+        Ok(taken)
+    }
+
+    /// Asks for the next orphans, or else for the next pages, or else about its dead keys.
+    fn ask_on(&mut self, host: &Host) -> Result<OrphanMessage> {
+        let round = self.round.as_mut().ok_or(Failure::OUT_OF_TURN)?;
+        round.awaited.clear();
+        while round.wanted.is_empty() {
+            let Some(mut lot) = round.lots.pop_front().or_else(|| round.reserve.next_lot()) else {
+                if let Some(inquiry) = &mut round.inquiry
+                    && let Some(hints) = inquiry.next(host, !round.reserve.is_empty())?
+                {
+                    self.useful_bytes += size_of_val(&hints[..]) as u64;
+                    return Ok(OrphanMessage::Inquire(List(hints)));
+                }
+                round.is_done = true;
+                return Ok(OrphanMessage::Done { is_disk_full: self.is_disk_full });
+            };
+            if !lot.unheard.is_empty() {
+                round.pages_awaited = lot.unheard.len().min(PAGES_AT_ONCE);
+                let tags = lot.unheard.drain(..round.pages_awaited).collect();
+                round.lots.push_front(lot);
+                return Ok(OrphanMessage::WantPages(tags));
+            }
+            let new = lot.names.iter().filter(|name| !self.asked.contains(&name.key));
+            let new = new.unique_by(|name| name.key).copied().collect_vec();
+            if !new.is_empty() {
+                let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid);
+                // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
+                for orphan in host.ledger.wanted_orphans(&new, &host.pause())? {
+                    if orphan.is_paid || self.unpaid < most {
+                        round.wanted.push_back(orphan.key);
+                        round.reserve.note_paid(usize::from(orphan.is_paid));
+                        self.unpaid += usize::from(!orphan.is_paid);
+                    }
+                }
+                self.asked.extend(&round.wanted);
+            }
+        }
+        let keys = round.wanted.drain(..round.wanted.len().min(ORPHANS_AT_ONCE)).collect_vec();
+        (round.awaited, round.left) = (keys.iter().copied().collect(), 2 * keys.len());
+        Ok(OrphanMessage::Want(List(keys)))
+    }
+}

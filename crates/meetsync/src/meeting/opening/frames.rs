@@ -1,0 +1,123 @@
+//! The frames that are sent at link-up, alongside the handshake. `journal/announcements.md` has the reasons.
+//!
+//! Each side sends an **announcement** before it has received anything. It is encrypted under the members'
+//! secret and a fresh nonce, and has a fixed size, so an outsider learns nothing from it. The dialer then
+//! **echoes** the listener's nonce. That shows the listener that the dialer is not a replay, half a round
+//! trip before the handshake could.
+
+use chacha20poly1305::aead::{Aead, Payload};
+use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use zeroize::Zeroizing;
+
+use crate::fact::MembersSecret;
+use crate::meeting::limits::PADDED_ANNOUNCEMENT_BYTES;
+use crate::meeting::{Failure, Fault, Result, Side};
+
+const NONCE_BYTES: usize = 16;
+const TAG_BYTES: usize = 16;
+pub const SEALED_BYTES: usize = NONCE_BYTES + PADDED_ANNOUNCEMENT_BYTES + TAG_BYTES;
+pub const ECHO_BYTES: usize = TAG_BYTES;
+
+const FOREIGN: Failure =
+    Failure::GaveUp(Fault::Peer, "the link is not secure; the peer may be of another network or version");
+
+type Nonce = [u8; NONCE_BYTES];
+
+#[derive(Clone, Copy)]
+enum FrameKind {
+    DialersAnnouncement = 0,
+    ListenersAnnouncement = 1,
+    Echo = 2,
+}
+
+pub struct Opening {
+    secret: Zeroizing<[u8; 32]>,
+    side: Side,
+    own: Nonce,
+    peers: Option<Nonce>,
+    pub has_heard: bool,
+    /// The dialer's first handshake message. Its announcement is bound to that, so the two cannot be mixed and matched.
+    pub handshake: Vec<u8>,
+}
+
+impl Opening {
+    pub fn new(secret: &MembersSecret, side: Side, seed: &[u8; 32]) -> Self {
+        let own = blake3::derive_key("meetsync 3 announcement nonce", seed).as_chunks().0[0];
+        Self {
+            secret: secret.derive("meetsync 3 announcement"),
+            side,
+            own,
+            peers: None,
+            has_heard: false,
+            handshake: Vec::new(),
+        }
+    }
+
+    /// `plaintext` is padded with zeros.
+    pub fn announce(&self, mut plaintext: Vec<u8>) -> Result<Vec<u8>> {
+        plaintext.resize(PADDED_ANNOUNCEMENT_BYTES, 0);
+        let (cipher, aad) = self.of_announcement(self.side, &self.own);
+        let sealed =
+            cipher.encrypt(&Default::default(), Payload { msg: &plaintext, aad }).map_err(|_| FOREIGN)?;
+        Ok([&self.own[..], &sealed].concat())
+    }
+
+    pub fn hear(&mut self, frame: &[u8]) -> Result<Vec<u8>> {
+        let (nonce, msg) = frame.split_first_chunk().ok_or(FOREIGN)?;
+        let sender = if self.side == Side::Dialer { Side::Listener } else { Side::Dialer };
+        let (cipher, aad) = self.of_announcement(sender, nonce);
+        let plaintext = cipher.decrypt(&Default::default(), Payload { msg, aad }).map_err(|_| FOREIGN)?;
+        (self.peers, self.has_heard) = (Some(*nonce), true);
+        Ok(plaintext)
+    }
+
+    /// Takes the nonce from an announcement that is still arriving, so that the echo need not wait for the rest.
+    pub fn peek_nonce(&mut self, start: &[u8]) {
+        self.peers = start.first_chunk().copied();
+    }
+
+    pub fn has_nonce(&self) -> bool {
+        self.peers.is_some()
+    }
+
+    pub fn echo(&self) -> Result<Vec<u8>> {
+        self.of_echo()?.encrypt(&Default::default(), &[][..]).map_err(|_| FOREIGN)
+    }
+
+    pub fn check_echo(&self, frame: &[u8]) -> Result<()> {
+        self.of_echo()?.decrypt(&Default::default(), frame).map(drop).map_err(|_| FOREIGN)
+    }
+
+    fn of_announcement(&self, sender: Side, nonce: &Nonce) -> (ChaCha20Poly1305, &[u8]) {
+        match sender {
+            Side::Dialer => (self.cipher(FrameKind::DialersAnnouncement, &[*nonce]), &self.handshake),
+            Side::Listener => (self.cipher(FrameKind::ListenersAnnouncement, &[*nonce]), &[]),
+        }
+    }
+
+    fn of_echo(&self) -> Result<ChaCha20Poly1305> {
+        let (own, peers) = (self.own, self.peers.ok_or(FOREIGN)?);
+        Ok(self.cipher(FrameKind::Echo, &if self.side == Side::Dialer { [own, peers] } else { [peers, own] }))
+    }
+
+    /// Each key seals one message, so the cipher's own nonce is zero.
+    fn cipher(&self, frame: FrameKind, nonces: &[Nonce]) -> ChaCha20Poly1305 {
+        let key = blake3::keyed_hash(&self.secret, &[&[frame as u8], nonces.as_flattened()].concat());
+        ChaCha20Poly1305::new(key.as_bytes().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two devices of one release would agree on either order.
+    #[test]
+    fn the_key_of_the_echo_has_the_dialers_nonce_first() {
+        let mut dialer = Opening::new(&MembersSecret::from_bytes([1; 32]), Side::Dialer, &[2; 32]);
+        dialer.peek_nonce(&[3; NONCE_BYTES]);
+        let key = blake3::keyed_hash(&dialer.secret, &[&[2][..], &dialer.own, &[3; NONCE_BYTES]].concat());
+        let specified = ChaCha20Poly1305::new(key.as_bytes().into()).encrypt(&Default::default(), &[][..]);
+        assert_eq!(dialer.echo().unwrap(), specified.unwrap());
+    }
+}

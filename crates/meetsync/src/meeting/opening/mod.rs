@@ -1,0 +1,8 @@
+//! The first round trip: the handshake (`channel`), the `frames` that go beside it with the latest revocations (`eager`), and
+//! each side's decision on the other (`admission`).
+
+pub(super) mod admission;
+pub(super) mod channel;
+pub(super) mod eager;
+pub(super) mod frames;
+pub(super) mod hearsay;

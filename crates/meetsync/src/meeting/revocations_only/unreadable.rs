@@ -1,0 +1,174 @@
+//! A meeting in which one side cannot read its store, and so can judge nobody and compare nothing.
+//!
+//! That side says so in its offer, and passes on its latest revocations, and then those that the other asks for
+//! (`salvage`). The other hands it the revocations that it would hand to a peer that refuses it, and its latest.
+//! A device under the home's alarm meets in the same way, since any peer may be a key whose revocation it has lost.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+
+use super::last_words::Hearing;
+use super::salvage::Salvage;
+use crate::fact::{Fact, Key, file};
+use crate::meeting::codec::List;
+use crate::meeting::limits::{
+    ANNOUNCED_REVOCATIONS_BYTES, FURTHER_AT_ONCE, FURTHER_NAMED, HANDED_BEYOND_BYTES, MAX_FINAL_REVOCATIONS,
+    MAX_HANDED_BEYOND,
+};
+use crate::meeting::message::{LastWords, Message};
+use crate::meeting::opening::admission;
+use crate::meeting::stages::Stage;
+use crate::meeting::{Failure, Host, Meeting, Result};
+use crate::revocations::Origin;
+use crate::store;
+use crate::store::{Record, Subtree};
+
+/// The side that cannot read.
+#[derive(Default)]
+pub struct Listening {
+    /// The store is sound, and only its disk fails reads. So what it has in memory can be passed on too.
+    pub is_outage: bool,
+    has_handed_over: bool,
+    has_said_bye: bool,
+    salvage: Option<Salvage>,
+    has_heard_chain: bool,
+    /// The home shares its room by the peer's chain, so that a thief's junk crowds out no carrier.
+    carrier: Option<Subtree>,
+    heard: usize,
+    heard_beyond: usize,
+}
+
+/// What has no place among the final revocations follows in `LastWords`.
+fn handover(host: &Host) -> Result<Vec<Message>> {
+    let (mut all, unapplied) =
+        (admission::most_needed(host)?, host.ledger.unapplied_revocations(MAX_HANDED_BEYOND));
+    all.truncate(admission::that_fit(all.iter()).len());
+    // Either may be a thief's junk, and the link may go.
+    let mut all = unapplied.into_iter().interleave(all).collect_vec();
+    let handed: BTreeSet<Key> = all.iter().filter_map(Fact::revoked_key).collect();
+    // A bad sector under one of these must not hold up the others.
+    all.extend(latest_except(host, &handed).unwrap_or_default());
+    let (mut messages, mut bytes) = (admission::that_fit(all.iter()), 0);
+    let beyond = Vec::from_iter(all[messages.len()..].iter().take(MAX_HANDED_BEYOND).take_while(|fact| {
+        bytes += file::entry_bytes(fact);
+        bytes <= HANDED_BEYOND_BYTES
+    }));
+    let files = beyond.chunks(FURTHER_AT_ONCE).map(|some| file::encode(some.iter().copied()));
+    messages.extend(files.map(|facts| Message::LastWords(LastWords::Revocations(facts.into()))));
+    Ok(messages)
+}
+
+/// The latest stored revocations, those of subkeys and of keys with no live enrollment too. A peer that refuses this
+/// device would ask for those by name, but this one cannot tell which it needs.
+fn latest_except(host: &Host, handed: &BTreeSet<Key>) -> Result<Vec<Fact>> {
+    let view = host.view()?;
+    let keys = view
+        .revoked_keys(0..view.end(), MAX_FINAL_REVOCATIONS + MAX_HANDED_BEYOND)?
+        .into_iter()
+        .map(|(_, key)| key);
+    let others = keys.unique().filter(|key| !handed.contains(key));
+    Ok(others.map(|key| view.revocation(&key)).flatten_ok().try_collect()?)
+}
+
+impl Listening {
+    pub fn new(is_outage: bool) -> Self {
+        Self { is_outage, ..Self::default() }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.salvage.as_ref().map_or(0, Salvage::memory_bytes)
+    }
+}
+
+/// The latest stored revocations, up to the first that cannot be read.
+fn still_readable(host: &Host, most: usize) -> Vec<Fact> {
+    let Ok(view) = host.view() else { return Vec::new() };
+    let [of_members, of_any] = [
+        view.latest_member_revocations().ok().map(|all| readable(all, most)),
+        view.latest_revocations().ok().map(|all| readable(all, most)),
+    ];
+    of_members.into_iter().flatten().interleave(of_any.into_iter().flatten()).unique_by(Fact::id).collect()
+}
+
+fn readable(records: impl Iterator<Item = store::Result<Record>>, most: usize) -> Vec<Fact> {
+    records.take(most).map_while(|record| record.ok()?.fact.revocation().cloned()).collect()
+}
+
+impl Meeting {
+    pub(in crate::meeting) fn hand_over_revocations(&mut self, host: &Host) -> Result<()> {
+        self.report.reason = Some(
+            "the peer cannot read its store, or has lost revocations, so only those were swapped; meet it again once it is repaired".into(),
+        );
+        self.has_shown_chain = true;
+        self.outgoing.push_back(admission::own_chain(host)?);
+        self.outgoing.extend(handover(host)?);
+        // An earlier release takes this for the end.
+        self.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
+        (self.stage, self.hearing) = (Stage::Refusing(MAX_FINAL_REVOCATIONS), Some(Hearing::new(false)));
+        Ok(())
+    }
+
+    pub(in crate::meeting) fn listen(&mut self, host: &Host, messages: Vec<Message>) -> Result<()> {
+        let Some(listening) = &mut self.listening else { return Ok(()) };
+        let (peer, mut revocations, mut wanted) = (self.channel.peer(), Vec::new(), None);
+        for message in messages {
+            match (message, peer) {
+                (Message::Announcement(said), _) if !std::mem::replace(&mut self.has_heard, true) => {
+                    if said.latest.len() > ANNOUNCED_REVOCATIONS_BYTES {
+                        return Err(Failure::Protocol("it announces too much"));
+                    }
+                    host.ledger.keep_packed(Origin::Announcement, &said.latest);
+                }
+                (Message::Chain(shown), Some(peer))
+                    if !std::mem::replace(&mut listening.has_heard_chain, true) =>
+                {
+                    listening.carrier = admission::signed_chain(host, &peer, &shown);
+                }
+                (Message::Revocation(bytes), _) if listening.heard < MAX_FINAL_REVOCATIONS => {
+                    listening.heard += 1;
+                    revocations.extend(Fact::decode(&bytes));
+                }
+                (Message::LastWords(LastWords::Revocations(facts)), _)
+                    if listening.heard_beyond < MAX_HANDED_BEYOND =>
+                {
+                    listening.heard_beyond += FURTHER_AT_ONCE;
+                    let entries = file::entries(&facts).take(FURTHER_AT_ONCE);
+                    revocations.extend(entries.filter_map(|entry| Fact::decode(entry.ok()?).ok()));
+                }
+                (Message::LastWords(LastWords::Want(List(keys))), Some(_)) => wanted = Some(keys),
+                // It is done.
+                _ => self.stage = Stage::Over,
+            }
+        }
+        host.ledger.keep_unchecked(&revocations, listening.carrier.as_ref().map(|chain| &chain[..]));
+        let latest = |most| {
+            let stored = if listening.is_outage { still_readable(host, most) } else { Vec::new() };
+            host.ledger
+                .revocations_at_home(most)
+                .into_iter()
+                .interleave(stored)
+                .unique_by(Fact::id)
+                .collect_vec()
+        };
+        // They do not fit a listener's first flight, and the meeting could be over before its next.
+        if peer.is_none() || !self.channel.is_live() {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut listening.has_handed_over, true) {
+            self.outgoing.extend(admission::that_fit(latest(MAX_FINAL_REVOCATIONS).iter()));
+        }
+        if let Some(wanted) = wanted.filter(|_| !listening.has_said_bye) {
+            let begin = || Salvage::new(host, latest(FURTHER_NAMED), self.channel.salt());
+            match listening.salvage.get_or_insert_with(begin).answer(host, &wanted) {
+                Some(turn) => self.outgoing.extend(turn),
+                None => self.stage = Stage::Over,
+            }
+        }
+        let is_done = matches!(self.stage, Stage::Over) || self.channel.is_peer_unreadable();
+        if is_done && !std::mem::replace(&mut listening.has_said_bye, true) {
+            self.outgoing.push_back(Message::Bye);
+        }
+        self.yield_turn(host, 0)
+    }
+}

@@ -1,0 +1,228 @@
+//! The home's records in memory, and which further ones have room.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use crate::fact::Key;
+use crate::revocations::{Carrier, HomeRecord, NAMES, Name, Origin, REVOCATIONS};
+use crate::store::{Result, Subtree, View};
+
+const NAMES_IN_RECORD: usize = 128;
+/// What a record takes besides its names, at most.
+const FRAME_BYTES: u64 = 22;
+pub(super) const JUDGED_NAMES: Origin = Origin::Names { are_judged: true };
+/// Names that nobody has paid for get this part of the room.
+const UNPAID_NAMES: u64 = 8;
+
+/// Who is charged for a revocation's room, and what becomes of it if there is none.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum Stake {
+    /// The operator handed it in, and its key is not trusted.
+    Operator,
+    /// Its key is trusted, and this is the key's first subtree.
+    Trusted(Subtree),
+    CutOff,
+    /// A thief can make any number of these, so they stay behind once their names have no room either.
+    Unpaid,
+    /// The store could not be read, so the peer that brought it is charged. If its name has no room either, the device has
+    /// to catch up again.
+    Unjudged(Carrier),
+}
+
+/// All peers that show no chain share one place in the tree, as deep as a team's device.
+pub(crate) const STRANGER: Carrier = [[0; 4], [1; 4], [2; 4]];
+
+/// Nearly every key has the same root, so that is not charged. A short chain's last key stands in for those below it.
+pub(super) fn carrier_of(chain: &[Key]) -> Carrier {
+    std::array::from_fn(|level| {
+        let keys = chain.iter().take(level + 2).flat_map(|key| key.0).chain([level as u8]).collect_vec();
+        blake3::hash(&keys).as_bytes().as_chunks().0[0]
+    })
+}
+
+impl Stake {
+    pub fn of(view: &View, key: &Key) -> Result<Self> {
+        let is_trusted = view.roots().contains(key) || view.is_enrolled(key)?;
+        Ok(match view.first_subtree(key)? {
+            Some(subtree) if is_trusted => Self::Trusted(subtree),
+            Some(_) => Self::CutOff,
+            None => Self::Unpaid,
+        })
+    }
+
+    fn payers(&self) -> &[Key] {
+        if let Self::Trusted(subtree) = self { subtree } else { &[] }
+    }
+}
+
+pub(super) struct Contents {
+    room: [u64; 2],
+    records: Vec<HomeRecord>,
+    /// The origins under which it has these bytes.
+    origins: HashMap<Arc<[u8]>, Vec<Origin>>,
+    counts: [usize; 2],
+    used: [u64; 2],
+    charges: HashMap<Key, u64>,
+    /// The bytes of each kind that are charged to the subtrees of carriers.
+    carried: HashMap<([u8; 4], usize), u64>,
+}
+
+impl Contents {
+    pub fn new(room: [u64; 2]) -> Self {
+        let (records, origins, counts, used, charges, carried) = Default::default();
+        Self { room, records, origins, counts, used, charges, carried }
+    }
+
+    pub fn room(&self, kind: usize) -> u64 {
+        self.room[kind]
+    }
+
+    pub fn records(&self) -> &[HomeRecord] {
+        &self.records
+    }
+
+    pub fn of_kind(&self, kind: usize) -> impl Iterator<Item = &HomeRecord> {
+        self.records.iter().filter(move |record| record.kind() == kind)
+    }
+
+    /// How many records there are of each kind.
+    pub fn counts(&self) -> [usize; 2] {
+        self.counts
+    }
+
+    pub fn used(&self, kind: usize) -> u64 {
+        self.used[kind]
+    }
+
+    /// The bytes of the revocations of trusted keys, in the root's subtree that has most.
+    pub fn charged(&self) -> u64 {
+        self.charges.values().copied().max().unwrap_or(0)
+    }
+
+    /// Adds it whatever the room, unless it is there.
+    pub fn push(&mut self, record: HomeRecord) {
+        let origins = self.origins.entry(record.bytes.clone()).or_default();
+        if !origins.contains(&record.origin) {
+            origins.push(record.origin);
+            self.counts[record.kind()] += 1;
+            self.used[record.kind()] += record.size();
+            if let Origin::Carried(carrier) | Origin::CarriedNames(carrier) = record.origin {
+                for subtree in carrier {
+                    *self.carried.entry((subtree, record.kind())).or_default() += record.size();
+                }
+            }
+            self.records.push(record);
+        }
+    }
+
+    /// Leaves it only `records`. Those that stay are charged to nobody.
+    pub fn replace(&mut self, records: Vec<HomeRecord>) {
+        let (used, charges) = (self.used[REVOCATIONS], std::mem::take(&mut self.charges));
+        *self = Self::new(self.room);
+        records.into_iter().for_each(|record| self.push(record));
+        if self.used[REVOCATIONS] == used {
+            self.charges = charges;
+        }
+    }
+
+    /// For what a start has found, so that a restart gives no thief a new share.
+    pub fn set_charges(&mut self, found: impl IntoIterator<Item = (Subtree, u64)>) {
+        self.charges.clear();
+        found.into_iter().for_each(|(payers, bytes)| self.charge(&payers, bytes));
+    }
+
+    fn owed_by(&self, carrier: &Carrier, kind: usize) -> u64 {
+        carrier.iter().filter_map(|subtree| self.carried.get(&(*subtree, kind))).sum()
+    }
+
+    fn charge(&mut self, payers: &[Key], bytes: u64) {
+        payers.iter().for_each(|payer| *self.charges.entry(*payer).or_default() += bytes);
+    }
+
+    /// Whether it has these bytes, with at least as strong a claim on the store.
+    fn covers(&self, record: &HomeRecord) -> bool {
+        let strength = |it: &HomeRecord| (it.is_exact(), !it.is_unjudged());
+        let covers =
+            |origin: &Origin| strength(&HomeRecord { origin: *origin, ..record.clone() }) >= strength(record);
+        self.origins.get(&record.bytes).is_some_and(|origins| origins.iter().any(covers))
+    }
+
+    /// A revocation has a place while more room is left than its payers have used. So a subtree at depth `d` stops at
+    /// `1 / (d + 1)` of the room. What a key's own subtree has used does not count against that key's revocation.
+    pub fn insert(&mut self, record: &HomeRecord, stake: &Stake) -> bool {
+        if self.covers(record) {
+            return true;
+        }
+        let (used, bytes) = (self.used[REVOCATIONS], record.size());
+        let charge = |key: &Key| self.charges.get(key).copied().unwrap_or(0);
+        let owed = match stake {
+            Stake::Operator => 0,
+            Stake::Trusted(subtree) => {
+                let own = subtree.last().map_or(0, charge);
+                subtree.iter().map(|payer| charge(payer).saturating_sub(own)).sum()
+            }
+            // A packed one has no name to leave behind, so whole junk must not keep it out.
+            Stake::Unjudged(_) if record.is_packed() => used / 2,
+            Stake::Unjudged(carrier) => used + 2 * self.owed_by(carrier, REVOCATIONS),
+            Stake::CutOff | Stake::Unpaid => used,
+        };
+        let fits = used + owed + bytes <= self.room[REVOCATIONS];
+        if fits {
+            self.push(record.clone());
+            self.charge(stake.payers(), bytes);
+        }
+        fits
+    }
+
+    /// Adds all of them, or none.
+    pub fn insert_all(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
+        let (count, counts, used, charges) =
+            (self.records.len(), self.counts, self.used, self.charges.clone());
+        let fits = new.iter().all(|(record, stake)| self.insert(record, stake));
+        if !fits {
+            for record in self.records.drain(count..) {
+                let others = self.origins.remove(&record.bytes).into_iter().flatten();
+                let others = others.filter(|origin| *origin != record.origin).collect_vec();
+                self.origins.extend((!others.is_empty()).then_some((record.bytes, others)));
+            }
+            (self.counts, self.used, self.charges) = (counts, used, charges);
+        }
+        fits
+    }
+
+    /// Adds the first of `names` that have room, and returns how many.
+    pub fn insert_names(&mut self, names: &[Name], stake: &Stake) -> usize {
+        let (used, room) = (self.used[NAMES], self.room[NAMES]);
+        let (origin, left) = match stake {
+            Stake::Unjudged(carrier) => {
+                let left = room.saturating_sub(used + self.owed_by(carrier, NAMES));
+                (Origin::CarriedNames(*carrier), left / (1 + carrier.len() as u64))
+            }
+            Stake::Unpaid => (JUDGED_NAMES, (room / UNPAID_NAMES).saturating_sub(used)),
+            _ => (JUDGED_NAMES, room.saturating_sub(used)),
+        };
+        // The frames count towards a share only afterwards, so that a small one is of some use.
+        let frames = FRAME_BYTES * names.len().div_ceil(NAMES_IN_RECORD) as u64;
+        let most = left.min(room.saturating_sub(used + frames)) as usize / size_of::<Name>();
+        let placed = &names[..names.len().min(most)];
+        records_of(placed, origin).for_each(|record| self.push(record));
+        placed.len()
+    }
+}
+
+pub(super) fn records_of(names: &[Name], origin: Origin) -> impl Iterator<Item = HomeRecord> {
+    names.chunks(NAMES_IN_RECORD).map(move |some| HomeRecord { origin, bytes: some.as_flattened().into() })
+}
+
+/// The names among `records` that `stay`, in as few records as can be. One that is alone takes twice its size.
+pub(super) fn merged_names(records: &[HomeRecord], stays: impl Fn(&Name, Origin) -> bool) -> Vec<HomeRecord> {
+    let names = records.iter().flat_map(|record| record.names().iter().map(|name| (record.origin, *name)));
+    let staying = names.filter(|(origin, name)| stays(name, *origin)).into_group_map();
+    staying.iter().sorted().flat_map(|(origin, names)| records_of(names, *origin)).collect()
+}
+
+pub(super) fn bytes_of(records: &[HomeRecord]) -> u64 {
+    records.iter().map(HomeRecord::size).sum()
+}

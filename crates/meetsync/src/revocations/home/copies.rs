@@ -1,0 +1,176 @@
+//! The home's files as one: a start reads their union, and finds out whether that lacks anything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::contents::Contents;
+use crate::fact::NetworkId;
+use crate::platform::Disk;
+use crate::revocations::seals::Job;
+use crate::revocations::{HomeFile, HomeRecord, Label, NAMES, REVOCATIONS, Reading};
+use crate::store::{Result, Store, StoreError};
+
+/// A note in the store's folder that there is a home, by which the loss of all its files shows.
+const MADE: &str = "home-made";
+/// A file that has been unreadable for so long is taken for lost, unless its label says that it has an only copy.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub(super) struct Copies {
+    files: Vec<HomeFile>,
+    /// What each is to have.
+    pub label: Label,
+    was_made: bool,
+    /// What each file had at the start. The records are kept only until they are checked.
+    seen: Vec<Reading>,
+    /// What was found has been compared with what the labels need.
+    is_checked: bool,
+    unreadable_since: Option<Duration>,
+}
+
+impl Copies {
+    /// The first disk is the store's.
+    pub fn on(disks: impl Iterator<Item = Arc<dyn Disk>>, network: NetworkId, room: u64) -> Self {
+        let disks = disks.collect_vec();
+        let (was_made, seen) =
+            (disks[0].open(MADE).is_ok(), disks.iter().map(|_| Reading::default()).collect());
+        let is_alone = disks.len() == 1;
+        let files = disks.into_iter().map(|disk| HomeFile::on(disk, network, room, is_alone)).collect();
+        Self { files, label: Label::default(), was_made, seen, is_checked: false, unreadable_since: None }
+    }
+
+    pub fn len(&self) -> usize {
+        self.files.len()
+    }
+
+    pub fn was_last_there(&self) -> bool {
+        self.seen.last().is_some_and(|reading| reading.label.is_some())
+    }
+
+    pub fn unread(&self) -> usize {
+        self.files.iter().filter(|file| !file.is_read()).count()
+    }
+
+    /// Adds to `contents` what the unread files have. It fails while they may have something that was not found.
+    pub fn read(&mut self, contents: &mut Contents, now: Duration) -> Result<()> {
+        let mut failure = None;
+        for (file, seen) in self.files.iter_mut().zip(&mut self.seen).filter(|(it, _)| !it.is_read()) {
+            let mut reading = file.read();
+            reading.records.iter().for_each(|record| contents.push(record.clone()));
+            failure = failure.or(reading.failure.take().map(|error| unreadable(file, &error)));
+            *seen = reading;
+        }
+        let is_lost = failure.is_some() && now >= *self.unreadable_since.get_or_insert(now) + PATIENCE;
+        if !self.is_checked {
+            self.check(failure, is_lost)?;
+            self.note_found(contents);
+        }
+        self.seen.iter_mut().for_each(|reading| reading.records = Vec::new());
+        if is_lost {
+            self.give_up_unread();
+        }
+        Ok(())
+    }
+
+    /// Compares what was found with what the latest labels need.
+    fn check(&mut self, failure: Option<StoreError>, is_lost: bool) -> Result<()> {
+        let labels = self.seen.iter().filter_map(|reading| reading.label).collect_vec();
+        let edition = labels.iter().map(|label| label.edition).max().unwrap_or(0);
+        let is_latest = |reading: &&Reading| reading.label.is_none_or(|label| label.edition == edition);
+        let latest = || self.seen.iter().filter(is_latest);
+        let found = latest().flat_map(|reading| &reading.records).unique().counts_by(HomeRecord::kind);
+        let needed = [REVOCATIONS, NAMES]
+            .map(|kind| latest().filter_map(|it| Some(it.label?.needed[kind])).max().unwrap_or(0));
+        let lacks_some = (0..2).any(|kind| found.get(&kind).copied().unwrap_or(0) < needed[kind]);
+        let is_unlabelled = self.seen.iter().any(|reading| reading.is_partial && reading.label.is_none());
+        let may_lack_some = is_unlabelled || (labels.is_empty() && self.was_made);
+        if let Some(error) =
+            failure.filter(|_| lacks_some || labels.is_empty() || (is_unlabelled && !is_lost))
+        {
+            return Err(error);
+        }
+        let own = &mut self.label;
+        for Label { loss, .. } in labels {
+            own.loss.is_new |= loss.is_new;
+            own.loss.is_alarm |= loss.is_alarm;
+            own.loss.is_uncopied |= loss.is_uncopied;
+        }
+        own.loss.is_new |= lacks_some || may_lack_some;
+        own.loss.is_alarm |= lacks_some;
+        (own.edition, own.needed) = (edition, [0, 1].map(|kind| needed[kind].max(own.needed[kind])));
+        self.is_checked = true;
+        Ok(())
+    }
+
+    /// Each file gets the whole union, so from now on all of that must be found.
+    fn note_found(&mut self, contents: &Contents) {
+        for (needed, found) in self.label.needed.iter_mut().zip(contents.counts()) {
+            *needed = if *needed > 0 { found } else { 0 };
+        }
+    }
+
+    /// They are replaced by the next save.
+    pub fn give_up_unread(&mut self) {
+        self.files.iter_mut().filter(|file| !file.is_read()).for_each(HomeFile::give_up);
+        self.is_checked = true;
+    }
+
+    /// Finds out what each has lost, so that the next save adds that again.
+    pub fn scrub(&mut self) {
+        for file in self.files.iter_mut().filter(|file| file.is_read()) {
+            if file.read().failure.is_some() {
+                file.give_up();
+            }
+        }
+    }
+
+    /// The log cannot stand in for the records that have come since there were so many.
+    pub fn note_added(&mut self, before: [usize; 2], contents: &Contents) {
+        for ((needed, before), now) in self.label.needed.iter_mut().zip(before).zip(contents.counts()) {
+            if now > before {
+                *needed = now.max(*needed + now - before);
+            }
+        }
+    }
+
+    /// For each file, the job of adding what it lacks.
+    pub fn saves<'a>(&'a mut self, all: &'a [HomeRecord]) -> Vec<Job<'a>> {
+        let label = self.label;
+        self.files.iter_mut().map(|file| Box::new(move || file.save(label, all).is_ok()) as Job).collect()
+    }
+
+    /// Returns whether each that has been read has all the records and all its room.
+    pub fn mend(&mut self, all: &[HomeRecord], store: &Store) -> bool {
+        let (mut has_any, mut has_all) = (false, true);
+        for file in self.files.iter_mut().filter(|file| file.is_read()) {
+            let is_saved = file.mend(self.label, all).is_ok();
+            (has_any, has_all) = (has_any || is_saved, (is_saved && file.pad().is_ok()) && has_all);
+        }
+        if has_any && !self.was_made {
+            self.was_made = store.write_note(MADE, &()).is_ok();
+        }
+        has_all
+    }
+
+    /// Leaves them only `all`. One is written over in place while another has all that must stay.
+    pub fn rewrite(&mut self, all: &[HomeRecord], are_whole: bool) -> Result<()> {
+        let (mut has_twin, mut outcome) = (are_whole && self.len() > 1, Ok(()));
+        self.label.edition += 1;
+        for file in &mut self.files {
+            let rewritten = file.rewrite(self.label, all, all.is_empty() || has_twin);
+            has_twin = rewritten.is_ok();
+            outcome = outcome.and(rewritten);
+        }
+        outcome
+    }
+}
+
+fn unreadable(file: &HomeFile, error: &StoreError) -> StoreError {
+    let why = format!(
+        "the file `{}` cannot be read, and may have the only copy of a revocation: {error}. If that lasts, hand the \
+         latest revocations in again, and declare so",
+        file.name()
+    );
+    std::io::Error::other(why).into()
+}

@@ -1,0 +1,171 @@
+//! The **doubted** keys: those of which the device has seen a valid revocation that is not in force.
+//!
+//! The home had no room for it and kept only the key's name, or the store cannot take it. No yes rests on such a key, it
+//! gets no meeting, and the device is no witness for it. That ends when the revocation is in force, whoever brings it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Home;
+use super::contents::Contents;
+use crate::fact::{Fact, Key};
+use crate::ingest::Ledger;
+use crate::revocations::{HomeRecord, Name};
+use crate::store::{Generation, Position, Record, Result, Subtree, SubtreeSet, View};
+
+#[derive(Clone, Default)]
+pub(crate) struct Doubts(Arc<BTreeSet<Name>>);
+
+fn name_of(key: &Key) -> Name {
+    key.0.as_chunks().0[0]
+}
+
+pub(super) fn revoked_name(revocation: &Fact) -> Option<Name> {
+    revocation.revoked_key().as_ref().map(name_of)
+}
+
+impl Home {
+    pub(super) fn is_doubted(&self, name: &Name) -> bool {
+        self.doubts.lock().0.contains(name)
+    }
+
+    pub(super) fn doubt(&self, names: impl Iterator<Item = Name>) {
+        let doubts = &mut self.doubts.lock().0;
+        for name in names {
+            _ = doubts.contains(&name) || Arc::make_mut(doubts).insert(name);
+        }
+    }
+
+    /// Lets go of the keys that are neither named nor unapplied.
+    pub(super) fn review_doubts(&self, contents: &Contents) {
+        let mut names =
+            BTreeSet::from_iter(self.unapplied.lock().iter().filter_map(|(it, _)| revoked_name(it)));
+        names.extend(contents.records().iter().flat_map(HomeRecord::names));
+        let doubts = &mut self.doubts.lock().0;
+        if **doubts != names {
+            *doubts = names.into();
+        }
+    }
+}
+
+impl Doubts {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn first_on(&self, chain: &[Key]) -> Option<Key> {
+        chain.iter().find(|key| self.0.contains(&name_of(key))).copied()
+    }
+
+    pub fn is_on(&self, chain: &[Key]) -> bool {
+        self.first_on(chain).is_some()
+    }
+}
+
+/// The subtrees of the doubted keys under all their sponsors. They can be thousands, so each is looked up once.
+#[derive(Clone)]
+pub(super) struct Places {
+    of: Doubts,
+    generation: Generation,
+    read_up_to: Position,
+    subtrees: SubtreeSet,
+    /// How many enrollments those stand for, and how many of these have been revoked since.
+    placed: usize,
+    revoked: usize,
+}
+
+impl Places {
+    fn updated(known: Option<Self>, doubts: Doubts, view: &View) -> Result<Self> {
+        let is_same = |known: &Self| Arc::ptr_eq(&known.of.0, &doubts.0);
+        let holds = |known: &Self| {
+            known.generation == view.generation() && (is_same(known) || known.of.0.is_subset(&doubts.0))
+        };
+        let known = known.filter(holds).unwrap_or_else(|| Self {
+            of: Doubts::default(),
+            generation: view.generation(),
+            read_up_to: view.end(),
+            subtrees: SubtreeSet::default(),
+            placed: 0,
+            revoked: 0,
+        });
+        let (mut subtrees, cap) = (known.subtrees.clone(), view.caps().left_out);
+        let (mut placed, mut revoked) = (known.placed, known.revoked);
+        let mut add = |record: Result<Record>| -> Result<()> {
+            let record = record?;
+            if let Some(key) = record.fact.revoked_key().filter(|key| doubts.is_on(&[*key]))
+                && view.is_first_to_revoke(&record)?
+            {
+                revoked += view.enrollments_with_prefix(&name_of(&key))?.count();
+            }
+            if record.fact.as_enrollment().is_some_and(|enrollment| doubts.is_on(&[enrollment.key]))
+                && view.missing(&record.fact)?.is_none()
+                && let Some(link) = view.link_from(record)?
+                && view.first_revoked(&link.subtree())?.is_none()
+            {
+                subtrees.insert(&link.subtree(), cap);
+                placed += 1;
+            }
+            Ok(())
+        };
+        if !is_same(&known) {
+            for name in doubts.0.difference(&known.of.0) {
+                view.enrollments_with_prefix(name)?.try_for_each(&mut add)?;
+            }
+        }
+        view.records_from(known.read_up_to.min(view.end())).try_for_each(add)?;
+        // A widened subtree does not end with the keys that it stands for. Waiting for half bounds the work.
+        if placed > cap && 2 * revoked >= placed {
+            return Self::updated(None, doubts, view);
+        }
+        for root in view.roots().iter().filter(|root| doubts.is_on(&[**root])) {
+            subtrees.insert(&Subtree::from_iter([*root]), cap);
+        }
+        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, placed, revoked, ..known })
+    }
+}
+
+impl Ledger {
+    /// Whether the name can be let go. One that was never `judged` may be of a key that nobody has enrolled.
+    pub(super) fn is_settled(&self, view: &View, name: &Name, is_judged: bool) -> Result<bool> {
+        let roots = view.roots().iter().filter(|root| name_of(root) == *name).map(|root| Ok(Some(*root)));
+        for key in view.enrollments_with_prefix(name)?.map(|it| it.map(|it| it.fact.subject())).chain(roots) {
+            if !key?.map_or(Ok(true), |key| view.is_revoked(&key))? {
+                return Ok(false);
+            }
+        }
+        Ok((!is_judged && self.store().is_confirmed())
+            || view.revoking_any(name)?.next().transpose()?.is_some())
+    }
+
+    /// Take them before the view: a key leaves them once a later view has its revocation.
+    pub(crate) fn doubts(&self) -> Doubts {
+        self.home.doubts.lock().clone()
+    }
+
+    /// So that no meeting has to.
+    pub(super) fn look_up_doubts(&self) {
+        _ = self.store().view().and_then(|view| self.unvouched_subtrees(&view));
+    }
+
+    /// The subtrees for which this device is no witness. That is all of them, if it cannot read where a doubted key is.
+    pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
+        let (doubts, mut live) = (self.doubts(), SubtreeSet::default());
+        if doubts.is_empty() && self.alarm().is_none() {
+            return Ok(live);
+        }
+        // The log is read without the lock.
+        let known = self.home.places.lock().clone();
+        match Places::updated(known, doubts, view) {
+            Ok(places) if self.alarm().is_none() => {
+                for subtree in places.subtrees.iter() {
+                    if view.first_revoked(subtree)?.is_none() {
+                        live.insert(subtree, view.caps().left_out);
+                    }
+                }
+                *self.home.places.lock() = Some(places);
+            }
+            _ => _ = live.insert(&Subtree::default(), 1),
+        }
+        Ok(live)
+    }
+}

@@ -1,0 +1,421 @@
+//! One of the two files of the **home**. `ingest/home/` decides what goes in them.
+//!
+//! Its first block has the [`Label`], twice. Records with their own checksums follow, and then zeros, which hold the room, so a
+//! full disk does not stop it. It is valid at any length. The records are a set: their order means nothing, and one that
+//! comes back after a crash does no harm.
+
+use std::collections::HashSet;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::fact::{Fact, NetworkId};
+use crate::platform::{Disk, File};
+use crate::store::files::CHECKSUM_BYTES;
+use crate::store::{Position, Result, StoreError, files};
+
+const FIRST_RECORD: u64 = 4096;
+const LABEL_BYTES: usize = 64;
+/// So many zeros end the records.
+const CHUNK_BYTES: usize = 16 << 10;
+const SECTOR_BYTES: usize = 512;
+/// Each failed read of a dying disk can take seconds.
+const MAX_BAD_SECTORS: usize = 24;
+const MAX_RECORD_BYTES: usize = 2048;
+
+/// The first bytes of a key.
+pub type Name = [u8; 8];
+
+/// The two kinds of record, which are counted apart.
+pub const REVOCATIONS: usize = 0;
+pub const NAMES: usize = 1;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Label {
+    pub loss: Loss,
+    /// Counts the rewrites. The records of a file from before one are no stand-in for those that are needed.
+    pub edition: u32,
+    /// How many records of each kind must be found, since the log cannot stand in for them. It is written after they
+    /// are synced, so a torn write is no loss.
+    pub needed: [usize; 2],
+}
+
+impl Label {
+    /// It is written in place. A write that is cut short spoils one of the two at most, and so does a flipped bit.
+    fn to_bytes(self) -> Vec<u8> {
+        let mut bytes = frame(&self);
+        bytes.resize(LABEL_BYTES, 0);
+        bytes.repeat(2)
+    }
+}
+
+/// Revocations are gone, and not even their keys are known.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The store has yet to note that it must catch up again.
+    pub is_new: bool,
+    /// Catching up is not enough. The device answers nothing until the operator speaks.
+    pub is_alarm: bool,
+    /// Not yet: the log alone has some. That becomes the alarm if the store is lost.
+    pub is_uncopied: bool,
+}
+
+/// Each position is where the durable log then ended. A shorter log is an old one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    /// The operator handed it in, and the store failed.
+    Operator,
+    /// It was committed, and may have been acknowledged.
+    Committed(Position),
+    /// It is to be stored as quiet.
+    Quiet(Position),
+    /// The store has a use for it, or for any other revocation of its key.
+    Judged(Position),
+    /// A peer brought it while the store could not be read.
+    Unjudged,
+    /// The same, and it takes the store to unpack it.
+    Announcement,
+    Datagram,
+    /// The names of keys whose revocations had no room.
+    Names {
+        are_judged: bool,
+    },
+    /// As `Unjudged`, and as names that are not judged, with the peer that is charged for the room.
+    Carried(Carrier),
+    CarriedNames(Carrier),
+}
+
+/// A few bytes for each of the subtrees that a peer lies in, below its root. They are kept in the file, or each restart
+/// would give a thief a new share.
+pub type Carrier = [[u8; 4]; 3];
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct HomeRecord {
+    pub origin: Origin,
+    pub bytes: Arc<[u8]>,
+}
+
+impl HomeRecord {
+    pub fn of(origin: Origin, revocation: &Fact) -> Self {
+        Self { origin, bytes: revocation.bytes().into() }
+    }
+
+    pub fn kind(&self) -> usize {
+        if matches!(self.origin, Origin::Names { .. } | Origin::CarriedNames(_)) {
+            NAMES
+        } else {
+            REVOCATIONS
+        }
+    }
+
+    /// Whether no other revocation of its key will do.
+    pub fn is_exact(&self) -> bool {
+        matches!(self.origin, Origin::Operator | Origin::Committed(_))
+    }
+
+    /// Whether it counts only once the store has its key's enrollment.
+    pub fn is_unjudged(&self) -> bool {
+        self.is_packed() || matches!(self.origin, Origin::Unjudged | Origin::Carried(_))
+    }
+
+    pub fn is_packed(&self) -> bool {
+        matches!(self.origin, Origin::Announcement | Origin::Datagram)
+    }
+
+    pub fn log_end(&self) -> Position {
+        match self.origin {
+            Origin::Committed(end) | Origin::Quiet(end) | Origin::Judged(end) => end,
+            _ => 0,
+        }
+    }
+
+    pub fn revocation(&self) -> Option<Fact> {
+        (self.kind() == REVOCATIONS && !self.is_packed()).then(|| Fact::decode(&self.bytes).ok())?
+    }
+
+    pub fn names(&self) -> &[Name] {
+        if self.kind() == NAMES { self.bytes.as_chunks().0 } else { &[] }
+    }
+
+    /// What it takes in a file.
+    pub fn size(&self) -> u64 {
+        self.to_bytes().len() as u64
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        frame(&(self.origin, &*self.bytes))
+    }
+}
+
+/// All that is intact in a file, also behind damage. No signature has been checked.
+#[derive(Default)]
+pub struct Reading {
+    pub label: Option<Label>,
+    pub records: Vec<HomeRecord>,
+    pub failure: Option<StoreError>,
+    /// A read has failed that may have hidden records.
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Condition {
+    /// It may have the only copy of something, so nothing is written.
+    Unread,
+    Sound,
+    /// It is to be made anew.
+    Spoilt,
+}
+
+pub struct HomeFile {
+    disk: Arc<dyn Disk>,
+    name: String,
+    /// Its length, with all its zeros.
+    size: u64,
+    /// There is no other file. So it has each record twice, against a flipped bit, and its label is synced.
+    is_alone: bool,
+    /// For when the process has no descriptor left.
+    handle: Option<Arc<dyn File>>,
+    condition: Condition,
+    /// `None` if it must be written again.
+    label: Option<Label>,
+    /// Where its records end.
+    end: u64,
+    /// It has so many of the home's records from the first on, and those that were `found`.
+    saved: usize,
+    found: HashSet<HomeRecord>,
+}
+
+impl HomeFile {
+    pub fn on(disk: Arc<dyn Disk>, network: NetworkId, room: u64, is_alone: bool) -> Self {
+        let (name, size) =
+            (format!("home-{:016x}", network.short()), FIRST_RECORD + (room << u8::from(is_alone)));
+        let (handle, label, saved, found) = Default::default();
+        Self {
+            disk,
+            name,
+            size,
+            is_alone,
+            handle,
+            condition: Condition::Unread,
+            label,
+            end: FIRST_RECORD,
+            saved,
+            found,
+        }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.condition != Condition::Unread
+    }
+
+    /// Nothing that it alone may have is needed, so the next save replaces it.
+    pub fn give_up(&mut self) {
+        self.condition = Condition::Spoilt;
+    }
+
+    /// A file that is not there is empty. After a failure its condition is as it was.
+    pub fn read(&mut self) -> Reading {
+        let mut reading = Reading::default();
+        let file = match self.disk.open(&self.name) {
+            Ok(file) => file,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.give_up();
+                return reading;
+            }
+            Err(error) => return Reading { failure: Some(error.into()), is_partial: true, ..reading },
+        };
+        let labels = files::read(&*file, 0, 2 * LABEL_BYTES).unwrap_or_else(|error| {
+            reading.failure = Some(error);
+            Vec::new()
+        });
+        reading.label = labels.chunks(LABEL_BYTES).find_map(unframe).map(|(label, _)| label);
+        let bytes = read_records(&*file, &mut reading);
+        self.end = self.end.max(FIRST_RECORD + bytes.len() as u64);
+        if reading.failure.is_none() {
+            // A process that was killed may have left them in the page cache alone.
+            let is_durable =
+                bytes.is_empty() || file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync()).is_ok();
+            self.found = reading.records.iter().filter(|_| is_durable).cloned().collect();
+            self.label =
+                reading.label.filter(|label| label.loss == Loss::default() && label.to_bytes() == labels);
+            (self.end, self.saved) = (FIRST_RECORD + bytes.len() as u64, 0);
+            (self.condition, self.handle) = (Condition::Sound, Some(file));
+        }
+        reading
+    }
+
+    /// Adds what it lacks of `all`, with one sync.
+    pub fn save(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
+        match self.save_once(label, all) {
+            // A file system that copies on write has no use for the zeros, and needs their room.
+            Err(StoreError::Full) if self.drop_zeros().is_ok() => self.save_once(label, all),
+            saved => saved,
+        }
+    }
+
+    /// As [`Self::save`], but a file that takes no write is replaced, and a short one gets its room back.
+    pub fn mend(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
+        match self.save(label, all) {
+            Err(StoreError::Io(_)) if self.condition == Condition::Sound => self.create(label, all),
+            saved => saved,
+        }
+    }
+
+    /// Fails if the disk lacks the room.
+    pub fn pad(&self) -> Result<()> {
+        let file = self.handle.as_ref().filter(|_| self.condition == Condition::Sound);
+        let file = file.ok_or(StoreError::Full)?;
+        let size = file.size()?;
+        match self.size.saturating_sub(size) {
+            0 => Ok(()),
+            missing if missing > self.disk.free_bytes()? => Err(StoreError::Full),
+            missing => Ok(file.write_at(&vec![0; missing as usize], size).and_then(|()| file.sync())?),
+        }
+    }
+
+    /// Leaves it only `all`. Unless `in_place`, a crash leaves the old records or the new.
+    pub fn rewrite(&mut self, label: Label, all: &[HomeRecord], in_place: bool) -> Result<()> {
+        let file = self.open();
+        self.give_up();
+        let Some(file) = file?.filter(|_| in_place) else { return self.save(label, all) };
+        file.write_at(&Label { needed: [0; 2], ..label }.to_bytes(), 0).and_then(|()| file.sync())?;
+        let mut bytes = self.encode(all.iter());
+        let end = FIRST_RECORD + bytes.len() as u64;
+        bytes.resize((end.max(self.end) - FIRST_RECORD) as usize, 0);
+        file.write_at(&bytes, FIRST_RECORD).and_then(|()| file.sync())?;
+        self.note_saved(self.write_label(&*file, label).ok().map(|()| label), all, end);
+        Ok(())
+    }
+
+    fn save_once(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
+        let Some(file) = self.open()? else { return self.create(label, all) };
+        let new = all[self.saved..].iter().filter(|record| !self.found.contains(record));
+        let (bytes, before) = (self.encode(new), self.label.take());
+        let has_new_loss = before.is_none_or(|before| before.loss != label.loss);
+        if has_new_loss {
+            file.write_at(&Label { loss: label.loss, ..before.unwrap_or_default() }.to_bytes(), 0)?;
+        }
+        if !bytes.is_empty() {
+            file.write_at(&bytes, self.end)?;
+        }
+        if has_new_loss || !bytes.is_empty() {
+            file.sync()?;
+        }
+        let labelled = if before == Some(label) { Ok(()) } else { self.write_label(&*file, label) };
+        self.note_saved(labelled.is_ok().then_some(label), all, self.end + bytes.len() as u64);
+        if self.is_only_evidence(label) { Ok(labelled?) } else { Ok(()) }
+    }
+
+    /// Whether nothing but this label would show that its records are lost.
+    fn is_only_evidence(&self, label: Label) -> bool {
+        self.is_alone && label.needed != [0; 2]
+    }
+
+    fn encode<'r>(&self, records: impl Iterator<Item = &'r HomeRecord>) -> Vec<u8> {
+        records.flat_map(|record| record.to_bytes().repeat(1 + usize::from(self.is_alone))).collect()
+    }
+
+    fn write_label(&self, file: &dyn File, label: Label) -> std::io::Result<()> {
+        file.write_at(&label.to_bytes(), 0)?;
+        if self.is_only_evidence(label) { file.sync() } else { Ok(()) }
+    }
+
+    fn note_saved(&mut self, label: Option<Label>, all: &[HomeRecord], end: u64) {
+        (self.condition, self.label, self.end) = (Condition::Sound, label, end);
+        (self.saved, self.found) = (all.len(), HashSet::new());
+    }
+
+    /// By its name, since it may have been removed or cut short. `None` if it must be made anew.
+    fn open(&mut self) -> Result<Option<Arc<dyn File>>> {
+        if !self.is_read() {
+            return Err(std::io::Error::other("a file of revocations cannot be read").into());
+        }
+        self.handle = match self.disk.open(&self.name) {
+            Ok(file) => Some(file),
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(_) => self.handle.take(),
+        };
+        let is_whole = |file: &&Arc<dyn File>| file.size().map_or(true, |size| size >= self.end);
+        Ok(self.handle.as_ref().filter(|_| self.condition == Condition::Sound).filter(is_whole).cloned())
+    }
+
+    fn create(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
+        self.give_up();
+        let (temporary, mut bytes) = (files::temporary_name(&self.name), label.to_bytes());
+        bytes.resize(FIRST_RECORD as usize, 0);
+        bytes.extend(self.encode(all.iter()));
+        let file = self.disk.create(&temporary)?;
+        file.write_at(&bytes, 0)
+            .and_then(|()| file.sync())
+            .inspect_err(|_| _ = self.disk.remove(&temporary))?;
+        self.disk.rename(&temporary, &self.name)?;
+        (self.handle, self.end) = (Some(file), bytes.len() as u64);
+        self.disk.sync_names()?;
+        self.note_saved(Some(label), all, self.end);
+        _ = self.pad();
+        Ok(())
+    }
+
+    fn drop_zeros(&self) -> Result<()> {
+        let file = self.disk.open(&self.name)?;
+        if file.size()? <= self.end {
+            return Err(StoreError::Full);
+        }
+        Ok(file.truncate(self.end).and_then(|()| file.sync())?)
+    }
+}
+
+/// Returns the bytes up to the end of the last record.
+fn read_records(file: &dyn File, reading: &mut Reading) -> Vec<u8> {
+    let (mut bytes, mut bad_sectors) = (Vec::new(), 0);
+    loop {
+        let start = FIRST_RECORD + bytes.len() as u64;
+        let chunk = files::read(file, start, CHUNK_BYTES).unwrap_or_else(|error| {
+            (reading.failure, reading.is_partial) = (Some(error), true);
+            let mut read = |at| {
+                let sector =
+                    (bad_sectors < MAX_BAD_SECTORS).then(|| files::read(file, start + at, SECTOR_BYTES).ok());
+                sector.flatten().unwrap_or_else(|| {
+                    bad_sectors += 1;
+                    vec![0; SECTOR_BYTES]
+                })
+            };
+            (0..CHUNK_BYTES as u64).step_by(SECTOR_BYTES).flat_map(&mut read).collect()
+        });
+        if chunk.iter().all(|byte| *byte == 0) {
+            break;
+        }
+        bytes.extend(chunk);
+    }
+    // A checksum may end in zeros, just past the last chunk.
+    bytes.extend([0; CHECKSUM_BYTES]);
+    let (mut at, mut end) = (0, 0);
+    while at < bytes.len() {
+        let record = unframe::<(Origin, &[u8])>(&bytes[at..]);
+        at += record.map_or(1, |(_, len)| len);
+        if let Some(((origin, bytes), _)) = record {
+            reading.records.push(HomeRecord { origin, bytes: bytes.into() });
+            end = at;
+        }
+    }
+    bytes.truncate(end);
+    bytes
+}
+
+fn frame(value: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(value).expect("a vector takes any size");
+    let mut bytes = [&(body.len() as u16).to_le_bytes()[..], &body].concat();
+    files::append_checksum(0, &mut bytes, 0);
+    bytes
+}
+
+fn unframe<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<(T, usize)> {
+    let len = Some(usize::from(u16::from_le_bytes(*bytes.first_chunk()?)));
+    let len = 2 + len.filter(|len| (1..MAX_RECORD_BYTES).contains(len))? + CHECKSUM_BYTES;
+    Some((postcard::from_bytes(&files::strip_checksum(0, bytes.get(..len)?)?[2..]).ok()?, len))
+}

@@ -1,0 +1,168 @@
+//! The **home**: the one place where a revocation waits until both the log and the second copy have it.
+//!
+//! It is a file in each of the two folders (`copies`), with room allocated ahead and shared down the tree (`contents`).
+//! What is durable there (`keeping`) is put in force in memory (`applying`), so it is in the index and the sums although
+//! the log may be full. Maintenance has the log follow, and empties the home (`draining`).
+//!
+//! Of a revocation that has no room it keeps the key's name. Such a key is doubted (`doubts`), and so is one whose
+//! revocation the store cannot take. A device is **well** once every key in its home is revoked or doubted. Until then it
+//! answers nothing. `journal/home.md` has the reasons.
+
+mod applying;
+mod contents;
+mod copies;
+mod doubts;
+mod draining;
+pub(super) mod file;
+mod keeping;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::{HomeRecord, Origin};
+use crate::fact::{Fact, Key, NetworkId};
+use crate::ingest::Ledger;
+use crate::platform::Disk;
+use crate::store::{Generation, Result, StoreError, View};
+use contents::Contents;
+pub(crate) use contents::{STRANGER, Stake};
+use copies::Copies;
+pub(crate) use doubts::Doubts;
+use doubts::Places;
+
+const NEVER: u64 = u64::MAX;
+
+/// The revocations in a record, as far as the store has the enrollments that it names.
+pub type Unpack = fn(&View, &HomeRecord) -> Result<Vec<Fact>>;
+
+pub(crate) struct Home {
+    /// Never held while the store is read or written.
+    state: Mutex<State>,
+    /// Held while records are put in force, or are let go. It is taken before the store's lock.
+    applying: Mutex<()>,
+    // Questions read the rest, and must not wait for a sync.
+    is_alarm: AtomicBool,
+    /// Every file has all the records.
+    is_whole: AtomicBool,
+    doubts: Mutex<Doubts>,
+    places: Mutex<Option<Places>>,
+    /// What the store could not take, each with the record that has it.
+    unapplied: Mutex<Vec<(Fact, HomeRecord)>>,
+    /// The generation of the store that has all that the home does, but for those.
+    applied_in: AtomicU64,
+    /// The uptime, in seconds, from which maintenance is due.
+    due_at: AtomicU64,
+    /// The last maintenance has left work that waits for the disk.
+    is_behind: AtomicBool,
+}
+
+struct State {
+    copies: Copies,
+    contents: Contents,
+    /// The generation of the store that has been given all records but the `new` ones.
+    given_to: Option<Generation>,
+    new: Vec<HomeRecord>,
+}
+
+impl Home {
+    pub fn new(disks: impl Iterator<Item = Arc<dyn Disk>>, network: NetworkId, room: [u64; 2]) -> Self {
+        let (contents, copies) = (Contents::new(room), Copies::on(disks, network, room.iter().sum()));
+        let state = State { copies, contents, given_to: None, new: Vec::new() }.into();
+        let (applying, is_alarm, is_whole, doubts, places, unapplied, due_at, is_behind) = Default::default();
+        let applied_in = NEVER.into();
+        Self { state, applying, is_alarm, is_whole, doubts, places, unapplied, applied_in, due_at, is_behind }
+    }
+
+    /// The store may lack these, so the device is not well until it has been given them.
+    fn fall_ill(&self, state: &mut State, new: impl IntoIterator<Item = HomeRecord>) {
+        state.new.extend(new);
+        self.applied_in.store(NEVER, Ordering::Release);
+    }
+}
+
+impl Ledger {
+    /// Reads the files that have not been read. It fails while one that cannot be may have the only copy of something.
+    fn read_home(&self, state: &mut State) -> Result<()> {
+        let count = state.contents.records().len();
+        let read = state.copies.read(&mut state.contents, self.options.clock.uptime());
+        let found = state.contents.records()[count..].to_vec();
+        if !found.is_empty() || state.copies.label.loss.is_new {
+            self.home.doubt(found.iter().flat_map(HomeRecord::names).copied());
+            self.home.fall_ill(state, found);
+        }
+        self.home.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
+        read
+    }
+
+    /// Writes both files at once, and returns how many have all the records.
+    fn save_home(&self, state: &mut State, renews_seal: bool) -> usize {
+        self.home.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
+        let saved = self.in_one_round(state.copies.saves(state.contents.records()), renews_seal);
+        self.home.is_whole.store(saved == state.copies.len(), Ordering::Release);
+        saved
+    }
+
+    pub(super) fn had_home_in_second_folder(&self) -> bool {
+        let state = &mut *self.home.state.lock();
+        self.read_home(state).is_ok() && state.copies.was_last_there()
+    }
+
+    /// Fails unless the device is well.
+    pub(crate) fn check_home(&self, view: &View) -> Result<()> {
+        self.check_migrated()?;
+        let applied_in = Generation::try_from(self.home.applied_in.load(Ordering::Acquire));
+        let why = "the store has yet to take some revocations that this device holds";
+        match applied_in {
+            Ok(generation) if view.has_revocations_of(generation) => Ok(()),
+            // That is the last step of a repair.
+            _ if !view.has_revocations_of(0) => Err(StoreError::Damaged(why.into())),
+            _ => Err(std::io::Error::other(why).into()),
+        }
+    }
+
+    /// Fails unless the log, or else every file of the home, has each revocation that is in force. No revocation is
+    /// acknowledged meanwhile, since the loss of one file could take it back.
+    pub(crate) fn check_kept(&self) -> Result<()> {
+        if self.home.is_whole.load(Ordering::Acquire) { Ok(()) } else { self.store().write_tail() }
+    }
+
+    /// Whether it holds a revocation that it could not store, or not twice.
+    pub(crate) fn has_unstored(&self) -> bool {
+        let has_unapplied = !self.home.unapplied.lock().is_empty();
+        has_unapplied || self.check_kept().is_err()
+    }
+
+    /// The key to blame if revocations are gone without their names. The device then gives no answer, and is no witness.
+    pub(crate) fn alarm(&self) -> Option<Key> {
+        self.home.is_alarm.load(Ordering::Acquire).then(|| self.charter.author())
+    }
+
+    pub(crate) fn check_alarm(&self) -> Result<()> {
+        let why =
+            "it has lost revocations, and only swaps those until they are declared to be handed in again";
+        self.alarm().map_or(Ok(()), |_| Err(std::io::Error::other(why).into()))
+    }
+
+    /// The revocation of `key`, if the home has it and the store could not take it.
+    pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
+        self.doubts().first_on(&[*key])?;
+        let unapplied = self.home.unapplied.lock();
+        unapplied.iter().map(|(fact, _)| fact).find(|fact| fact.revoked_key() == Some(*key)).cloned()
+    }
+
+    /// The whole revocations of doubted keys, latest first.
+    pub fn unapplied_revocations(&self, most: usize) -> Vec<Fact> {
+        self.home.unapplied.lock().iter().rev().take(most).map(|(fact, _)| fact.clone()).collect()
+    }
+
+    /// For a device that is not well to hand on: the operator's first, and then the latest.
+    pub(crate) fn revocations_at_home(&self, most: usize) -> Vec<Fact> {
+        let state = &mut *self.home.state.lock();
+        _ = self.read_home(state);
+        let all = state.contents.records().iter().rev().sorted_by_key(|it| it.origin != Origin::Operator);
+        all.filter_map(HomeRecord::revocation).take(most).collect()
+    }
+}

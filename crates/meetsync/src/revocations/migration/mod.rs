@@ -1,0 +1,92 @@
+//! Gives the home the revocations that waited outside the store of an earlier release.
+//!
+//! Their files stay until all that they hold is durable elsewhere, and every start reads them again until then. So a
+//! crash or a full disk only puts that off.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::{Loss, OldFiles, Waiting};
+use crate::ingest::Ledger;
+use crate::store::{Result, StoreError};
+
+/// Nothing announces that a disk has room again.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+/// The home is emptied between two of them.
+const RECORDS_PER_BATCH: usize = 256;
+
+pub(crate) struct Migration {
+    files: OldFiles,
+    /// Answers must wait: the spare may have revocations that the home has not been given.
+    is_unread: AtomicBool,
+    /// The uptime from which the next attempt is due, if any is. Held during one.
+    due_at: Mutex<Option<Duration>>,
+}
+
+impl Migration {
+    pub fn of(files: OldFiles) -> Self {
+        let has_any = files.may_be_there();
+        Self { files, is_unread: has_any.into(), due_at: has_any.then_some(Duration::ZERO).into() }
+    }
+}
+
+impl Ledger {
+    pub(super) fn check_migrated(&self) -> Result<()> {
+        let why = "the `spare-` files of an earlier release, which may hold revocations, cannot be read yet";
+        if self.migration.is_unread.load(Ordering::Acquire) {
+            Err(std::io::Error::other(why).into())
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The uptime from which [`Self::migrate`] has work.
+    pub(crate) fn migration_due_at(&self) -> Option<Duration> {
+        *self.migration.due_at.try_lock()?
+    }
+
+    /// Returns whether that has ended the migration. A failure is tried again after a while.
+    pub(crate) fn migrate(&self) -> bool {
+        let now = self.options.clock.uptime();
+        let due_at = self.migration.due_at.try_lock();
+        let Some(mut due_at) = due_at.filter(|at| at.is_some_and(|at| at <= now)) else { return false };
+        let migrated = self.take_over_old_files();
+        *due_at = migrated.is_err().then_some(now + RETRY_AFTER);
+        migrated
+            .inspect_err(|error| tracing::debug!(%error, "the files of an earlier release stay for now"))
+            .is_ok()
+    }
+
+    fn take_over_old_files(&self) -> Result<()> {
+        let Migration { files, is_unread, .. } = &self.migration;
+        let spares = files.read_spares()?;
+        let (quiet, has_read_all) = files.read_quiet();
+        let take_spares = || {
+            let Waiting { records, names, loss } = &spares;
+            // Otherwise each attempt would undo the catching up.
+            let loss = Loss { is_new: loss.is_new && is_unread.load(Ordering::Acquire), ..*loss };
+            self.take_over(records.clone(), names, loss)
+        };
+        let take_quiet = || {
+            let batches = quiet.chunks(RECORDS_PER_BATCH);
+            batches.map(|batch| self.take_over(batch.into(), &[], Loss::default())).fold(Ok(()), Result::and)
+        };
+        let is_empty = spares == Waiting::default();
+        // On a full disk, all else needs their room.
+        let taken = if is_empty { files.remove_spares() } else { take_spares() }.and(take_quiet());
+        is_unread.store(false, Ordering::Release);
+        if taken.is_err() {
+            _ = self.store().is_low_on_space() && files.remove_twin(&spares);
+            take_spares().and(take_quiet())?;
+        }
+        if !has_read_all {
+            return Err(std::io::Error::other("the file `shelf` or `unpaid` cannot be read").into());
+        }
+        // An earlier release that can still open the store needs them.
+        if self.store().has_claimed_format() { files.remove_all() } else { Err(StoreError::Full) }
+    }
+}
+pub(super) mod old_files;
+pub(super) mod spare;

@@ -1,0 +1,23 @@
+//! Everything that keeps a revocation when the store cannot: because its disk is full, or it is damaged, lost or put back
+//! from a backup.
+//!
+//! 1. `seals`: renewed first, so that every backup which lacks the revocation can be told to be old.
+//! 2. `home`: a write-ahead file in each of the two folders. The revocation is in force once it is durable there.
+//! 3. `second_copy`: every revocation, outside the store's folder. The home is emptied once this and the log have it.
+//!
+//! `migration` reads the files in which earlier releases kept revocations.
+
+mod home;
+mod migration;
+mod seals;
+mod second_copy;
+
+pub use home::Unpack;
+pub use home::file::{Carrier, HomeFile, HomeRecord, Label, Loss, NAMES, Name, Origin, REVOCATIONS, Reading};
+pub(crate) use home::{Doubts, Home, STRANGER, Stake};
+pub(crate) use migration::Migration;
+pub(crate) use migration::old_files::{OldFiles, Waiting};
+pub(crate) use seals::Seals;
+use seals::file::Seal;
+pub(crate) use second_copy::SecondCopy;
+use second_copy::file::{CopyEntry, CopyFile};

@@ -1,0 +1,278 @@
+//! The queries that reconciliation needs: summing, listing and dividing the items of a span.
+
+use std::cmp::Reverse;
+
+use itertools::Itertools;
+
+use crate::fact::{Fact, FactId, Role};
+use crate::store::address;
+use crate::store::address::{Address, Span, Tier, overlap};
+use crate::store::error::{Result, damaged};
+use crate::store::index::entry::{ItemState, Posting, successor};
+use crate::store::index::key::ID_BYTES;
+use crate::store::index::schema;
+use crate::store::log::{Position, Record};
+use crate::store::subtree::{STEP_BYTES, Subtree, split_chain};
+use crate::store::sums::{Counts, Sketch, Sum};
+use crate::store::view::View;
+
+/// A subtree with more children than this is divided by the first byte of their keys.
+const MAX_CHILDREN: usize = 256;
+/// Skipping this many cut-off subtrees one by one costs about as much as dividing a span.
+const MAX_PASSED: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct Item {
+    pub id: FactId,
+    pub address: Address,
+    /// The position of the fact. For a mark, that of an enrollment in its slot; for a root's mark, that of
+    /// its revocation or notice.
+    pub at: Position,
+}
+
+impl Item {
+    /// The item by which to send the enrollment of this mark. Its id is still the mark's.
+    pub(crate) fn into_enrollment(self) -> Self {
+        Self { address: address::shifted(&(self.address.clone()..self.address), 1).start, ..self }
+    }
+}
+
+impl View {
+    /// The sum over the items of `span`. `empty` selects the kind of sum and its size.
+    pub fn sum<S: Sum>(&self, span: &Span, empty: &S) -> Result<S> {
+        let span = &address::trimmed(span);
+        let (mut sum, mut dead) = (empty.clone(), empty.clone());
+        for tier in Tier::ALL {
+            match overlap(span, &tier.span()) {
+                Some(part) if part == tier.span() => sum.add(S::of(&self.totals[tier as usize])),
+                Some(part) => self.index.add_to(&mut sum, &part, empty)?,
+                None => {}
+            }
+        }
+        for part in self.backlog.retiring.overlapping(span).filter_map(|cut_off| overlap(span, cut_off)) {
+            self.index.add_to(&mut dead, &part, empty)?;
+        }
+        sum.subtract(&dead);
+        // A meeting would divide such a span for ever.
+        let sum = Some(sum).filter(S::is_possible).ok_or_else(|| damaged("the index's counts do not add up"));
+        self.context.health.watch(sum)
+    }
+
+    /// Adds the items that `span` had before it was cut off, using at most `steps` steps through the index.
+    /// The subtree of a recently revoked admin takes no steps.
+    pub fn add_former_items(&self, counts: &mut Counts, span: &Span, steps: &mut usize) -> Result<()> {
+        if let Some((_, former)) = self.former_counts.iter().find(|(cut_off, _)| cut_off == span) {
+            counts.add(former);
+            return Ok(());
+        }
+        let mut scan = self.index.scan_items(&span.start)?;
+        while let Some((address, posting)) = scan.entry().and_then(Posting::parse)
+            && *address < *span.end
+            && *steps > 0
+        {
+            if posting.state == ItemState::Live {
+                counts.insert(&posting.id);
+            }
+            *steps -= 1;
+            scan.advance()?;
+        }
+        Ok(())
+    }
+
+    /// The bytes that a subtree has used of its allowance, including facts that are cut off.
+    pub fn cost_of_subtree(&self, subtree: &Subtree) -> Result<u64> {
+        let mut counts = Counts::default();
+        for tier in [Tier::Members, Tier::Rest] {
+            self.index.add_to(&mut counts, &tier.subtree(subtree), &Counts::default())?;
+        }
+        Ok(counts.cost)
+    }
+
+    /// The part of [`Self::cost_of_subtree`] that is cut off. It may be too low until the sums are exact.
+    pub fn cut_off_cost_of_subtree(&self, subtree: &Subtree) -> Result<u64> {
+        let mut live = Counts::default();
+        for tier in [Tier::Members, Tier::Rest] {
+            live.add(&self.sum(&tier.subtree(subtree), &Counts::default())?);
+        }
+        Ok(self.cost_of_subtree(subtree)?.saturating_sub(live.cost.wrapping_sub(live.cut_off_cost)))
+    }
+
+    /// Whether any key of a subtree has signed a fact that is held, cut off or not.
+    pub fn has_ever_had_items(&self, subtree: &Subtree) -> Result<bool> {
+        for tier in [Tier::Members, Tier::Rest] {
+            if self.index.scan(&schema::items().with(&tier.subtree(subtree).start))?.entry().is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The facts of `span` that probably arrived last, newest first. It may miss some, and include some that
+    /// are cut off. It takes no longer than a sketch of the span.
+    pub fn latest_facts(&self, span: &Span, most: usize) -> Result<Vec<FactId>> {
+        let mut postings = Vec::new();
+        // A mark's position is that of its enrollment, and says nothing of when the key was revoked.
+        for part in [Tier::Members, Tier::Rest]
+            .iter()
+            .filter_map(|tier| overlap(&address::trimmed(span), &tier.span()))
+        {
+            postings.extend(self.index.newest_postings(&part, most, Sketch::STRIDE as usize)?);
+        }
+        postings.sort_unstable_by_key(|posting| (Reverse(posting.at), posting.state as u8));
+        postings.dedup_by_key(|posting| posting.at);
+        let live = postings.into_iter().filter(|posting| posting.state == ItemState::Live);
+        Ok(live.map(|posting| posting.id).take(most).collect())
+    }
+
+    /// The first items of `span`, in order.
+    pub fn items(&self, span: &Span, most: usize) -> Result<Vec<Item>> {
+        Ok(self.items_passing(span, most, usize::MAX)?.expect("the steps are unlimited"))
+    }
+
+    /// Where the first facts of `span` are, cut off or not. One may be listed twice.
+    pub fn positions_ever_in(&self, span: &Span, most: usize) -> Result<Vec<Position>> {
+        let (mut scan, mut positions) = (self.index.scan_items(&span.start)?, Vec::new());
+        while let Some((address, posting)) = scan.entry().and_then(Posting::parse)
+            && *address < *span.end
+            && positions.len() < most
+        {
+            positions.push(posting.at);
+            scan.advance()?;
+        }
+        Ok(positions)
+    }
+
+    /// As [`Self::items`], but with bounded work, for a peer's request. `None` if too many cut-off subtrees
+    /// are in the way, which a thief can arrange. That never happens among the items that one key signed
+    /// itself.
+    pub fn items_cheaply(&self, span: &Span, most: usize) -> Result<Option<Vec<Item>>> {
+        let count = self.sum(span, &Counts::default())?.count;
+        self.items_passing(span, most.min(count.try_into().unwrap_or(most)), MAX_PASSED)
+    }
+
+    /// Gives up after skipping `steps` cut-off subtrees. Each takes one step, whatever its size.
+    fn items_passing(&self, span: &Span, most: usize, mut steps: usize) -> Result<Option<Vec<Item>>> {
+        let mut items = Vec::new();
+        for live in self.backlog.retiring.gaps(&address::trimmed(span)) {
+            let mut scan = self.index.scan_items(&live.start)?;
+            while let Some((address, posting)) = scan.entry().and_then(Posting::parse)
+                && *address < *live.end
+                && items.len() < most
+            {
+                if posting.state == ItemState::Live {
+                    items.push(Item { id: posting.id, address: address.to_vec(), at: posting.at });
+                    scan.advance()?;
+                    continue;
+                }
+                let chain = address::chain_at(address);
+                let next = match self.first_revoked(&chain)? {
+                    Some(cut) => Tier::of(address).subtree(&chain.up_to(cut + 1)).end,
+                    None => successor(address),
+                };
+                let Some(left) = steps.checked_sub(1) else { return Ok(None) };
+                steps = left;
+                scan.skip_to(&schema::items().with(&next))?;
+            }
+        }
+        Ok(Some(items))
+    }
+
+    /// The items whose ids begin with `short`, including any that have been cut off since. Nearly always
+    /// there is at most one.
+    pub fn items_named(&self, short: &[u8; 8]) -> Result<Vec<Item>> {
+        let mut items = Vec::new();
+        for record in self.listed(schema::ids().starting_with(short))? {
+            let Record { fact, at, .. } = record?;
+            // A root's mark may be listed at a notice that is not valid.
+            let is_valid = || self.get(&fact.id()).map(|held| held.is_some());
+            if fact.id().0.starts_with(short)
+                && fact.via().is_some()
+                && (fact.revocation().is_none() || is_valid()?)
+            {
+                items.push(Item {
+                    id: fact.id(),
+                    address: address::of_fact(&self.chain_of(&fact)?, &fact),
+                    at,
+                });
+            } else if let Some(mark) = self.mark_at(&fact, at)?.filter(|mark| mark.id.0.starts_with(short)) {
+                // A sponsor can grind an enrollment whose id has the same prefix as its mark would have.
+                let may_be_own_entry = fact.id().0.starts_with(&short[..ID_BYTES]);
+                if !may_be_own_entry
+                    || self.index.scan(&schema::items().with(&mark.address))?.entry().is_some()
+                {
+                    items.push(mark);
+                }
+            }
+        }
+        Ok(items)
+    }
+
+    /// The mark that an enrollment gets once its key is revoked. Given a revocation, the mark that its key
+    /// gets if it is a root.
+    pub fn mark_at(&self, fact: &Fact, at: Position) -> Result<Option<Item>> {
+        let Some(key) = fact.subject() else { return Ok(None) };
+        let (sponsor, role) = match fact.as_enrollment() {
+            Some(enrollment) => (self.chain_of(fact)?, enrollment.role),
+            None => (Subtree::default(), Role::Admin),
+        };
+        let id = address::mark_id(&sponsor, role, &key);
+        Ok(Some(Item { id, address: address::of_mark(&sponsor, role, &key, &id), at }))
+    }
+
+    /// The addresses at which to divide `span`, in order. In each tier it descends to the first subtree whose
+    /// items lie under several children, and makes about `most` cuts between those.
+    pub fn cuts(&self, span: &Span, most: usize) -> Result<Vec<Address>> {
+        let mut cuts = Vec::new();
+        for part in Tier::ALL.iter().filter_map(|tier| overlap(&address::trimmed(span), &tier.span())) {
+            let mut prefix = vec![Tier::of(&part.start) as u8];
+            let mut branches = self.branches(&part, &prefix)?;
+            while let [only] = &branches[..]
+                && only.len() > prefix.len()
+            {
+                prefix = only.clone();
+                branches = self.branches(&part, &prefix)?;
+            }
+            let stride = branches.len().div_ceil(most).max(1);
+            let between = branches.array_windows().skip(stride - 1).step_by(stride);
+            cuts.extend(between.map(|[before, after]| shortest_above(before, after)));
+            cuts.extend([part.start, successor(&prefix), prefix]);
+        }
+        Ok(cuts.into_iter().filter(|cut| span.start < *cut && *cut < span.end).sorted().dedup().collect())
+    }
+
+    /// The prefixes that extend `prefix` within `span`: one for each child if they are few enough, and
+    /// otherwise one for each next byte.
+    fn branches(&self, span: &Span, prefix: &[u8]) -> Result<Vec<Address>> {
+        let is_subtree = split_chain(&prefix[1..]).1.is_empty();
+        let by_child = if is_subtree { self.branches_by(span, prefix, STEP_BYTES)? } else { Vec::new() };
+        if (1..=MAX_CHILDREN).contains(&by_child.len()) {
+            return Ok(by_child);
+        }
+        self.branches_by(span, prefix, if is_subtree { 2 } else { 1 })
+    }
+
+    fn branches_by(&self, span: &Span, prefix: &[u8], width: usize) -> Result<Vec<Address>> {
+        let Some(within) = overlap(span, &address::starting_with(prefix.to_vec())) else {
+            return Ok(Vec::new());
+        };
+        let mut scan = self.index.scan_items(&within.start)?;
+        let mut branches = Vec::new();
+        while let Some((address, _)) = scan.entry().and_then(Posting::parse)
+            && *address < *within.end
+            && branches.len() <= MAX_CHILDREN
+        {
+            // The items that the key signed itself form one branch, which begins with a zero.
+            let width = if address.get(prefix.len()) == Some(&0) { 1 } else { width };
+            let branch = address[..address.len().min(prefix.len() + width)].to_vec();
+            scan.skip_to(&schema::items().with(&successor(&branch)))?;
+            branches.push(branch);
+        }
+        Ok(branches)
+    }
+}
+
+/// The shortest prefix of `after` that is above all that begins with `before`.
+fn shortest_above(before: &[u8], after: &[u8]) -> Address {
+    let shared = before.iter().zip(after).take_while(|(a, b)| a == b).count();
+    after[..after.len().min(shared + 1)].to_vec()
+}

@@ -1,0 +1,44 @@
+//! Looks up admins by their scope.
+
+use crate::fact::Scope;
+use crate::store::error::{Result, damaged};
+use crate::store::index::entry::successor;
+use crate::store::index::schema;
+use crate::store::subtree::{Subtree, own_chain};
+use crate::store::view::View;
+
+/// Tells a scan over admins how to go on.
+pub enum ScanControl {
+    Next,
+    /// Skip the whole subtree of the first so many keys of this admin's chain.
+    Past(usize),
+    Stop,
+}
+
+impl View {
+    /// Whether the key of `subtree`, or one below it, is enrolled there as an admin of exactly `scope`.
+    pub fn has_admin_in(&self, subtree: &Subtree, scope: &Scope) -> Result<bool> {
+        Ok(self.index.scan(&schema::admins().with(scope).within(subtree))?.entry().is_some())
+    }
+
+    /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.
+    pub fn visit_admins(
+        &self,
+        scope: &Scope,
+        mut visit: impl FnMut(&Subtree) -> Result<ScanControl>,
+    ) -> Result<()> {
+        let admins = schema::admins().with(scope);
+        let mut scan = self.index.scan(&admins)?;
+        while let Some((fields, _)) = scan.rest() {
+            let found = own_chain(fields).ok_or_else(|| damaged("an index entry is malformed"));
+            let (subtree, _) = self.context.health.watch(found)?;
+            let passed = match visit(&subtree)? {
+                ScanControl::Next => admins.clone().with(&subtree).into_search(),
+                ScanControl::Past(depth) => admins.clone().within(&subtree.up_to(depth)),
+                ScanControl::Stop => break,
+            };
+            scan.skip_to(&successor(&passed))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,14 @@
+//! What a [`View`](super::View) can be asked, by the part of the index that answers it.
+
+pub(super) mod by_address;
+pub(super) mod by_key;
+pub(super) mod by_kind;
+pub(super) mod by_scope;
+pub(super) mod by_team;
+pub(super) mod collisions;
+pub(super) mod large_subtrees;
+pub(super) mod live;
+pub(super) mod pending;
+pub(super) mod recently_revoked;
+pub(super) mod revoked;
+pub(super) mod trusted_keys;

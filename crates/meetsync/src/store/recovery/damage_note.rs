@@ -1,0 +1,44 @@
+//! The **damage note**: a small file that is written as soon as damage is found, so that a restart does not forget it.
+//!
+//! The manifest records it too, but only once a repair begins: whoever finds damage may hold the manifest's lock.
+
+use std::sync::Arc;
+
+use crate::platform::Disk;
+use crate::store::error::{Result, damaged};
+use crate::store::health::Health;
+use crate::store::log::Position;
+use crate::store::manifest::Header;
+use crate::store::{StoreId, files};
+
+const NOTE: &str = "damage";
+
+/// The store and its last repair or compaction, after which an older note says nothing; and the damage.
+type Note = (StoreId, Position, String);
+
+/// From now on, damage that `health` learns of is noted.
+pub fn keep(disk: &Arc<dyn Disk>, manifest: &Header, health: &Health) {
+    let (disk, id, rebuilt_at) = (disk.clone(), manifest.id, manifest.rebuilt_at);
+    health.on_damage(Box::new(move |what| {
+        let note: Note = (id, rebuilt_at, what.to_owned());
+        if let Ok(bytes) = postcard::to_stdvec(&note)
+            && let Err(error) = files::write_whole(&*disk, NOTE, bytes)
+        {
+            tracing::warn!(%error, "could not note the damage, so a restart may forget it");
+        }
+    }));
+}
+
+/// Fails with the damage that was noted, if any.
+pub fn check(disk: &dyn Disk, manifest: &Header) -> Result<()> {
+    match files::read_whole(disk, NOTE).ok().and_then(|bytes| postcard::from_bytes::<Note>(&bytes).ok()) {
+        Some((id, rebuilt_at, what)) if (id, rebuilt_at) == (manifest.id, manifest.rebuilt_at) => {
+            Err(damaged(what))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub fn remove(disk: &dyn Disk) -> Result<()> {
+    files::remove_if_there(disk, NOTE)
+}

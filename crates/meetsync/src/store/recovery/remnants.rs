@@ -1,0 +1,207 @@
+//! The search for the records that referred to enrollments which a repair has lost, and the note of how it stands.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::fact::{Fact, Key, verify_on};
+use crate::store::compaction::Keep;
+use crate::store::error::Result;
+use crate::store::index::schema;
+use crate::store::log::{Card, HeldEnrollments, Hints, Places, Position, Rebuilt};
+use crate::store::view::View;
+use crate::store::{Lineage, Store};
+
+/// It has the latest [`RemnantSearch`]. If it is lost or old, more is searched.
+const NOTE: &str = "remnant-search";
+/// Remnants that lie closer than this share one place, which so takes in no sector that holds none of them.
+const SECTOR_BYTES: u64 = 4096;
+
+/// The first pass follows a repair or a compaction, and reads all the gaps. A later one reads only the remnants that
+/// are left, and only when an enrollment has come that one of them wants.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RemnantSearch {
+    pub lineage: Lineage,
+    /// No enrollment before this asks for another pass.
+    checked_up_to: Position,
+    /// What this pass has yet to read.
+    unread: Places,
+    /// Where it has found remnants that still lack something.
+    left: Places,
+    /// The hints that those wait for, each with how many enrollments or keys fitted it and did not help.
+    wanted: BTreeMap<Vec<u8>, usize>,
+}
+
+impl RemnantSearch {
+    fn begin(lineage: Lineage, view: &View, unread: Places) -> Self {
+        Self { lineage, checked_up_to: view.end, unread, left: Places::new(), wanted: BTreeMap::new() }
+    }
+
+    fn of_all_gaps(lineage: Lineage, view: &View) -> Self {
+        Self::begin(lineage, view, Places::from([Range { start: 0, end: Position::MAX }]))
+    }
+
+    pub fn has_any_left(&self) -> bool {
+        !self.left.is_empty()
+    }
+
+    /// Whether a step is due. It begins another pass if that is.
+    pub fn is_due(&mut self, view: &View) -> Result<bool> {
+        if self.unread.is_empty() && self.has_any_left() && self.checked_up_to < view.end {
+            if self.has_news(view)? {
+                *self = Self::begin(self.lineage, view, std::mem::take(&mut self.left));
+            }
+            self.checked_up_to = view.end;
+        }
+        Ok(!self.unread.is_empty())
+    }
+
+    /// Another enrollment of the same key is no news, or a thief could ask for passes without end.
+    fn has_news(&self, view: &View) -> Result<bool> {
+        let mut scan = view.index.scan(&schema::spare_cards())?;
+        scan.skip_to(&schema::spare_cards().with(self.checked_up_to))?;
+        while let Some((fields, _)) = scan.rest() {
+            if let Ok(card) =
+                postcard::from_bytes::<Card>(fields.get(size_of::<Position>()..).unwrap_or_default())
+            {
+                let (via, member) = Hints::of(&card);
+                if let Some(tried) = self.wanted.get(via)
+                    && view.signers_with(via)?.len() > *tried
+                {
+                    return Ok(true);
+                }
+                if let Some(tried) = self.wanted.get(member)
+                    && view.keys_with(member)?.len() > *tried
+                {
+                    return Ok(true);
+                }
+            }
+            scan.advance()?;
+        }
+        Ok(false)
+    }
+
+    /// The facts of the next step that are not held, and how the search stands once they are. They are not verified.
+    pub fn step(&self, view: &View) -> Result<(Vec<Fact>, Self)> {
+        let (mut facts, mut next) = (Vec::new(), self.clone());
+        next.unread = view.log.visit_remnants(&self.unread, |remnant| {
+            match view.log.rebuild(remnant, view)? {
+                Rebuilt::Fact(fact) => facts.extend(view.get(&fact.id())?.is_none().then_some(fact)),
+                Rebuilt::Wants(hints) => {
+                    add_place(&mut next.left, remnant.place.clone());
+                    // An earlier step has seen no more enrollments than this one.
+                    hints.into_iter().for_each(|(hint, tried)| _ = next.wanted.entry(hint).or_insert(tried));
+                }
+            }
+            Ok(())
+        })?;
+        Ok((facts, next))
+    }
+}
+
+fn add_place(places: &mut Places, place: Range<Position>) {
+    match places.last_mut() {
+        Some(last) if place.start < last.end.saturating_add(SECTOR_BYTES) => {
+            last.end = last.end.max(place.end)
+        }
+        _ => places.push(place),
+    }
+}
+
+impl View {
+    pub fn may_have_remnants(&self) -> bool {
+        self.log.may_have_remnants()
+    }
+}
+
+impl Store {
+    /// As it was last noted.
+    pub(crate) fn remnant_search(&self) -> Result<RemnantSearch> {
+        // In this order the view is never the older of the two.
+        let (lineage, view) = (self.lineage(), self.view()?);
+        let noted = self.read_note::<RemnantSearch>(NOTE).filter(|search| search.lineage == lineage);
+        Ok(noted.unwrap_or_else(|| RemnantSearch::of_all_gaps(lineage, &view)))
+    }
+
+    /// Call it only once the facts of its steps are durable. It only saves work.
+    pub(crate) fn note_remnant_search(&self, search: &RemnantSearch) {
+        drop(self.write_note(NOTE, search));
+    }
+
+    /// For a store that is to replace `old`, and has all its facts. If it lacks that of a remnant, its log is rewritten
+    /// to make a gap for those.
+    pub(crate) fn carry_over_remnants(&self, old: &Store) -> Result<()> {
+        if old.carry_remnants(&old.view()?, &self.view()?, 0, |_, _| Ok(()))? > 0 {
+            self.rewrite_log(Keep::AllAndRemnantsOf(old), None, &mut |_, _| ())?;
+        }
+        Ok(())
+    }
+
+    /// Gives `write` the remnants of `old` whose facts `held` lacks, in the form for a new log that begins at `start`,
+    /// with their offset in it. Returns how many bytes they take.
+    pub(in crate::store) fn carry_remnants(
+        &self,
+        old: &View,
+        held: &View,
+        start: Position,
+        mut write: impl FnMut(&[u8], u64) -> Result<()>,
+    ) -> Result<u64> {
+        let (mut places, mut len) = (Places::new(), 0);
+        if old.may_have_remnants() {
+            let search = self.remnant_search()?;
+            search.left.into_iter().chain(search.unread).sorted_by_key(|place| place.start).for_each(
+                |place| {
+                    add_place(&mut places, place);
+                },
+            );
+        }
+        while !places.is_empty() {
+            let mut bytes = Vec::new();
+            places = old.log.visit_remnants(&places, |remnant| {
+                match old.log.rebuild(remnant, held)? {
+                    Rebuilt::Fact(fact) if held.get(&fact.id())?.is_some() => {}
+                    _ => bytes.extend(old.log.carry(remnant, held, start + len + bytes.len() as u64)?),
+                }
+                Ok(())
+            })?;
+            if !bytes.is_empty() {
+                write(&bytes, len)?;
+            }
+            len += bytes.len() as u64;
+        }
+        Ok(len)
+    }
+
+    /// Whether there is a remnant that maintenance can take back, or may once the device has caught up.
+    pub(in crate::store) fn has_remnants_to_keep(&self, view: &View) -> Result<bool> {
+        let mut search = RemnantSearch::of_all_gaps(self.lineage(), view);
+        while view.may_have_remnants() && !search.unread.is_empty() {
+            let (facts, next) = search.step(view)?;
+            if next.has_any_left() && !self.is_caught_up() {
+                return Ok(true);
+            }
+            // What a thief has planted, and is never taken, must not put that off for good.
+            for fact in verify_on(self.options.verify_threads, view.network(), &facts).iter().flatten() {
+                if (self.options.is_authorised)(view, fact)? {
+                    return Ok(true);
+                }
+            }
+            search = next;
+        }
+        Ok(false)
+    }
+}
+
+impl HeldEnrollments for View {
+    fn signers_with(&self, prefix: &[u8]) -> Result<Vec<Fact>> {
+        self.listed(schema::signers().starting_with(prefix))?.map_ok(|record| record.fact).collect()
+    }
+
+    fn keys_with(&self, prefix: &[u8]) -> Result<Vec<Key>> {
+        let records = self.listed(schema::enrollments().starting_with(prefix))?;
+        records
+            .process_results(|records| records.filter_map(|record| record.fact.subject()).unique().collect())
+    }
+}

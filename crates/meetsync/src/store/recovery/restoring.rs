@@ -1,0 +1,205 @@
+//! The first step of a repair: puts back in the log the bytes that are known to have been there.
+//!
+//! One flipped bit in a record is found by its checksum, and costs nothing. Wider damage costs the records that it
+//! hit, but the cards among them are put back from their spares in the index, so what refers to them can still be read.
+//!
+//! Only bytes that belong to no intact record are written. A snapshot that shares the file shares the damage, and
+//! so is mended too.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use itertools::Itertools;
+
+use crate::platform::Disk;
+use crate::store::error::{Result, unless_damaged};
+use crate::store::head::Head;
+use crate::store::health::Health;
+use crate::store::index::{CardFile, Cards, Index, ReadContext, SortedTable, schema};
+use crate::store::log::{Extent, Log, MAX_RECORD_BYTES, Place, Position, SEGMENTS};
+use crate::store::manifest::Manifest;
+
+/// What follows lasting damage may lie inside a thief's fact, which could ask for hundreds of long searches for a
+/// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record,
+/// and the slower search of earlier formats is given up.
+const FREE_SEARCHES: usize = 8;
+
+pub(super) struct Restoring<'a> {
+    disk: &'a dyn Disk,
+    manifest: &'a Manifest,
+    /// Where the manifest says that records are.
+    extents: Vec<Extent>,
+    /// The searches that have failed in the current segment, and where the next may begin.
+    failures: usize,
+    search_from: Position,
+}
+
+impl<'a> Restoring<'a> {
+    pub fn new(disk: &'a dyn Disk, manifest: &'a Manifest) -> Self {
+        Self { disk, manifest, extents: manifest.extents(), failures: 0, search_from: 0 }
+    }
+
+    /// Restores the log `from` the start of a record to about `pause`, and returns where to go on, if anywhere. All
+    /// that it writes is durable when it returns.
+    pub fn restore(&mut self, from: Position, pause: Position) -> Result<Option<Position>> {
+        let mut end = (from == 0).then_some(0);
+        for segment in self.segments()?.iter().filter(|segment| segment.end > from) {
+            // A file may be missing or cut short.
+            end.map(|end| self.restore_cards(end..segment.start)).transpose()?;
+            match self.restore_segment(segment, from.max(segment.start), pause)? {
+                ControlFlow::Break(paused) => return Ok(Some(paused)),
+                ControlFlow::Continue(intact_until) => end = Some(intact_until),
+            }
+            (self.failures, self.search_from) = (0, 0);
+        }
+        Ok(None)
+    }
+
+    /// The files that the manifest names or is too old to know, each up to where the next begins.
+    fn segments(&self) -> Result<Vec<Extent>> {
+        let mut segments: Vec<Extent> = Vec::new();
+        for segment in SEGMENTS.list(self.disk)? {
+            let size = self.disk.open(&SEGMENTS.name(segment))?.size()?;
+            let is_named = self.extents.iter().any(|extent| extent.segment == segment);
+            if size > 0 && (is_named || segment > self.manifest.segment) {
+                segments.last_mut().into_iter().for_each(|last| last.end = last.end.min(segment));
+                segments.push(Extent { segment, start: segment, end: segment + size });
+            }
+        }
+        Ok(segments)
+    }
+
+    /// Returns where it has paused, or else where the segment's last intact record ends.
+    fn restore_segment(
+        &mut self,
+        segment: &Extent,
+        mut from: Position,
+        pause: Position,
+    ) -> Result<ControlFlow<Position, Position>> {
+        let log = Log::open(self.disk, &self.segments()?, self.manifest.network, Health::silent())?;
+        loop {
+            let mut records = log.records(from, segment.end).part(Place::at(from), pause);
+            let Some(damage) = records.first_damage()? else {
+                let at = records.position();
+                return Ok(if at < segment.end { ControlFlow::Break(at) } else { ControlFlow::Continue(at) });
+            };
+            if damage >= self.search_from
+                && self.extents.iter().any(|it| (it.start..it.end).contains(&damage))
+            {
+                let may_be_old =
+                    self.manifest.indexing.has_unconverted_records && self.failures < FREE_SEARCHES;
+                if let Some(correction) = log.correction(damage, may_be_old)?.filter(|it| it.at < segment.end)
+                {
+                    self.write(segment.segment, &[(correction.at, vec![correction.byte])])?;
+                    tracing::warn!(position = correction.at, "a flipped bit in the log is corrected");
+                    (from, self.search_from) = (damage, damage + 1);
+                    continue;
+                }
+                self.failures += 1;
+                if self.failures > FREE_SEARCHES {
+                    self.search_from = damage + MAX_RECORD_BYTES as u64;
+                }
+            }
+            let mut next = self.next_record(&log, damage..segment.end)?;
+            // What looked lost may only have been waiting for these cards.
+            if self.restore_cards(damage..next.unwrap_or(segment.end))? {
+                next = self.next_record(&log, damage..segment.end)?;
+            }
+            let Some(next) = next else { return Ok(ControlFlow::Continue(damage)) };
+            from = next;
+        }
+    }
+
+    /// The first record in `range` that is intact, or else is the first after the gap of an earlier repair.
+    fn next_record(&self, log: &Log, range: Range<Position>) -> Result<Option<Position>> {
+        let intact = log.records(range.start, range.end).salvage()?.map(|record| record.at);
+        let known = self.extents.iter().map(|it| it.start).find(|at| range.start < *at && *at < range.end);
+        Ok(intact.into_iter().chain(known).min())
+    }
+
+    /// Says whether there were any.
+    fn restore_cards(&self, damaged: Range<Position>) -> Result<bool> {
+        // Where no record ever was, as between two segments, the index is left unread: it may be what has failed.
+        if damaged.end <= damaged.start + 1 || !self.extents.iter().any(|it| it.segment < damaged.end) {
+            return Ok(false);
+        }
+        let segment_of =
+            |at: Position| self.extents.iter().map(|it| it.segment).rfind(|segment| *segment <= at);
+        let cards = self.spare_cards(damaged)?.into_iter().into_group_map_by(|(at, _)| segment_of(*at));
+        for (segment, cards) in cards.iter().sorted() {
+            // Even if the bytes look right: after a sync that failed, they may be only in the page cache.
+            segment.map_or(Ok(()), |segment| self.write(segment, cards))?;
+        }
+        Ok(!cards.is_empty())
+    }
+
+    /// Those that lie wholly in `range`, from as much of the index as is intact, and from the card files if that is not all.
+    fn spare_cards(&self, range: Range<Position>) -> Result<Cards> {
+        if self.is_of_another_store()? {
+            return Ok(Vec::new());
+        }
+        let mut cards = Vec::new();
+        let mut read_table = |table: Arc<SortedTable>| -> Result<()> {
+            let index = Index::of([table]);
+            let mut scan = index.scan(&schema::spare_cards())?;
+            scan.skip_to(&schema::spare_cards().with(range.start))?;
+            while let Some((fields, at)) = scan.rest().filter(|(_, at)| range.contains(at)) {
+                let card = fields.get(size_of::<Position>()..).unwrap_or_default();
+                cards.push((at, card.to_vec()));
+                scan.advance()?;
+            }
+            Ok(())
+        };
+        let mut intact = 0;
+        for table in self.tables_of_this_log()? {
+            intact += usize::from(unless_damaged(read_table(table))?.is_some());
+        }
+        if intact < self.manifest.indexing.tables.len() {
+            for block in self.card_files_of_this_log()?.iter().flat_map(CardFile::blocks) {
+                cards.extend(
+                    unless_damaged(block)?.into_iter().flatten().filter(|(at, _)| range.contains(at)),
+                );
+            }
+        }
+        cards.retain(|(at, card)| at + card.len() as u64 <= range.end);
+        Ok(cards)
+    }
+
+    /// Files of another log, as from before a wipe, would have cards written over the last copies of the true ones.
+    fn tables_of_this_log(&self) -> Result<Vec<Arc<SortedTable>>> {
+        let Self { disk, manifest, .. } = *self;
+        let open = |number: &u64| SortedTable::open(disk, *number, ReadContext::new(Health::silent()));
+        let opened = manifest.indexing.tables.iter().map(|number| unless_damaged(open(number).map(Arc::new)));
+        let tables: Vec<_> = opened.flatten_ok().try_collect()?;
+        let are_others = tables.len() == manifest.indexing.tables.len()
+            && SortedTable::fingerprint(&tables) != manifest.indexing.fingerprint;
+        Ok(if are_others { Vec::new() } else { tables })
+    }
+
+    /// All of them, or none.
+    fn card_files_of_this_log(&self) -> Result<Vec<CardFile>> {
+        let Self { disk, manifest, .. } = *self;
+        let open = |number: &u64| SortedTable::open_cards(disk, *number, ReadContext::new(Health::silent()));
+        let files: Vec<_> =
+            unless_damaged(manifest.indexing.tables.iter().map(open).try_collect())?.unwrap_or_default();
+        let fingerprint = files.iter().fold(0u64, |sum, file| sum.wrapping_add(file.fingerprint));
+        Ok(if fingerprint == manifest.indexing.fingerprint { files } else { Vec::new() })
+    }
+
+    /// Whether the manifest is. If only the ids differ, the head may be the file that does not belong.
+    fn is_of_another_store(&self) -> Result<bool> {
+        let Self { disk, manifest, .. } = *self;
+        Ok(unless_damaged(Head::read(disk))?.is_some_and(|head| head.store != manifest.id)
+            && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
+                != Some(manifest.log_checksum))
+    }
+
+    fn write(&self, segment: Position, pieces: &[(Position, Vec<u8>)]) -> Result<()> {
+        let name = SEGMENTS.name(segment);
+        let file =
+            if self.disk.list()?.contains(&name) { self.disk.open(&name) } else { self.disk.create(&name) }?;
+        pieces.iter().try_for_each(|(at, bytes)| file.write_at(bytes, at - segment))?;
+        file.sync()?;
+        Ok(self.disk.sync_names()?)
+    }
+}
