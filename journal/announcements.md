@@ -90,5 +90,5 @@ At 1,200 baud the opening alone takes longer than the 10 s that a stranger had.
 | **the opening measures the link** | |
 
 A stranger's bytes buy 25 ms each, up to two minutes. If its opening took *n* seconds, up to 16, the meeting's waits are *n* times as long. A peer that dribbles on purpose gains that much, and still loses its place to any newcomer.
-At 1,200 baud a revocation is now in force after 15 to 19 s, and 500 facts follow with the link never idle (`meetings/slow_links.rs`).
+At 1,200 baud a revocation is now in force after 15 to 19 s, and 500 facts follow with the link never idle (`meetings/converging/slow_links.rs`).
 A device that must first ask for the members' secret waits behind its peer's announcement, so that peer allows for its own bytes at the rate of the knock.

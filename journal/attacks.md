@@ -125,7 +125,7 @@ No wrong yes, false agreement, stall or panic came of 5,000 new seeds, 108,000 f
 | requests | A revoked key that is still listed carries a new sponsor, or a subkey; an admin of another team signs | Denied |
 | | A signer has 1,000 enrollments, half of them cut off | At most twice the reads of one with 100 |
 | datagrams | A valid one is replayed, of a key with 600 or 3,000 enrollments, beside 300 or 1,500 revocations | 211 reads for both |
-| agreement | A device declines a fact in one meeting, while another meeting has already agreed on that subtree | **The withdrawn agreement came back**, when the other meeting recorded its spans again. That broke promise 5.4, though the yes was one that the witness would have given. A running meeting now loses what is found full elsewhere (`thieves/found_full.rs`) |
+| agreement | A device declines a fact in one meeting, while another meeting has already agreed on that subtree | **The withdrawn agreement came back**, when the other meeting recorded its spans again. That broke promise 5.4, though the yes was one that the witness would have given. A running meeting now loses what is found full elsewhere (`thieves/same_facts/found_full.rs`) |
 
 For the last, comparing times was rejected: it would also keep a meeting from agreeing again on a subtree that it has itself made room in.
 
@@ -137,12 +137,12 @@ Every attack here was run, on devices in one process. The tests of the schedule 
 
 | attack | result | what was done |
 | --- | --- | --- |
-| A stolen device puts records of the log, with good checksums, inside a fact. One bit of that fact flips | **A wrong yes.** The repair stepped over the damage byte by byte, and indexed a forged enrollment by a root and a forged revocation. The thief must guess its place in the log, but has room for 30,000 guesses | Past the first damage in a segment, a repair checks each record's signatures and its author's right (`thieves/smuggling.rs`). That takes 36 µs a fact on one core, against 10 |
+| A stolen device puts records of the log, with good checksums, inside a fact. One bit of that fact flips | **A wrong yes.** The repair stepped over the damage byte by byte, and indexed a forged enrollment by a root and a forged revocation. The thief must guess its place in the log, but has room for 30,000 guesses | Past the first damage in a segment, a repair checks each record's signatures and its author's right (`thieves/nothing_lost/smuggling.rs`). That takes 36 µs a fact on one core, against 10 |
 | The same, with a record that must wait for its `via` | **A compaction put it in force**, unjudged | A compaction keeps as pending whatever is not in force |
 | The same, with a well-signed record that reaches over honest ones into a second fact of the thief's | **One bit cost 50 of 50 honest facts** that the thief had delivered between the two. The device knew that it had not caught up | Left, and stated in promise 6. The checksum has no secret, and the format is frozen |
-| Enroll one key N times, then name made-up keys with its first 8 bytes: in a roster, or in forged last words | **A hang.** An honest device read 512 N times to pass on one roster of 256 members, and 160 N times for a revoked thief's last words. A team's allowance has room for N = 100,000 | The enrollments with one beginning are gone through once, and each key's first is remembered (`store/twins.rs`, `thieves/lookalikes.rs`) |
-| After a handover, send a datagram that names the key's old enrollment | **No newer device could take it.** Relays preferred that one as the oldest, even with no thief, though it no longer travels | A live enrollment goes first (`thieves/datagrams.rs`) |
-| Leave 60 MB of huge facts in an honest snapshot | **Verifying it took 380 MB more memory** | Batches are counted in bytes (`thieves/snapshots.rs`) |
+| Enroll one key N times, then name made-up keys with its first 8 bytes: in a roster, or in forged last words | **A hang.** An honest device read 512 N times to pass on one roster of 256 members, and 160 N times for a revoked thief's last words. A team's allowance has room for N = 100,000 | The enrollments with one beginning are gone through once, and each key's first is remembered (`store/twins.rs`, `thieves/bounded_floods/lookalikes.rs`) |
+| After a handover, send a datagram that names the key's old enrollment | **No newer device could take it.** Relays preferred that one as the oldest, even with no thief, though it no longer travels | A live enrollment goes first (`thieves/bounded_floods/datagrams.rs`) |
+| Leave 60 MB of huge facts in an honest snapshot | **Verifying it took 380 MB more memory** | Batches are counted in bytes (`thieves/nothing_lost/snapshots.rs`) |
 | A stranger announces 256 false addresses, on the local network or without beacons | **A radio neighbour with other revocations was forgotten** before its turn | The longest unproved queue loses an address |
 | A stranger advertises a bait that never answers | **The pause before the next try told the device from others**, also under its next address | Failed tries by radio are forgotten with each new address |
 | A stolen leaver raises a key's allowance | The successor signed that too, and the plan did not show it | Left, and stated in promise 3 |
@@ -162,7 +162,7 @@ Two real keys with the same 8 bytes take about 2^32 tries, and were not made.
 
 ### Those fixes again, and live daemons
 
-A second independent check attacked the fixes above, and then daemons on loopback and in network namespaces. The store's tests are in `thieves/smuggling.rs`.
+A second independent check attacked the fixes above, and then daemons on loopback and in network namespaces. The store's tests are in `thieves/nothing_lost/smuggling.rs`.
 
 | attack | result | what was done |
 | --- | --- | --- |
@@ -192,7 +192,7 @@ A third independent check went for two things only: keeping a revocation from cr
 
 | attack | result | what was done |
 | --- | --- | --- |
-| The thief of an admin's key that was handed over meets a wiped device three times: to show its chain under the successor, as a puppet under the leaver, and to bring the leaver's revocation | **A wrong yes, with one key.** Its enrollment in the first witness's branch was by then neither its first nor live, so it confirmed the device itself | Cut-off enrollments count too (`thieves/first_witness.rs`). With 3,000 of them the first question takes 6,141 reads, and the next 140 |
+| The thief of an admin's key that was handed over meets a wiped device three times: to show its chain under the successor, as a puppet under the leaver, and to bring the leaver's revocation | **A wrong yes, with one key.** Its enrollment in the first witness's branch was by then neither its first nor live, so it confirmed the device itself | Cut-off enrollments count too (`thieves/never_stale/first_witness.rs`). With 3,000 of them the first question takes 6,141 reads, and the next 140 |
 | A revoked leaver enrolls a wiped tablet again, as an admin, under the old consent | **It is then on the tablet's own chain, confirms it, and is trusted** | Left, and stated in promise 5. Going by the credentials would not end it, since the daemon rewrites them from the store |
 | A stolen leaver enrolls a team's admin again, for the whole region | The plan shows the team. **The successor signs both**, and the key is an admin of every team there after the leaver is revoked | Left, and stated in promise 3 |
 | Between releases with no version in common, sign 60 later revocations | They take the 32 places. The announcement still carries the revocation of one thief or two, but not of six | Left, and stated in promise 10 |
@@ -231,7 +231,7 @@ Not tried: live daemons, damaged disks, and a real older release, which was imit
 
 ### The second copy's checkpoint, and meetings beside a compaction
 
-A fifth independent check attacked `6312337` and `3e15ba9`, in one process. It found two faults. Both are mended, with its reproductions as tests (`thieves/old_stores.rs`). Its random searches were not kept as tests.
+A fifth independent check attacked `6312337` and `3e15ba9`, in one process. It found two faults. Both are mended, with its reproductions as tests (`thieves/never_forgotten/old_stores.rs`). Its random searches were not kept as tests.
 
 | attack | result |
 | --- | --- |

@@ -34,7 +34,7 @@ Single runs on a busy machine, of `scenarios/floods.jsonl`, `scenarios/harder-fl
 | **Honest regions were taken for floods.** Small lanes cross first, so the last regions of a week's backlog had no busy sibling left | a cut meeting moved 1,400 facts instead of 2,500, and a coordinator would have been named | a lane's history explains a backlog of up to half its size (`2aa661b`) |
 | A revoked flooder's revocation of a key whose second enrollment only the *other* side held | 1,202 ms | an enrollment that comes without its key's revocation is answered with it at once: 665 ms, and 432 ms with less in flight |
 | Junk revocations used up their sponsor's share, and honest rosters of that region went last | 1,146 ms | a key and its sponsor have separate shares, and the revocation of a key that the peer holds is never held back |
-| **A liar's flood was remembered.** One trusted peer named every region; later backlogs there were then set aside as floods, used up the cap, and the hint spread | found by reading; `tests/thieves/liars.rs` shows 0 facts moved | a remembered lane is set aside only if its backlog is again beyond its history, and counts against the cap only once it has grown so (`ad5d2a7`) |
+| **A liar's flood was remembered.** One trusted peer named every region; later backlogs there were then set aside as floods, used up the cap, and the hint spread | found by reading; `tests/thieves/theft_stays_local/liars.rs` shows 0 facts moved | a remembered lane is set aside only if its backlog is again beyond its history, and counts against the cap only once it has grown so (`ad5d2a7`) |
 
 The hard parts were telling the end of an honest catching up from a flood, and not believing peers.
 

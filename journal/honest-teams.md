@@ -5,7 +5,7 @@
 An independent check let one admin and 8 tablets meet at random for three days, with no thief. Each asked whether its peer was allowed. A team that followed the field guide to the letter was always answered.
 Four set-ups that are just as natural were not. The same check found advice that was false, and that `join` let anyone who could show it an invitation revoke the device's key.
 
-We wrote the four as tests, with 30 meetings a day and default settings (`meetings/honest_teams.rs`), and took each fix out again to see them fail.
+We wrote the four as tests, with 30 meetings a day and default settings (`meetings/converging/honest_teams.rs`), and took each fix out again to see them fail.
 
 | set-up | refused on the third day, of 60: without the fix | with it |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 
 Each of these ends in a refusal that names its reason and a cure that works, or is a stated bound.
 
-**Honest growth fills a region (P3).** It does, at 256 MB or 16% of the rest of the store. A device warns at three quarters, refuses as `no_room` near the end, and one raise by a root ends that everywhere (`a_roster_below_a_full_coordinator_…` in `meetings/no_room/scenes.rs`).
+**Honest growth fills a region (P3).** It does, at 256 MB or 16% of the rest of the store. A device warns at three quarters, refuses as `no_room` near the end, and one raise by a root ends that everywhere (`a_roster_below_a_full_coordinator_…` in `meetings/same_facts/no_room/scenes.rs`).
 The wrong answers that it used to open were bugs [15](bugs/bug-15-full-subtrees.md) and [16](bugs/bug-16-no-room.md). An allowance cannot grow with a region's devices: a stolen coordinator can enroll any number, and sign the very facts that an honest one would. Only a key above it can tell the two apart, and that is the raise.
 
 **Thieves fill their sponsor's subtree (P4).** A sponsor's bound holds for all that is below it, or a stolen admin would get round it with puppets. So enough stolen tablets can fill a team, and no other. The warnings name them.

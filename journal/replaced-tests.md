@@ -59,7 +59,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Five seeds of the last 200,000 (`2ac4e78`, `03833e4`) | It killed a device before every repair, forgot what was full, misread a liar, and panicked on a typed error | The old checks were wrong. **Two of four changes were too wide.** Narrowed |
 | A fact is lost only with its own bytes (`438a90a`) | A packed record also rests on others | **Too wide:** it excused whatever the format made unreadable. Now one flipped bit may destroy two records at most (`5efdc0f`), and a second check found no more |
 | A record that was already unreadable cannot be destroyed (`af4eb1e`) | The library had still read that revocation, from what was left of its subkey's record | As strict: damage to a record's own bytes has always excused it, and nothing else is added |
-| A device answers about its witness, which has left out another subtree for a declined revocation (seed 51093145) | It was set to keep 2 spans of an agreement instead of 128, and the gap made more. That was excused already for a full subtree | As narrow as its case: one subtree cuts up to seven gaps, and a small cap is at most 4. The seed fails without the excuse. But seeds seldom reach this check: a planted bug that lets one doubt void the whole agreement passed 1,500 of them, even without the excuse. Five tests in `thieves/declined.rs` catch it |
+| A device answers about its witness, which has left out another subtree for a declined revocation (seed 51093145) | It was set to keep 2 spans of an agreement instead of 128, and the gap made more. That was excused already for a full subtree | As narrow as its case: one subtree cuts up to seven gaps, and a small cap is at most 4. The seed fails without the excuse. But seeds seldom reach this check: a planted bug that lets one doubt void the whole agreement passed 1,500 of them, even without the excuse. Five tests in `thieves/never_forgotten/declined.rs` catch it |
 | The flood search: no revocation of a cut-off key crosses | A device must send one [when asked about that key](flood-search.md#answers-about-cut-off-keys) | The old check was wrong, but **the new one missed 97 of 564 planted leaks.** Narrowed |
 | A device holds its peer's chain when a message leaves (`391a7c8`, seed 60051740) | A compaction dropped the chain after the listener had put its first messages together | As narrow as its case: the chain must have been held then, with no key on it known to be revoked. The same meeting passed before, if nothing was compacted. Both planted bugs of admission are still caught within 500 seeds |
 

@@ -42,7 +42,7 @@ A full disk now takes a revocation, so an unchanged test may no longer stage one
 These were read, and not narrowed.
 
 - **Damage after any bad sector of the log** (`NoFalseDamage`), however few reads have failed. And a fact in a sector that was set aside is no longer owed when the sector is back. Only `store/faults/bad_sectors.rs` holds the store to both.
-- **The alarm** after any harm to a lone home, even one flipped bit, and after harm to one file of a device that ever died in a write to the other. `thieves/home/damage.rs` forbids the first. While it is excused, so is a meeting with a doubted key.
+- **The alarm** after any harm to a lone home, even one flipped bit, and after harm to one file of a device that ever died in a write to the other. `thieves/never_forgotten/home/damage.rs` forbids the first. While it is excused, so is a meeting with a doubted key.
 - After any failed read, a revocation may be sent unasked for the rest of the run.
 - The five seeds of bugs 807 to 809 pass because their stories have changed. The scripts in `found/unstored.rs` are the evidence.
 - Bugs 870 to 872 were mended in the product. Bug 873 was ended by an excuse: a flood beyond its share of the home leaves only names. The seeds of 872 and 873 gave way to scripts, which were not read.
@@ -99,5 +99,5 @@ But the death moved from a lone disk to a second disk, and from the first six op
 ## Not checked by the first check
 
 - Only the tests named in the first table, and their neighbours, were run. The rest were read. No old test was run again: that they passed is taken from their having had no mark.
-- Tests and judges that are wholly new were not read: `thieves/home/`, `frozen/migration.rs`, and both judges of the contract. Nor were the planted bugs run. One of them, `declined-revocation-forgotten`, has given way to `doubted-key-trusted`.
+- Tests and judges that are wholly new were not read: `thieves/never_forgotten/home/`, `frozen/migration.rs`, and both judges of the contract. Nor were the planted bugs run. One of them, `declined-revocation-forgotten`, has given way to `doubted-key-trusted`.
 - Tests whose text has not changed were only searched for the names of deleted files. Four in `test_key_order_limits.py` remove an `ended-*` file that no longer exists.

@@ -23,14 +23,14 @@ The second copy took only the keys that were known as roots, admins or devices. 
 
 ## Test
 
-`thieves/wrong_yes/second_copy.rs`, `one_flipped_bit_…` in `library/store/bad_disks.rs`, and `thousands_of_subkeys_…` and `an_old_store_beside_a_copy_…` in `thieves/spare.rs`.
+`thieves/never_forgotten/after_a_wipe.rs`, `one_flipped_bit_…` in `library/store/bad_disks.rs`, and `thousands_of_subkeys_…` and `an_old_store_beside_a_copy_…` in `thieves/spare.rs`.
 The strict scenes `subkey-wipe`, `subkey-old-store`, `unknown-key-wipe` and `flip-revocation` hold.
 The simulator's `RevocationKept` and `checker/judge/second_copy.py` now ask for every revoked key, and the judge asks for new ones on a full disk too.
 
 ### Tests that were replaced
 
 - `library/store/second_copy.rs::a_key_that_was_revoked_as_a_subkey_…` asserted that a wipe forgets the subkey. It asserts `Revoked` now.
-- The helpers in `library/store/second_copy.rs` and `thieves/second_copy.rs` took the copy for the only file on its disk. They leave out the spare, whose size is fixed. So do `library/frozen/stores.rs` and the fuzzer's fixture.
+- The helpers in `library/store/second_copy.rs` and `thieves/never_forgotten/second_copy.rs` took the copy for the only file on its disk. They leave out the spare, whose size is fixed. So do `library/frozen/stores.rs` and the fuzzer's fixture.
 - `library/store/damage.rs` does not ask that damage to the empty spare is reported, as for the reserve. The rest of that test applies to it.
 - The story `Keeping` in `checker/tests/witnesses.py` forgot the revocation `ru` in a wipe. It keeps it now, and forgetting it is a violation.
 - The fixtures of the unreleased format 14 were made again.

@@ -23,12 +23,12 @@ Writing declined revocations to the copy itself was rejected: a start restores a
 
 ## Test
 
-`thieves/wrong_yes/declined.rs`, `thieves/comeback/declined.rs` and `thieves/spare.rs`. The strict scene `declined-full-disk` holds. The simulator and `checker/judge/revocations.py` now carry declined keys over a restart, and the simulator asks that maintenance stores them.
+`thieves/never_forgotten/declined_and_restarted.rs`, `thieves/never_stale/comeback/declined.rs` and `thieves/spare.rs`. The strict scene `declined-full-disk` holds. The simulator and `checker/judge/revocations.py` now carry declined keys over a restart, and the simulator asks that maintenance stores them.
 
 ### Tests that were replaced
 
-- `thieves/declined.rs::the_operators_declined_revocation_is_remembered_…` expected a refusal after maintenance on a disk with room. It expects that refusal before maintenance, and the revocation stored after it.
-- `thieves/declined.rs::a_compaction_does_not_make_a_device_forget_a_crowd_…` asks about the crowd's last key, since the first one's revocation is now stored. Its assertions are the same.
+- `thieves/never_forgotten/declined.rs::the_operators_declined_revocation_is_remembered_…` expected a refusal after maintenance on a disk with room. It expects that refusal before maintenance, and the revocation stored after it.
+- `thieves/never_forgotten/declined.rs::a_compaction_does_not_make_a_device_forget_a_crowd_…` asks about the crowd's last key, since the first one's revocation is now stored. Its assertions are the same.
 - `checker/tests/limits.py` had `trusted` for the declined key after a restart. That is now a violation. So `judge/reasons.py` allows `revocation_declined` in the run after one with a tight disk.
 - The simulator restarted a device to make it forget a declined revocation. It does so only for a crowd now. What a device may have declined, and so may refuse for, lasts over a restart until maintenance has ended on a sound disk. It includes the announcement of a meeting that failed to read the store.
 
@@ -83,7 +83,7 @@ A key that was passed over under a mark, and is first enrolled here under anothe
 
 ### The seals' last mends
 
-`49f37b3` renews the seals before the spare takes a revocation, and spoils a seal that a backup shares by a hard link. Two attacks on that gave no wrong yes: a kill at each of the first 16 changes to the disk while a hard-linked seal is renewed, and a backup from before a carrier's call during a repair (`thieves/seals/restores.rs`).
+`49f37b3` renews the seals before the spare takes a revocation, and spoils a seal that a backup shares by a hard link. Two attacks on that gave no wrong yes: a kill at each of the first 16 changes to the disk while a hard-linked seal is renewed, and a backup from before a carrier's call during a repair (`thieves/never_stale/seals/restores.rs`).
 A power loss before the spoilt seal reaches the disk was not tried, and that write is not synced. `4db54c6` and `62da296` do not touch the spare or the second copy.
 
 `the_largest_mark_fits_a_slot` failed from the start, by one byte. It added the longest encoding of each lineage to a mark that already had the shortest. It now adds the difference: the largest mark has 1,268 bytes, and the limit is still 1,271.

@@ -20,12 +20,12 @@ A peer that knows the subtree to be full still sends up to 257 enrollments of re
 
 ## Test
 
-`a_key_whose_enrollment_and_revocation_…` and `a_crowd_of_declined_revocations_…` in `thieves/wrong_yes/declined.rs`. For the full subtree, `and_in_a_full_one` in `passed_over.rs`, which was an expected failure, and `meetings/no_room/unpaid.rs`.
+`a_key_whose_enrollment_and_revocation_…` and `a_crowd_of_declined_revocations_…` in `thieves/never_forgotten/declined_and_restarted.rs`. For the full subtree, `and_in_a_full_one` in `passed_over.rs`, which was an expected failure, and `meetings/same_facts/no_room/unpaid.rs`.
 
 ### Tests that were replaced
 
 `checker/judge/travel.py` allowed a peer's revocation to arrive only beside a live enrollment. In a run with a tight disk, and in the next, it now allows that of any key that was enrolled anywhere. The operator's revocations of such a run count as the operator's in the next.
-`what_remains_in_a_full_subtree_…` in `thieves/carried/attacks.rs` pinned the yes. It is now `a_key_that_never_fitted_a_full_subtree_…`, and demands the revocation.
+`what_remains_in_a_full_subtree_…` in `thieves/revocations_cross/carried/attacks.rs` pinned the yes. It is now `a_key_that_never_fitted_a_full_subtree_…`, and demands the revocation.
 
 ## What it cost
 

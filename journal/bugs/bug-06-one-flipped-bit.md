@@ -30,7 +30,7 @@ These are for bugs 4, 5, 6 and 8.
 
 | where | what changed, and why |
 | --- | --- |
-| `library/device/{export,freshness}.rs`, `library/store/{notices,second_copy,bad_disks}.rs`, `faults/{lost_sponsors,pending_notices}.rs`, `thieves/wrong_yes/support.rs`, `thieves/smuggling.rs`, `cli/stores.rs` | They flipped one bit in order to lose a record, and would now test nothing. They flip two, and assert the same. `damage.rs`, and the sweep in `second_copy.rs`, do both |
+| `library/device/{export,freshness}.rs`, `library/store/{notices,second_copy,bad_disks}.rs`, `faults/{lost_sponsors,pending_notices}.rs`, `thieves/wrong_yes/support.rs`, `thieves/nothing_lost/smuggling.rs`, `cli/stores.rs` | They flipped one bit in order to lose a record, and would now test nothing. They flip two, and assert the same. `damage.rs`, and the sweep in `second_copy.rs`, do both |
 | `packing.rs::a_flipped_bit_costs_one_fact_or_a_subkey_and_its_revocation` | It pinned bugs 4 and 6. One bit must now cost nothing, and a spoilt byte one fact at most |
 | `packing.rs::both_copies_take_along_…` | It pinned bug 4. The same damage must cost one fact, and the old bound, less the revocation, holds if the index is lost too |
 | the rest of `packing.rs` | The stores are flushed, or nothing would be packed. Two tests also remove the index, or the spare cards would hide what they look for. The fixture's revocations are whole |

@@ -20,7 +20,7 @@ They go to [the spare](bug-02-declined-revocations-wait-in-the-spare.md), which 
 
 ## Test
 
-`thieves/spare.rs`, and with real daemons `processes/test_repairing.py`, which is the small twin of `Repair` in `full_size/test_short_runs.py`. The full-size test was not run again.
+`thieves/spare.rs`, and with real daemons `processes/nothing_lost/test_repairing.py`, which is the small twin of `Repair` in `full_size/test_short_runs.py`. The full-size test was not run again.
 
 ### Tests that were replaced
 

@@ -21,7 +21,7 @@ A change of rule, which adds no fact: the proved revocation in any well-signed n
 An earlier attempt stored the inner revocation as a fact of its own. Which facts a device held then depended on their order, so it was undone.
 
 ## Test
-`thieves/wrong_yes/notices.rs` and `library/store/faults/pending_notices.rs` pass, and have lost their marks. The last three tests of `library/store/notices.rs` are new: a pending notice through the second copy, exports, a meeting, a compaction and a repair; a wrong `via` in both orders; and the cap.
+`thieves/never_forgotten/notices.rs` and `library/store/faults/pending_notices.rs` pass, and have lost their marks. The last three tests of `library/store/notices.rs` are new: a pending notice through the second copy, exports, a meeting, a compaction and a repair; a wrong `via` in both orders; and the cap.
 `provisioning_keeps_the_revocation_in_a_notice_with_a_wrong_via` in `cli/stores.rs` fails if `provision` leaves the stray notices out.
 The simulator's `Durable` now demands the revocation of every notice that was acknowledged, and both history checkers forbid a yes after one.
 

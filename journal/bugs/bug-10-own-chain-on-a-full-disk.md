@@ -16,11 +16,11 @@ The own chain was added like any of the operator's facts, so the reserve decline
 
 ## Test
 
-The last two tests of `thieves/wrong_yes/wiped.rs`, and `a_device_that_was_mended_on_a_nearly_full_disk_…` in `library/store/bad_disks.rs`, and `a_device_with_no_room_for_its_own_chain_…` in `thieves/spare.rs`. The strict scene `wipe-on-full-disk` holds.
+The last two tests of `thieves/never_stale/wiped.rs`, and `a_device_that_was_mended_on_a_nearly_full_disk_…` in `library/store/bad_disks.rs`, and `a_device_with_no_room_for_its_own_chain_…` in `thieves/spare.rs`. The strict scene `wipe-on-full-disk` holds.
 
 ### Tests that were replaced
 
-- `meetings/refusals.rs::nor_is_one_that_was_wiped_…` pinned that half the reserve is too little for the chain. It leaves no room at all now, asserts the same, and then that maintenance stores the chain.
+- `meetings/honest_refusals/refusals.rs::nor_is_one_that_was_wiped_…` pinned that half the reserve is too little for the chain. It leaves no room at all now, asserts the same, and then that maintenance stores the chain.
 - The simulator's `CutOffTaken` allows the revocation of a key on the device's own chain while the store lacks that key, which seed 20377 reached. `Admission` allows it to show that chain then.
 - `checker/judge/meetings.py` excused a refused peer with a tight disk from storing its revocation. It does so only for earlier releases now, and its test expects the violation.
 

@@ -16,7 +16,7 @@ They wait there like a revocation that was passed over with its enrollment (`not
 
 ## Test
 
-`thieves/carried/declined.rs`. The first test failed without the fix. The second floods the spare with orphans.
+`thieves/revocations_cross/carried/declined.rs`. The first test failed without the fix. The second floods the spare with orphans.
 
 ## Tests that were replaced
 

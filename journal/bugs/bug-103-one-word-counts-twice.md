@@ -25,7 +25,7 @@ For the others:
 
 ## Test
 
-`processes/test_one_word.py`, whose eight tests of a to d failed without the fixes, as did two further ones of b. `comeback/hearsay.rs` has the library's side, and the cures.
+`processes/witnesses/test_one_word.py`, whose eight tests of a to d failed without the fixes, as did two further ones of b. `comeback/hearsay.rs` has the library's side, and the cures.
 
 ## Tests that were replaced
 

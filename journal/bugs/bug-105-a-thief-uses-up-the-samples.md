@@ -34,8 +34,8 @@ A stolen deputy can use up the share of the full subtree that it is in. An admin
 
 | test | why | now |
 | --- | --- | --- |
-| `thieves/known_full.rs`: `facts_are_held_back_…`, `a_fact_that_failed_…` | They demanded that a few subkeys be held back, which caused the wrong no | The same assertions, about facts of an unknown kind |
-| `thieves/sending.rs`: `it_sends_no_more_of_what_the_peer_has_no_room_for` | The same | Nothing more of such facts, nothing more to a full disk, and exactly eight more subkeys |
+| `thieves/same_facts/known_full.rs`: `facts_are_held_back_…`, `a_fact_that_failed_…` | They demanded that a few subkeys be held back, which caused the wrong no | The same assertions, about facts of an unknown kind |
+| `thieves/same_facts/sending.rs`: `it_sends_no_more_of_what_the_peer_has_no_room_for` | The same | Nothing more of such facts, nothing more to a full disk, and exactly eight more subkeys |
 
 ## Independent check
 

@@ -16,7 +16,7 @@ The new store gets that file before the swap (`carry_over_held_back`). It waits 
 
 ## Test
 
-`test_the_old_keys_revocation_outlasts_a_provision` in `processes/test_earlier_keys.py`, which failed before.
+`test_the_old_keys_revocation_outlasts_a_provision` in `processes/nothing_unasked/test_earlier_keys.py`, which failed before.
 
 ## What it cost
 

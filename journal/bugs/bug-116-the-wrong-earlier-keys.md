@@ -20,7 +20,7 @@ Every earlier key that is not revoked is ended or named, whatever its standing. 
 
 ## Test
 
-The three `test_one_that_…` in `processes/test_earlier_keys.py`, which failed before.
+The three `test_one_that_…` in `processes/nothing_unasked/test_earlier_keys.py`, which failed before.
 
 ## What it cost
 

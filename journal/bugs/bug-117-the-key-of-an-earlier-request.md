@@ -21,7 +21,7 @@ Ending every key that one old key has asked for would need nothing in the reques
 
 ## Test
 
-In `processes/test_earlier_keys.py`, `test_that_of_an_earlier_request_…`, `test_the_nickname_follows_…` and `test_a_newcomer_…` failed before. `test_revoking_a_superfluous_key_…` and `what_one_request_entrusts_…` in `cli/fresh_keys.rs` guard the other side.
+In `processes/nothing_unasked/test_earlier_keys.py`, `test_that_of_an_earlier_request_…`, `test_the_nickname_follows_…` and `test_a_newcomer_…` failed before. `test_revoking_a_superfluous_key_…` and `what_one_request_entrusts_…` in `cli/fresh_keys.rs` guard the other side.
 
 ## What it cost
 

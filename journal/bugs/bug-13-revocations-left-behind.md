@@ -37,7 +37,7 @@ No rule can meet both. What an admin signed before the theft looks like what its
 
 ## Test
 
-`thieves/wrong_yes/left_behind.rs`, and `thieves/carried/` with its three searches. They were expected failures, and so failed without the fix. `carried/bounds.rs` is new: the rooms, a cut, a full disk and a lying peer. The scenes `bare-revocation`, `revoked-in-handover` and `second-sponsor` pass.
+`thieves/revocations_cross/left_behind.rs`, and `thieves/revocations_cross/carried/` with its three searches. They were expected failures, and so failed without the fix. `carried/bounds.rs` is new: the rooms, a cut, a full disk and a lying peer. The scenes `bare-revocation`, `revoked-in-handover` and `second-sponsor` pass.
 Two more tests depend on the salt: with another value of the feature bits, `junk_that_has_to_be_sent_again…` got 1,963 of 2,000 facts across, and the saved flood `huge-facts-overdue` took longer than its record.
 The simulator and `checker/judge/meetings.py` now demand that a complete meeting leaves no revocation behind, short of the bounds. The planted bug is `orphans-not-named`.
 
@@ -66,7 +66,7 @@ A meeting that is cut may end before the orphans: see [bug 78](bug-78-a-cut-meet
 | --- | --- | --- |
 | the flood search's `cut-off-facts` | See above | Dead facts and second revocations still count from the first. An orphan is excused only if it was offered as one, and within 512 a meeting for each dead subtree and the signer's room. `orphans_are_excused_only_if_offered…` tests the judge |
 | the simulator's `CutOffTaken`, `CutOffSent`; `checker/judge/travel.py`; the lab's `count_needless_revocations`; and their own tests and stories | They allowed no orphan | The simulator: only one that was named on that link, or asked for. The checker: only beside a full meeting of two new devices, within the signer's room. The lab: only in a full meeting, with no live enrollment at the giver, 512 for each dead subtree |
-| `meetings/dead_subtrees.rs`, `no_piece_of_a_revoked_keys_flood…`; `meetings/floods.rs`, `life_of_a_flood` and `a_revoked_flooders_revocation…`; `thieves/accomplices.rs`, `a_revocation_takes_no_cut_off_enrollment_along` | They counted revocations as dead facts | Dead facts are still 0, and revocations are counted against the bound. The first two add the orphans' own airtime, 240 bytes each, for the one shape that has any. The honest facts must still cross in the old second |
+| `meetings/bounded_floods/dead_subtrees.rs`, `no_piece_of_a_revoked_keys_flood…`; `meetings/bounded_floods/floods.rs`, `life_of_a_flood` and `a_revoked_flooders_revocation…`; `thieves/theft_stays_local/accomplices.rs`, `a_revocation_takes_no_cut_off_enrollment_along` | They counted revocations as dead facts | Dead facts are still 0, and revocations are counted against the bound. The first two add the orphans' own airtime, 240 bytes each, for the one shape that has any. The honest facts must still cross in the old second |
 | `carried/attacks.rs`, `long_chains_…` and `a_revocation_of_an_unknown_key…` | They were written for attempts that failed: one expected dead chains to cross, the other a file of 100 to stay behind | No dead chain crosses. Revocations stop at exactly the bound, and a compaction gives no more room |
 | `wrong_yes/late_enrollment.rs`; `shared_keys.rs`, `a_cut_off_revocation_travels_once…` | They need a revocation that stays behind | The same assertions, with the signer's room used up first |
 | the simulator's `a_meeting_that_is_cut_inside_a_flood_ends_partial` | The feature bit changes every meeting's salt. For the flood of revocations with the listener as its holder, partial at 60,000 bytes then held in 2 of 8 seeds: a span is asked about twice, and races with the cut. No orphan is involved. With the bit off it ended cut in 1 of 3 seeds, and so it did with an unused bit | The other floods as before, and all honest facts outside the flooder's subtree must have crossed, which is new. For that one, all honest facts must have crossed at 60,000 bytes, and it must be partial at 120,000, still inside the flood. **This is looser** at 60,000 bytes, where it now ends cut |
@@ -97,6 +97,6 @@ The replaced tests and judges were read against the old ones:
 - **As strict as the new rule allows:** the flood contract, the lab's judge, and the tests of floods, accomplices, `attacks.rs`, `shared_keys.rs` and the frozen wire. The contract was wrong, as argued above. Dead facts are still counted from the first.
 - **`late_enrollment.rs`** still shows bug 14. With `late-enrollment-counts-as-agreed` planted, five of its six changed cases fail. The sixth gives the enrollment to both sides during the meeting, and passes with that bug planted.
 - **`a_meeting_that_is_cut_inside_a_flood_ends_partial` was looser than it had to be.** It excused either holder, where only the listener had failed. The dialer must be partial at 60,000 bytes again. The listener's case stays looser than before, since no promise says by which byte a meeting is partial.
-- **Wider than the rule:** the simulator holds no orphan against a room, and excuses any that stays behind once the giver has over 512 in all. The history checker counts a signer's room only between two readings, and the flood search no subtree's room. So none of them could see bugs 146 and 148, and only `thieves/carried/` guards those.
+- **Wider than the rule:** the simulator holds no orphan against a room, and excuses any that stays behind once the giver has over 512 in all. The history checker counts a signer's room only between two readings, and the flood search no subtree's room. So none of them could see bugs 146 and 148, and only `thieves/revocations_cross/carried/` guards those.
 - **Bug 54's expected failure** panicked on its new case, so its old one no longer ran. That loosens nothing while it is expected to fail.
 - **`the_largest_mark_fits_a_slot`** (`bc02bb7d`) was wrong: it counted the two bytes of each default lineage twice. A mark has two lineages of at most 20 bytes, so the new figure is the true largest size.

@@ -16,7 +16,7 @@ The command opens the folder once after the swap, before it reports success.
 
 ## Test
 
-`ProvisionedRevocations` in `processes/test_provisioning.py`. Its two tests fail without the fix, and its controls pass.
+`ProvisionedRevocations` in `processes/nothing_lost/test_provisioning.py`. Its two tests fail without the fix, and its controls pass.
 
 ## What it cost
 

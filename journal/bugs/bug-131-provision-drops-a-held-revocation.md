@@ -16,7 +16,7 @@ The file is kept on both disks, and a start reads both. Copying it in `provision
 
 ## Test
 
-`MovedAndProvisioned` in `processes/test_provisioning.py`. Its two tests fail without the fix, and its control passes.
+`MovedAndProvisioned` in `processes/nothing_lost/test_provisioning.py`. Its two tests fail without the fix, and its control passes.
 
 ## What it cost
 

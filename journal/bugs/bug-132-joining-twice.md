@@ -17,7 +17,7 @@ Taking any key's new store for a fresh one was rejected: a wiped device could th
 
 ## Test
 
-`processes/test_joining.py`. It fails without the fix, and its control passes.
+`processes/nothing_unasked/test_joining.py`. It fails without the fix, and its control passes.
 
 ## What it cost
 

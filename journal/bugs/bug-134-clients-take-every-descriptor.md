@@ -16,7 +16,7 @@ The daemon raises its limit to 65,536, or as far as it may, and the API's client
 
 ## Test
 
-`processes/test_descriptors.py`. Its five tests fail without the fix, and its controls pass.
+`processes/bounded_floods/test_descriptors.py`. Its five tests fail without the fix, and its controls pass.
 
 ## What it cost
 

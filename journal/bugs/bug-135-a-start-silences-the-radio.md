@@ -16,7 +16,7 @@ Each is sent once after a start, one in a turn and the latest first. Only the re
 
 ## Test
 
-`test_news_from_before_a_restart_is_sent` and `test_news_from_while_no_daemon_ran_is_sent` in `processes/test_modem.py`. Both fail without the fix.
+`test_news_from_before_a_restart_is_sent` and `test_news_from_while_no_daemon_ran_is_sent` in `processes/converging/test_modem.py`. Both fail without the fix.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ The store's first manifest says so. Until that is written, `join` takes what an 
 
 ## Test
 
-`a_join_that_is_cut_short_at_any_point_leaves_a_new_device` in `meetings/honest_teams.rs`, with a kill and a power loss at each step, and `FirstStart` in `processes/test_joining.py`. They fail without the fix.
+`a_join_that_is_cut_short_at_any_point_leaves_a_new_device` in `meetings/converging/honest_teams.rs`, with a kill and a power loss at each step, and `FirstStart` in `processes/nothing_unasked/test_joining.py`. They fail without the fix.
 
 ## What it cost
 

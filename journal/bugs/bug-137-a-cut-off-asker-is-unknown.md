@@ -16,7 +16,7 @@ An unknown guardian may ask unremarked only while the device knows of no revocat
 
 ## Test
 
-`CutOffAsker` in `processes/test_guards.py`. It fails without the fix, and its control passes.
+`CutOffAsker` in `processes/nothing_unasked/test_guards.py`. It fails without the fix, and its control passes.
 
 ## What it cost
 

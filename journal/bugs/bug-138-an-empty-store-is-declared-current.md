@@ -16,7 +16,7 @@ Revocations are left out of that count.
 
 ## Test
 
-`WipedAndDeclared` in `processes/test_guards.py`. It fails without the fix, and its control passes.
+`WipedAndDeclared` in `processes/nothing_unasked/test_guards.py`. It fails without the fix, and its control passes.
 
 ## What it cost
 

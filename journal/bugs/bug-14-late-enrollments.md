@@ -20,7 +20,7 @@ Otherwise the device refuses as `enrolled_since`, and its status says so. The ne
 
 ## Test
 
-`thieves/wrong_yes/late_enrollment.rs` and three tests in `thieves/carried/`. The simulator's `Agreement` and `checker/judge/agreement.py` now allow no yes for a key that every witness knew to be revoked, and allow the refusal only for a key with an enrollment that came after some meeting began.
+`thieves/witnesses/late_enrollment.rs` and three tests in `thieves/revocations_cross/carried/`. The simulator's `Agreement` and `checker/judge/agreement.py` now allow no yes for a key that every witness knew to be revoked, and allow the refusal only for a key with an enrollment that came after some meeting began.
 The planted bug is `late-enrollment-counts-as-agreed`.
 
 ## What it cost
@@ -34,9 +34,9 @@ The planted bug is `late-enrollment-counts-as-agreed`.
 
 | test | why | now |
 | --- | --- | --- |
-| `meetings/requests.rs`: `a_request_can_carry_what_a_fresh_verifier_lacks`, `the_largest_request_that_can_be_signed_is_read`; `cli/access.rs`: `a_request_is_let_in_once_…` | They expected the yes that is this bug | The refusal, and then a yes for the same request after one meeting. The first also checks a carried roster |
+| `meetings/witnesses/requests.rs`: `a_request_can_carry_what_a_fresh_verifier_lacks`, `the_largest_request_that_can_be_signed_is_read`; `cli/access.rs`: `a_request_is_let_in_once_…` | They expected the yes that is this bug | The refusal, and then a yes for the same request after one meeting. The first also checks a carried roster |
 | `browser/tasks.test.js`, "a new device is added"; `test_hurried_use.py`, `rescue_by_sam` | They asked about a key just after enrolling it | The same question after one meeting. `showing.test.js` asked one only for its message, and no longer does |
-| `thieves/always_taken.rs` | It excused these cases as too late | No excuse |
+| `thieves/revocations_cross/always_taken.rs` | It excused these cases as too late | No excuse |
 
 ## The independent check
 

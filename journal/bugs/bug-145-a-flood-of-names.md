@@ -19,7 +19,7 @@ The oldest half of each group has pages of its own, which come first, since the 
 
 ## Test
 
-`meetings/stalls/orphan_names.rs`: four tests failed without the fix. `carried/bounds.rs` has a peer that lies about pages. The daemons now answer after four meetings.
+`meetings/converging/stalls/orphan_names.rs`: four tests failed without the fix. `carried/bounds.rs` has a peer that lies about pages. The daemons now answer after four meetings.
 
 The history checker found no violation in a minute with the earlier release, nor in one with disks that fill. Of 1,000 fresh seeds of the simulator one fails, 82000050, and does so without this fix too. It is [a mistake of the simulator](bug-104-four-fresh-seeds.md#a-fifth-seed).
 With pages of one name, 1,500 more seeds failed only where that made more pages than an offer may have.

@@ -22,7 +22,7 @@ Of a group that does not fit an offer, the 4,096 most needed are offered, shared
 
 ## Test
 
-`thieves/carried/large_subtrees.rs`: three tests failed without the first fix. The daemons now say no. `one_meeting_brings_all_of_them` was expected to fail, and is unchanged. The three behind it are new.
+`thieves/revocations_cross/carried/large_subtrees.rs`: three tests failed without the first fix. The daemons now say no. `one_meeting_brings_all_of_them` was expected to fail, and is unchanged. The three behind it are new.
 
 ### Tests that were replaced
 
@@ -49,7 +49,7 @@ A device that has left a page unheard, or is told that the offer is not whole, l
 It stops after 8 lists that find nothing. The keys known longest take turns with all as shared down the tree, so a thief's dead keys push back neither older ones nor those of another subtree.
 A list that found nothing is remembered with the peer's key and the digest of its large groups, so short meetings go on where the last one ended. Nothing that is not paid for crosses this way.
 
-`one_meeting_brings_more_than_an_offer_has_pages_for` was expected to fail, and is unchanged. `thieves/carried/inquiries.rs` is new: its three tests of a missing revocation fail with the inquiry taken out. The simulator and the flood search count a key in `Found` as offered, and `frozen/wire/orphans.rs` has the three new messages. No limit was changed.
+`one_meeting_brings_more_than_an_offer_has_pages_for` was expected to fail, and is unchanged. `thieves/revocations_cross/carried/inquiries.rs` is new: its three tests of a missing revocation fail with the inquiry taken out. The simulator and the flood search count a key in `Found` as offered, and `frozen/wire/orphans.rs` has the three new messages. No limit was changed.
 Its independent check is [below](#the-check-of-the-inquiry).
 
 It costs up to 24 KB and 8 round trips in vain, in a meeting that leaves orphans unheard, and a walk through the dead enrollments if those may have changed. A device keeps 8 bytes for each dead key and each orphan. A peer may now ask for any orphan once, offered or not.

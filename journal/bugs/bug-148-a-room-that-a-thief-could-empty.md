@@ -17,7 +17,7 @@ What fits no room counts against that of unknown signers (`ingest/orphans/room.r
 
 ## Test
 
-`nor_does_enrolling_a_signer_that_was_unknown` in `thieves/carried/bounds.rs`. It failed without the fix.
+`nor_does_enrolling_a_signer_that_was_unknown` in `thieves/revocations_cross/carried/bounds.rs`. It failed without the fix.
 
 ## What it cost
 

@@ -21,7 +21,7 @@ Where the probes have passed over a key, a **survey** asks about every other tru
 
 ## Test
 
-`thieves/wrong_yes/full_subtree.rs` and `meetings/stalls/full_region.rs`, which showed it, and `meetings/surveys.rs`. The simulator's `RevocationKeptOut` has lost its excuse for keys beyond the probes, and with small caps the first probes stop at one key for each sponsor. The planted bug is `full-subtree-not-surveyed`.
+`thieves/witnesses/full_subtree.rs` and `meetings/converging/stalls/full_region.rs`, which showed it, and `meetings/revocations_cross/surveys.rs`. The simulator's `RevocationKeptOut` has lost its excuse for keys beyond the probes, and with small caps the first probes stop at one key for each sponsor. The planted bug is `full-subtree-not-surveyed`.
 
 ## What it cost
 
@@ -33,9 +33,9 @@ A meeting that is cut can still leave the revocation behind, and an older agreem
 
 | test | why | now |
 | --- | --- | --- |
-| `thieves/shared_keys.rs`, `keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting` | It pinned that the keys of a left-out flood are not all asked about | The same three bounds up to the moment when the honest facts have crossed, and four reads for each enrollment in the whole meeting |
+| `thieves/bounded_floods/shared_keys.rs`, `keys_shared_between_two_live_floods_are_not_gone_through_in_every_meeting` | It pinned that the keys of a left-out flood are not all asked about | The same three bounds up to the moment when the honest facts have crossed, and four reads for each enrollment in the whole meeting |
 | the simulator's small caps | No simulated sponsor had 256 keys in a full subtree | `probes_per_sponsor` is 1 there. It is not drawn, so every seed is dealt what it was |
-| `thieves/known_full.rs`, two tests (by the independent check, and checked by nobody else) | Their peer answered no probe, and they expected partial although keys were still to be asked about | Cut at that moment, and partial once the probes are acknowledged |
+| `thieves/same_facts/known_full.rs`, two tests (by the independent check, and checked by nobody else) | Their peer answered no probe, and they expected partial although keys were still to be asked about | Cut at that moment, and partial once the probes are acknowledged |
 
 ## The independent check
 
@@ -43,7 +43,7 @@ Three of the claims above did not hold. Each test failed first, and the mends ha
 
 - **Short meetings did not cover every key.** The survey began after the first probes, which are the same each time, and take over a second in a region of 4,650 keys. Twenty meetings of one second left the same 88 of 150 revocations behind. While no facts cross, 128 keys of the survey now go with each first probe, at up to 1 KB each. All 150 then cross in seven such meetings, or in twelve of 0.6 s: `meetings_that_end_before_the_first_probes_do…`.
 - **A meeting that was cut before or during its first probes was partial**, on which `meet` exits 0, with 40 of 40 revocations left behind. It is now cut: `a_meeting_that_is_cut_before_it_has_asked…`.
-- **A peer could hold a meeting open for ever.** It agreed on a subtree, took that back and named it again, and each new survey counted as progress. A device's own keys now count only up to a bound too: `a_peer_cannot_hold_a_meeting_open…` in `thieves/probing.rs`.
+- **A peer could hold a meeting open for ever.** It agreed on a subtree, took that back and named it again, and each new survey counted as progress. A device's own keys now count only up to a bound too: `a_peer_cannot_hold_a_meeting_open…` in `thieves/revocations_cross/probing.rs`.
 
 The simulator catches `full-subtree-not-surveyed` and `full-subtree-not-probed`, in 2 and 1 of 500 seeds. Daemons of this release and of `d65c0dc` met beside a full subtree of 1,500 subkeys, in either role: each meeting ended as partial, and the revocation crossed. The two replacements by the fix's author are as strict as the new rule allows.
 

@@ -16,7 +16,7 @@ The daemon adds to every urgent export the revoked earlier keys of those in it. 
 
 ## Test
 
-`the code of a revocation stops a tablet…` in `browser/showing.test.js`, and the three tests of bundles in `processes/test_earlier_keys.py`. They failed before, and the tester's own case passes now.
+`the code of a revocation stops a tablet…` in `browser/showing.test.js`, and the three tests of bundles in `processes/nothing_unasked/test_earlier_keys.py`. They failed before, and the tester's own case passes now.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ One function writes the file. A start that finds a copy missing writes both.
 
 ## Test
 
-Three tests of `ProvisionedWhileMoving` in `processes/test_earlier_keys.py`, which failed before.
+Three tests of `ProvisionedWhileMoving` in `processes/nothing_unasked/test_earlier_keys.py`, which failed before.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ The mark is another file, `later-KEY`. It only tells the store that is there abo
 
 ## Test
 
-`WipedAfterAJoin` in `processes/test_joining.py`. It failed before, and its control passed.
+`WipedAfterAJoin` in `processes/nothing_unasked/test_joining.py`. It failed before, and its control passed.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ It also looks after it has revoked a key, and after every meeting. That is meant
 
 ## Test
 
-`test_one_whose_new_key_an_app_revokes_…` in `processes/test_earlier_keys.py`, which failed before.
+`test_one_whose_new_key_an_app_revokes_…` in `processes/nothing_unasked/test_earlier_keys.py`, which failed before.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ Once a device knows of any revocation, every unknown asker needs `--even-if unkn
 
 ## Test
 
-`test_where_the_ward_is_unknown_too` in `processes/test_guards.py`, which failed before. The fuzzer's copy of the rule, in `check_petition`, follows it and that of bug 137, and still compares exactly.
+`test_where_the_ward_is_unknown_too` in `processes/nothing_unasked/test_guards.py`, which failed before. The fuzzer's copy of the rule, in `check_petition`, follows it and that of bug 137, and still compares exactly.
 
 ## What it cost
 

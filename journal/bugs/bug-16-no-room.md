@@ -26,7 +26,7 @@ Declining a fact ended only the agreements of that moment. A friend that held th
 
 ## Test
 
-`meetings/no_room/`: the scenes and the random search that showed the bug, and `lasting.rs`, `sponsors.rs` and `awaited.rs`. The simulator's check `Room` demands each refusal and allows no other, with four planted bugs: `answers-without-room`, `denies-without-room`, `answers-on-a-full-disk` and `cut-off-never-forgiven`.
+`meetings/same_facts/no_room/`: the scenes and the random search that showed the bug, and `lasting.rs`, `sponsors.rs` and `awaited.rs`. The simulator's check `Room` demands each refusal and allows no other, with four planted bugs: `answers-without-room`, `denies-without-room`, `answers-on-a-full-disk` and `cut-off-never-forgiven`.
 For the halving, `…filled_its_team_twice…` in `sponsors.rs`; for point 4, `denials.rs` and `…full_on_one_device_only…`; for point 5, `a_roster_is_not_held_back…` and the test after it; and for point 6, `measuring.rs`, in which 1,400 facts beyond an allowance took 50,361 reads, against 1,342 within one. Each was seen to fail without its fix. With the fixes, 3,000 fresh seeds of the simulator pass.
 
 ## What it cost
@@ -51,8 +51,8 @@ Not forced, and not done: an admin's allowance of under 150 KB can decline a ros
 
 | test | why | now |
 | --- | --- | --- |
-| `meetings/allowances.rs`, `what_a_thief_revokes_of_its_own_still_counts` | It pinned that a revoked thief's junk keeps its team full | Twice the allowance for an admin, over twice the rounds and with a higher lower bound; and a new case, once the allowance for a device |
-| `thieves/full_disk.rs`, `no_yes_rests_on_a_key_whose_revocation_did_not_fit` | It expected an answer from a roster on a full disk | It expects the yes for the key, and `no_room` for the roster |
+| `meetings/bounded_floods/allowances.rs`, `what_a_thief_revokes_of_its_own_still_counts` | It pinned that a revoked thief's junk keeps its team full | Twice the allowance for an admin, over twice the rounds and with a higher lower bound; and a new case, once the allowance for a device |
+| `thieves/never_forgotten/full_disk.rs`, `no_yes_rests_on_a_key_whose_revocation_did_not_fit` | It expected an answer from a roster on a full disk | It expects the yes for the key, and `no_room` for the roster |
 | `no_room/search.rs` | It knew the forced case by a reason in the status, which a full tablet no longer causes | By the tablet's warning, with under one largest fact left |
 | the simulator's `Allowance` | Its accounts follow point 3 | To the byte, but with small caps on the backlog anything between forgiven and not |
 | the simulator's healing | A declined fact's only copy may be lost | It lets one period pass, once, and only if a status says `fact_awaited` |

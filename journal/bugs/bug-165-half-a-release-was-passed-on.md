@@ -18,7 +18,7 @@ The status says `no_room` if the disk is too full for the rest.
 
 ## Test
 
-`processes/test_releasing.py`, with real daemons and a control, and `so_does_a_snapshot` in `library/store/faults/lost_sponsors.rs`. Those for the meeting, the export, the status and the snapshot were seen to fail without the fix.
+`processes/nothing_lost/test_releasing.py`, with real daemons and a control, and `so_does_a_snapshot` in `library/store/faults/lost_sponsors.rs`. Those for the meeting, the export, the status and the snapshot were seen to fail without the fix.
 
 An independent check reran those, and had a meeting itself bring the admin's enrollment to real daemons, with and without a failing flush. That meeting was called partial, and neither side denied a key. It found no test replaced or loosened by the fixes of bugs 165 to 168.
 

@@ -16,7 +16,7 @@ A start looks for them in any store that has ever had a pending fact. That note 
 
 ## Test
 
-`the_rest_comes_although_the_marker_is_lost`, in `processes/test_releasing.py` and, with the note, in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix.
+`the_rest_comes_although_the_marker_is_lost`, in `processes/nothing_lost/test_releasing.py` and, with the note, in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix.
 
 An independent check added a second fault at that start, with real daemons. A disk that was down to its reserve did no harm. One that took no write did: [bug 205](bug-205-a-failed-release-without-its-marker.md).
 

@@ -34,7 +34,7 @@ That does not apply to a fresh key, or if the old store or the second copy was w
 
 ## Test
 
-`thieves/comeback/`, `thieves/wrong_yes/wiped.rs` and `processes/test_comeback.py`, which showed it; `comeback/{hearsay,mass_loss}.rs`, whose three tests of the new rules failed with `Hearsay` switched off; `thieves/seals/`, for false alarms, boots and failing disks.
+`thieves/never_stale/comeback/`, `thieves/never_stale/wiped.rs` and `processes/never_stale/test_comeback.py`, which showed it; `comeback/{hearsay,mass_loss}.rs`, whose three tests of the new rules failed with `Hearsay` switched off; `thieves/never_stale/seals/`, for false alarms, boots and failing disks.
 The simulator's disks get a new mount at each power loss and restore, and `CatchingUp` allows no yes on one possible thief's word. The planted bug is `no-second-word`. Its disks have no inode numbers, so only the tests on real folders see a copy, or two second copies that confirm each other.
 
 ## What it cost
@@ -97,15 +97,15 @@ But the third and the fourth are choices too, like the first two. A device that 
 | the simulator's `Progress`, after a complete meeting | It had to answer about its witness | It may refuse as `unconfirmed`, only after a new mount, a failed write or a failed read at a start, and only if the witness's chain leaves its own |
 | the simulator's healing | Every confirmed member had to answer | The same, after `declare_current` on one that says `unconfirmed` and for which no witness is left |
 | `library/store/damage.rs` | The seal is a new file | Damage to it need not be reported, as for the reserve |
-| `meetings/answers.rs`: two of `a_first_witness_is_not_believed_…`, and `a_key_on_its_own_chain_confirms_…` | They took a wiped device's own admin and coordinator for above doubt | The same steps, with the coordinator as the doubted key, the device in another region, and the root as the key that confirms |
-| `meetings/allowances.rs`: `a_new_device_catches_up_beside_…`, `a_revocation_that_is_stranded_…` | Their new device was a wiped one, confirmed by its own admin | It has a fresh key. The assertions are the same |
+| `meetings/witnesses/answers.rs`: two of `a_first_witness_is_not_believed_…`, and `a_key_on_its_own_chain_confirms_…` | They took a wiped device's own admin and coordinator for above doubt | The same steps, with the coordinator as the doubted key, the device in another region, and the root as the key that confirms |
+| `meetings/bounded_floods/allowances.rs`: `a_new_device_catches_up_beside_…`, `a_revocation_that_is_stranded_…` | Their new device was a wiped one, confirmed by its own admin | It has a fresh key. The assertions are the same |
 | `checker/judge`: `freshness.py`, `reasons.py`, `snapshots.py`; one row of `checker/tests/test_limits.py` | Any key on the own chain had to confirm, and a confirmed or new device could never say `unconfirmed` | Only with a whole second copy. The refusal must name a key on a witness's chain, and ends with a complete meeting outside it. The judge does not know of mounts, so it allows that after every start |
 | the lab's `a_wipe_leaves_no_copy_…`, and line 55 of `scenarios/every-event.jsonl` | A node that had lost both copies was confirmed by its own admin, and a restored node was a witness | It must refuse, and say yes for its root once it has met a true witness |
 | the set-up of the `compaction` and `requests` drills | They start from copied folders, which now count as restored. Each compacted store was whole, but had not caught up, and the verifier refused as `not_caught_up` | `declare-current` follows each copy. Their kills, timing and judges are the same. The witness of `requests` is put back on purpose, so that it lacks the revocations. With that alone, both passed 8 kills at `df9cebb`. An independent check found them as strict: no store is declared current after a kill. A compacted store that had to catch up after its kill was caught, and so was a verifier that was put back and declared current, for each of its datagrams |
 | the simulator's `Freshness`, `CatchingUp` and `Progress`, for `Hearsay` and snapshots | Only a confirmed peer kept a device fresh; a first witness's branch stayed doubted until the device was confirmed; the own chain never waited | A peer in doubt keeps a confirmed device fresh if its last doubted key is that device's, and is no second word. After a fresh key's `Hearsay`, that witness need not confirm, a second may clear the first, and a first that is its own root is not doubted. Keys on the chain of a snapshot's signer may wait. **Stricter:** once the wait has been seen to end, only a new mount or a failing disk excuses `unconfirmed` |
 | `checker/judge`: `readiness.py`, `freshness.py`, `snapshots.py`; the lab's `witnessed` | The same, and only a confirmed peer could confirm | The same. Two devices that have caught up and may have whole second copies may confirm each other. **Stricter:** no wait after a plain restart with a seal that names its mount, and no excuse for a compaction |
 | `stories.py` | It faulted refusals that no meeting can end: a declined roster whose only copy is lost, and a device all of whose witnesses lie below the doubted key | In just those two cases it first lets a period pass, or does what the refusal advises. Whatever is left is a fault. 22 stories before that change and 9 after had no fault, and none of the 9 needed a cure, so that code has not run |
-| `meetings/honest_teams.rs`: `a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome` | Its tablets were opened as wiped ones, and so did the very same as the victim of `a_snapshot_by_the_thief_of_its_own_admin` | They are provisioned as the fresh keys that they are. The assertion is the same |
+| `meetings/converging/honest_teams.rs`: `a_team_that_was_provisioned_from_a_snapshot_and_got_no_welcome` | Its tablets were opened as wiped ones, and so did the very same as the victim of `a_snapshot_by_the_thief_of_its_own_admin` | They are provisioned as the fresh keys that they are. The assertion is the same |
 | `test_bindings.py`: `test_a_wiped_device_doubts_…`, `test_a_device_follows_a_handover_by_itself` | A new device took its first witness's word about that witness | The first expects the refusal, and a yes after `declare_current`. The second meets the root once before it consents |
 
 ## The independent check

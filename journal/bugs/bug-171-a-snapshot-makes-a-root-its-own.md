@@ -16,7 +16,7 @@ It is the root that the device was opened with, as for a meeting. Until the wait
 
 ## Test
 
-`processes/test_one_word.py`: `AnotherRoot.test_by_its_snapshot`, which failed without the fix.
+`processes/witnesses/test_one_word.py`: `AnotherRoot.test_by_its_snapshot`, which failed without the fix.
 
 ## Tests that were replaced
 

@@ -16,7 +16,7 @@ Noting a signer begins the wait anew (`Ledger::set_provided_by`).
 
 ## Test
 
-`processes/test_one_word.py`: `test_a_root_that_met_the_thief_before_it_took_the_bundle`, which failed without the fix.
+`processes/witnesses/test_one_word.py`: `test_a_root_that_met_the_thief_before_it_took_the_bundle`, which failed without the fix.
 
 ## What it cost
 

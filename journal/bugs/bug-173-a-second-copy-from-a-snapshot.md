@@ -16,7 +16,7 @@ It says so only once the wait for a second word has ended.
 
 ## Test
 
-`processes/test_one_word.py`: `OwnAdmin`, which failed without the fix.
+`processes/witnesses/test_one_word.py`: `OwnAdmin`, which failed without the fix.
 
 ## What it cost
 

@@ -17,7 +17,7 @@ The leader begins a second round too if all is agreed, the fingerprints of the r
 
 ## Test
 
-`thieves/carried/midway.rs` lets the sponsor fall at each flight of a meeting, and failed without the fix. The seed passes. It was not shown on real daemons, where it needs a race.
+`thieves/revocations_cross/carried/midway.rs` lets the sponsor fall at each flight of a meeting, and failed without the fix. The seed passes. It was not shown on real daemons, where it needs a race.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ If the first is a subkey's, the chain that it was opened with counts (`own_chain
 
 ## Test
 
-`a_phone_that_once_had_the_key_as_its_subkey_…` in `thieves/comeback/other_root.rs` failed without the fix. The seed passes. It was not run on real daemons.
+`a_phone_that_once_had_the_key_as_its_subkey_…` in `thieves/never_stale/comeback/other_root.rs` failed without the fix. The seed passes. It was not run on real daemons.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ It is written beside the second copy too, with the network's id, and a start joi
 
 ## Test
 
-`DeclinedRoster` in `processes/test_two_faults.py`. Both cases fail without the fix, and the control passes.
+`DeclinedRoster` in `processes/never_forgotten/test_two_faults.py`. Both cases fail without the fix, and the control passes.
 
 ## What it cost
 

@@ -28,7 +28,7 @@ Nor can the times close it. A backup of hard links, or a file system with no tim
 
 ## Test
 
-`OldBackup` in `processes/test_two_faults.py`: four ways to restore failed without the fix, and `test_without_seals_and_with_new_times` is expected to fail. It leaves the seals out of a backup, since the suite has no earlier release.
+`OldBackup` in `processes/never_forgotten/test_two_faults.py`: four ways to restore failed without the fix, and `test_without_seals_and_with_new_times` is expected to fail. It leaves the seals out of a backup, since the suite has no earlier release.
 With a real `d65c0dc`, three ways to restore gave a yes before the fix and a refusal after it, also after a restart. `cp -r` still gave the yes, and a plain upgrade cost no answer.
 
 ## Tests whose set-up was changed

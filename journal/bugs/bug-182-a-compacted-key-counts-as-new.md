@@ -18,7 +18,7 @@ The rule of [bug 137](bug-137-a-cut-off-asker-is-unknown.md) was turned down, si
 
 ## Test
 
-`KnownKey` in `processes/test_two_faults.py`. Its first test failed before, and has lost its mark. A second has a batch, a second compaction and the cure.
+`KnownKey` in `processes/never_forgotten/test_two_faults.py`. Its first test failed before, and has lost its mark. A second has a batch, a second compaction and the cure.
 
 ## What it cost
 

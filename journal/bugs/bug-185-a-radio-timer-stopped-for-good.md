@@ -16,7 +16,7 @@ Such a timer goes on once the key has one. It keeps its interval, so a thief can
 
 ## Test
 
-`test_the_revocation_of_a_cut_off_key_is_sent_once_the_key_has_a_live_enrollment` in `processes/test_modem.py`. It fails without the fix.
+`test_the_revocation_of_a_cut_off_key_is_sent_once_the_key_has_a_live_enrollment` in `processes/converging/test_modem.py`. It fails without the fix.
 
 ## What it cost
 

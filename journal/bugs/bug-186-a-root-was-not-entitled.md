@@ -16,7 +16,7 @@ It is `unknown_key` whenever no enrollment is held. That error says so, and name
 
 ## Test
 
-`test_a_root_that_holds_a_revocation_but_no_enrollment_is_not_called_unentitled` in `processes/test_true_reasons.py`. It fails without the fix.
+`test_a_root_that_holds_a_revocation_but_no_enrollment_is_not_called_unentitled` in `processes/honest_refusals/test_true_reasons.py`. It fails without the fix.
 
 ## What it cost
 

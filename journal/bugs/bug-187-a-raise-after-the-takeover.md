@@ -16,7 +16,7 @@ A key whose allowance no surviving chain gives it is listed as yet to be accepte
 
 ## Test
 
-`RaisedDuringAHandover` in `processes/test_true_reasons.py`. It fails without the fix, and its control passes.
+`RaisedDuringAHandover` in `processes/honest_refusals/test_true_reasons.py`. It fails without the fix, and its control passes.
 
 ## What it cost
 

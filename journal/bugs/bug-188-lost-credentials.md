@@ -16,7 +16,7 @@ If there is a store, the error says what is missing, and to put a copy back or `
 
 ## Test
 
-`test_a_root_that_has_lost_its_credentials_is_told_how_to_get_them_back` in `processes/test_true_reasons.py`, which also follows the advice. It fails without the fix.
+`test_a_root_that_has_lost_its_credentials_is_told_how_to_get_them_back` in `processes/honest_refusals/test_true_reasons.py`, which also follows the advice. It fails without the fix.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ It has its own, which says to start the daemon with this release. The code is st
 
 ## Test
 
-`test_a_whole_answer_that_cannot_be_read_is_put_down_to_another_release` in `processes/test_true_reasons.py`. It fails without the fix.
+`test_a_whole_answer_that_cannot_be_read_is_put_down_to_another_release` in `processes/honest_refusals/test_true_reasons.py`. It fails without the fix.
 
 ## What it cost
 

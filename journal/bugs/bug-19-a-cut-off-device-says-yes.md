@@ -15,7 +15,7 @@ if its disk has declined the revocations that cut off each of its chains, or if 
 A new live enrollment, as from a handover, ends the refusal.
 
 ## Test
-`thieves/wrong_yes/cut_off.rs`, two new tests in `meetings/refusals.rs`, and the scene `cut-off-listener`.
+`thieves/revocations_cross/cut_off.rs`, two new tests in `meetings/honest_refusals/refusals.rs`, and the scene `cut-off-listener`.
 The simulator (`Freshness`) and the history checker (`freshness.py`) now fail any answer from a device that knows itself to be shut out.
 
 ### Tests that were replaced
@@ -38,6 +38,6 @@ The replaced story is stricter than before. The checker's allowance for a tight 
 
 Seed 71005276 found this. A full disk kept 256 declined revocations singly, and beyond that only the subtree of the crowd. If the one that shut the device out was lost in such a crowd, it went on answering about other subtrees.
 The spare now [keeps the keys](bug-02-declined-revocations-wait-in-the-spare.md#beyond-the-slots) of those that it drops, so the device knows itself to be `excluded`. If only a mark is left, and that lies on each of its chains, it refuses everything as `revocation_declined`.
-Tests: `meetings/refusals.rs::nor_does_one_whose_own_revocation_is_declined_in_a_crowd`, which was an expected failure, and `a_device_whose_own_revocation_may_be_under_the_mark_answers_nothing`. None was replaced.
+Tests: `meetings/honest_refusals/refusals.rs::nor_does_one_whose_own_revocation_is_declined_in_a_crowd`, which was an expected failure, and `a_device_whose_own_revocation_may_be_under_the_mark_answers_nothing`. None was replaced.
 
 An independent check read that and ran both tests, and found no fault.

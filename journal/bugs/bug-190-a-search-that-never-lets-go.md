@@ -17,7 +17,7 @@ A search goes on only after a further meeting that began as usual has left somet
 
 ## Test
 
-`two_devices_that_keep_up_do_so_again_after_meetings_that_were_too_short` in `meetings/stalls/honest_backlog.rs`. It failed without the fix. The tests of bugs 51 to 54 pass unchanged.
+`two_devices_that_keep_up_do_so_again_after_meetings_that_were_too_short` in `meetings/converging/stalls/honest_backlog.rs`. It failed without the fix. The tests of bugs 51 to 54 pass unchanged.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ The list is cut to 18 before duplicates are dropped (now `Hearsay::that_fit`, wh
 
 ## Test
 
-`Crowded` in `processes/test_one_word.py`, which failed without the fix. Its control passed.
+`Crowded` in `processes/witnesses/test_one_word.py`, which failed without the fix. Its control passed.
 
 ## What it cost
 

@@ -21,7 +21,7 @@ To note the signer for every such device would be simpler, but a snapshot alone 
 
 ## Test
 
-`processes/test_one_word.py`: the three `test_a_fresh_key_that_was_wiped_…` that take a snapshot or a bundle failed without the fix.
+`processes/witnesses/test_one_word.py`: the three `test_a_fresh_key_that_was_wiped_…` that take a snapshot or a bundle failed without the fix.
 An independent check killed a fresh key at each `rename` of its first meeting, `import` or `provision`, with and without a wipe afterwards. It then heard the thief again, by a meeting or a snapshot. None of those 104 stories gave a yes.
 
 ## What it cost

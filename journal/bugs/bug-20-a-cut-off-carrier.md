@@ -20,7 +20,7 @@ Now the two take turns until nothing is left. The refuser asks only once all tha
 A new revocation of a trusted key no longer counts against the 256 KiB that a stranger may send: each key can be revoked only once. [Bug 147](bug-147-last-words-behind-a-flood.md) has which keys are named.
 
 ## Test
-`thieves/wrong_yes/cut_off.rs`, `thieves/limits.rs`, and the scene `cut-off-carrier`. The tests of 300 revocations and of another's subkey were expected failures before the names, and that of 700 before the turns.
+`thieves/revocations_cross/cut_off.rs`, `thieves/bounded_floods/limits.rs`, and the scene `cut-off-carrier`. The tests of 300 revocations and of another's subkey were expected failures before the names, and that of 700 before the turns.
 `a_carriers_call_is_not_over_before_…` shows the race without a clock: the peer reads nothing until the carrier is silent.
 On real daemons whose every `fsync` was held for 25 ms, `cut-off-carrier` gave 43 yeses before, and none in three runs after. The call then takes 10 s, since each final revocation is a commit.
 

@@ -16,7 +16,7 @@ They warn of that device, and go on to the next. It is tried again later.
 
 ## Test
 
-`test_an_unreadable_request_…` and `test_nor_keeps_anothers_…` in `processes/test_earlier_keys.py`, which failed before.
+`test_an_unreadable_request_…` and `test_nor_keeps_anothers_…` in `processes/nothing_unasked/test_earlier_keys.py`, which failed before.
 
 ## What it cost
 

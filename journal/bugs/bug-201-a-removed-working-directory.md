@@ -16,7 +16,7 @@ A path with `..` in it is resolved when the folder is opened. Any other is left 
 
 ## Test
 
-`NamedFromAnotherFolder` in `processes/test_folders.py`. It failed before, and its control passed.
+`NamedFromAnotherFolder` in `processes/nothing_lost/test_folders.py`. It failed before, and its control passed.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ A start puts them in the order in which subtrees take turns at every level, with
 
 ## Test
 
-`test_a_flood_from_before_a_restart_…` in `processes/test_modem.py`, which was expected to fail, and is unchanged.
+`test_a_flood_from_before_a_restart_…` in `processes/converging/test_modem.py`, which was expected to fail, and is unchanged.
 
 ## What it cost
 

@@ -17,7 +17,7 @@ A commit of overdue facts that fails counts as cut short (`ingest/releasing.rs`)
 
 ## Test
 
-`test_nothing_is_denied_if_the_log_takes_no_write_at_that_start` in `processes/test_releasing.py`, and `and_although_the_disk_fails_at_any_write_of_that_start` in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix.
+`test_nothing_is_denied_if_the_log_takes_no_write_at_that_start` in `processes/nothing_lost/test_releasing.py`, and `and_although_the_disk_fails_at_any_write_of_that_start` in `library/store/faults/lost_sponsors.rs`. Both were seen to fail without the fix.
 
 ## What it cost
 

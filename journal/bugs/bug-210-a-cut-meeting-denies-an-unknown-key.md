@@ -31,7 +31,7 @@ An agreement that is not whole neither replaces a whole one of an earlier meetin
 
 ## Test
 
-`UnknownKey` in `processes/test_cut_links.py`, which was expected to fail, and is unchanged. `one_that_was_cut_among_the_orphans_…` in `device/agreements.rs` is new.
+`UnknownKey` in `processes/same_facts/test_cut_links.py`, which was expected to fail, and is unchanged. `one_that_was_cut_among_the_orphans_…` in `device/agreements.rs` is new.
 The history checker's excuse is gone, so it judges as at `d65c0dc`. `checker/tests/test_cut_late.py` now demands an alarm for the story that was excused.
 
 ## What it cost

@@ -30,7 +30,7 @@ The rest of the cause was [bug 217](bug-217-cut-between-two-rounds.md): the foll
 
 ## Test
 
-`SecondRound` in `processes/test_cut_links.py`, which was expected to fail, and is unchanged.
+`SecondRound` in `processes/same_facts/test_cut_links.py`, which was expected to fail, and is unchanged.
 
 ## What it cost
 

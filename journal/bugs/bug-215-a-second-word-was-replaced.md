@@ -16,7 +16,7 @@ The older one stays if the witness now repeats a further key (`Agreements::concl
 
 ## Test
 
-`a_second_word_stands_when_its_witness_…` in `thieves/comeback/other_root.rs` failed without the fix. The seed passes, and the real daemons go on answering.
+`a_second_word_stands_when_its_witness_…` in `thieves/never_stale/comeback/other_root.rs` failed without the fix. The seed passes, and the real daemons go on answering.
 
 ## What it cost
 
@@ -24,7 +24,7 @@ One more of the 64 agreements is kept in that case.
 
 ## The independent check
 
-A check of the fix of [bug 103](bug-103-one-word-counts-twice.md), which caused this, traced the seed separately and came to the same rule. Its test on real daemons is `MetAgain` in `processes/test_one_word.py`, which failed without the fix.
+A check of the fix of [bug 103](bug-103-one-word-counts-twice.md), which caused this, traced the seed separately and came to the same rule. Its test on real daemons is `MetAgain` in `processes/witnesses/test_one_word.py`, which failed without the fix.
 By reading, a thief that names other keys in each meeting leaves one agreement for each. Those push out the agreements of its own branch first, as many keys of its own would.
 
 A second check ran `MetAgain`, which passed on the release build of `54f717a4`, and failed on that of `cdeb40f1`. It read the fix, found nothing, and staged no new attack.

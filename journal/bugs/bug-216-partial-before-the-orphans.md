@@ -21,7 +21,7 @@ The list of orphans is now kept up to date during a meeting. So a sponsor's fall
 
 ## Test
 
-`a_partial_meeting_brings_an_orphan_…` in `thieves/carried/midway.rs`, which was expected to fail, and is unchanged. `a_meeting_that_ends_early_is_partial_only_if_…` beside it demands that a meeting is still partial if the orphans are the same. `frozen/wire/orphans.rs` has the new message.
+`a_partial_meeting_brings_an_orphan_…` in `thieves/revocations_cross/carried/midway.rs`, which was expected to fail, and is unchanged. `a_meeting_that_ends_early_is_partial_only_if_…` beside it demands that a meeting is still partial if the orphans are the same. `frozen/wire/orphans.rs` has the new message.
 
 ## What it cost
 

@@ -17,7 +17,7 @@ Once all is agreed, the leader either begins the second round or says `Same`, an
 
 ## Test
 
-`so_does_one_whose_link_goes_between_…` in `thieves/carried/midway.rs`, which was expected to fail, and is unchanged.
+`so_does_one_whose_link_goes_between_…` in `thieves/revocations_cross/carried/midway.rs`, which was expected to fail, and is unchanged.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ Duplicates stay (`Hearsay::that_fit`). What a thief names is then cut before any
 
 ## Test
 
-`Crowded.test_nor_some_fresh_keys_further_on` in `processes/test_one_word.py` failed without the fix. An independent check only read the fix, and found no fault.
+`Crowded.test_nor_some_fresh_keys_further_on` in `processes/witnesses/test_one_word.py` failed without the fix. An independent check only read the fix, and found no fault.
 
 ## What it cost
 

@@ -17,7 +17,7 @@ It holds its own birthmark, like a [seal](bug-17-coming-back.md), and is spoilt 
 
 ## Test
 
-`processes/test_own_past.py`: its three backups failed without the fix. An independent check read the fix, and saw a folder that had joined under `d65c0dc` still count as new after the upgrade.
+`processes/never_stale/test_own_past.py`: its three backups failed without the fix. An independent check read the fix, and saw a folder that had joined under `d65c0dc` still count as new after the upgrade.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ The exception is gone.
 
 ## Test
 
-`processes/test_own_past.py`: `test_its_own_snapshot_on_the_same_machine` failed without the fix.
+`processes/never_stale/test_own_past.py`: `test_its_own_snapshot_on_the_same_machine` failed without the fix.
 The simulator's `provided_by` had the same exception, and now allows the wait after either kind. An independent check read both, and found that this follows the rule.
 
 ## What it cost

@@ -20,7 +20,7 @@ The key signs outside the store's lock, since a key store may ask a person, and 
 
 ## Test
 
-`library/device/rosters.rs`, `library/answers/versions.rs`, `processes/test_roster_edits.py` and the browser's `showing.test.js`. Eight edits at once run through the library (`rosters.rs`), the program (`cli/conflicts.rs`), the console's API (`cli/console.rs`) and Python (`test_bindings.py`).
+`library/device/rosters.rs`, `library/answers/versions.rs`, `processes/right_roster/test_roster_edits.py` and the browser's `showing.test.js`. Eight edits at once run through the library (`rosters.rs`), the program (`cli/conflicts.rs`), the console's API (`cli/console.rs`) and Python (`test_bindings.py`).
 
 ## What it cost
 

@@ -16,7 +16,7 @@ If the daemon cannot say, every such key counts as unknown, and the part is hand
 
 ## Test
 
-`ImportedDuringARepair` in `processes/test_repairing.py`. Four tests failed before, and two controls passed. The console's part was found by reading, and has no test.
+`ImportedDuringARepair` in `processes/nothing_lost/test_repairing.py`. Four tests failed before, and two controls passed. The console's part was found by reading, and has no test.
 
 ## What it cost
 

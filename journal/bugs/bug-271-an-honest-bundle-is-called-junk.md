@@ -16,7 +16,7 @@ The first part has about 500 revocations at most. The importer keeps the set of 
 
 ## Test
 
-`WholeBundle` in `processes/test_bundles.py`. It failed before, and its control passed.
+`WholeBundle` in `processes/revocations_cross/test_bundles.py`. It failed before, and its control passed.
 
 ## What it cost
 

@@ -18,7 +18,7 @@ A smaller share was tried first. Five did not pass the test, and three would hav
 
 ## Test
 
-`UrgentCode` in `processes/test_bundles.py`. It failed before, and its control passed.
+`UrgentCode` in `processes/revocations_cross/test_bundles.py`. It failed before, and its control passed.
 
 ## What it cost
 

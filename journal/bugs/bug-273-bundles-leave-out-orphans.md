@@ -16,7 +16,7 @@ A whole bundle ends with the orphans that a meeting would offer (`export_orphans
 
 ## Test
 
-`CutOffKeys` and `StartingAgain` in `processes/test_bundles.py`. Three tests failed before, and four controls passed.
+`CutOffKeys` and `StartingAgain` in `processes/revocations_cross/test_bundles.py`. Three tests failed before, and four controls passed.
 
 ## Tests that were replaced
 

@@ -16,7 +16,7 @@ At each turn the radio reads the revocations that have come since the last, and 
 
 ## Test
 
-`a_crate_is_announced_also_after_…` in `meetings/datagrams.rs`. It fails without the fix.
+`a_crate_is_announced_also_after_…` in `meetings/revocations_cross/datagrams.rs`. It fails without the fix.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ If the cursor's own check holds and no record can be read there, the log is read
 
 ## Test
 
-`FlippedAtACursor` in `processes/test_one_bit.py`. Two tests failed before, and the control passed.
+`FlippedAtACursor` in `processes/nothing_lost/test_one_bit.py`. Two tests failed before, and the control passed.
 
 ## What it cost
 

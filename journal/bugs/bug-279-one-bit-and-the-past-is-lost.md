@@ -21,7 +21,7 @@ In two ways a repair lost no fact, and the device then refused everything as `no
 
 ## Test
 
-`FlippedBeforeAFlush` in `processes/test_one_bit.py`, and `a_crash_at_any_point_of_the_repair_…` in `library/store/damage.rs`. Both fail without the fixes. The tester's script killed real daemons at the head's write and sync. They now stay caught up there, and the repair is over by then.
+`FlippedBeforeAFlush` in `processes/nothing_lost/test_one_bit.py`, and `a_crash_at_any_point_of_the_repair_…` in `library/store/damage.rs`. Both fail without the fixes. The tester's script killed real daemons at the head's write and sync. They now stay caught up there, and the repair is over by then.
 
 ## What it cost
 

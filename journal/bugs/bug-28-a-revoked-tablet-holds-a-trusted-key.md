@@ -85,7 +85,7 @@ It costs about 260 characters more in a request, and a trusted admin whose invit
 Only the folder that enrolled the new key knows the old one, so a revocation by a higher admin or by guardians ended the new key alone. Now the sponsor ends the earlier keys by itself when it hears of that (`daemon/earlier_keys.rs`).
 Nobody is asked, so it uses only revocations that the device has entrusted, none of a key that either side knows as an admin's, and none while it is stale. A new key that revokes itself counts too, or its thief could save the old one that way.
 
-`revoking_it_elsewhere_than_at_its_sponsor_…` has lost its mark, and is unchanged. `processes/test_earlier_keys.py` has the wait for a meeting, and what must not be ended. An independent check found bugs [155](bug-155-revoked-through-the-sponsors-api.md) and [156](bug-156-a-crafted-request.md) in it, and by reading no way to cut off a team or a key in use but those named here.
+`revoking_it_elsewhere_than_at_its_sponsor_…` has lost its mark, and is unchanged. `processes/nothing_unasked/test_earlier_keys.py` has the wait for a meeting, and what must not be ended. An independent check found bugs [155](bug-155-revoked-through-the-sponsors-api.md) and [156](bug-156-a-crafted-request.md) in it, and by reading no way to cut off a team or a key in use but those named here.
 
 It costs a look at each kept request when facts arrive. Whoever can revoke the new key now ends the old one too. So a device that was put back to before its `join`, and goes on with the old key, needs a rescue once its unused new key is revoked.
 

@@ -19,7 +19,7 @@ A first attempt took a missing seal for the sign of an earlier release. The hist
 
 ## Test
 
-`processes/test_upgrading.py`, on folders that `d65c0dc` wrote: `test_by_its_thief` failed before.
+`processes/nothing_lost/test_upgrading.py`, on folders that `d65c0dc` wrote: `test_by_its_thief` failed before.
 With a real `d65c0dc`, a device that was confirmed by the thief's meeting or bundle, also one that was then compacted, said yes before the fix, and refuses after it, also after a restart. A plain upgrade cost no answer.
 An independent check, with a real `d65c0dc`, got no yes after a wipe of the store, a lost seal, a compaction, the thief's snapshot or bundle, or a first meeting with its puppet. Nor did the device confirm another, by a meeting or a snapshot.
 

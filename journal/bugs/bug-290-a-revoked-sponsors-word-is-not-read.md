@@ -16,7 +16,7 @@ It reads those that are cut off too. That gives a revoked sponsor no new power, 
 
 ## Test
 
-`test_one_whose_sponsor_was_revoked_first` in `processes/test_earlier_keys.py`. It failed before.
+`test_one_whose_sponsor_was_revoked_first` in `processes/nothing_unasked/test_earlier_keys.py`. It failed before.
 
 ## What it cost
 

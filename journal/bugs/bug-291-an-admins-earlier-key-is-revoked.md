@@ -17,7 +17,7 @@ The sponsor adds what it knows itself.
 
 ## Test
 
-`test_one_that_only_the_sponsor_knows_as_an_admins_…` in `processes/test_earlier_keys.py`, with a tablet that has not heard of its promotion. It failed before.
+`test_one_that_only_the_sponsor_knows_as_an_admins_…` in `processes/nothing_unasked/test_earlier_keys.py`, with a tablet that has not heard of its promotion. It failed before.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ If one of its last six revocations is of a key whose earlier key it revoked afte
 
 ## Test
 
-`test_both_keys_of_a_tablet_that_had_moved` in `processes/test_bundles.py`. It failed before.
+`test_both_keys_of_a_tablet_that_had_moved` in `processes/revocations_cross/test_bundles.py`. It failed before.
 
 ## What it cost
 

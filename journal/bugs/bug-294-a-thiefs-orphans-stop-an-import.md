@@ -19,7 +19,7 @@ Revocations of unknown keys beyond the first 1,000 wait in memory for the end of
 
 ## Test
 
-`test_after_a_thief_has_revoked_1001_puppets` in `processes/test_bundles.py` failed before, and has lost its mark. `test_only_a_good_signature_…` has the urgent bundle, and a missing and a spoilt signature.
+`test_after_a_thief_has_revoked_1001_puppets` in `processes/revocations_cross/test_bundles.py` failed before, and has lost its mark. `test_only_a_good_signature_…` has the urgent bundle, and a missing and a spoilt signature.
 
 ## What it cost
 

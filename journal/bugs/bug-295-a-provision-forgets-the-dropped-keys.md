@@ -16,7 +16,7 @@ It carries the note over.
 
 ## Test
 
-`test_nor_does_a_provision_make_it_new` in `processes/test_two_faults.py`. It failed before.
+`test_nor_does_a_provision_make_it_new` in `processes/never_forgotten/test_two_faults.py`. It failed before.
 
 ## What it cost
 

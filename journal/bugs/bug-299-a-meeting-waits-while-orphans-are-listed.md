@@ -32,7 +32,7 @@ This caused bugs [590](bug-590-a-thief-keeps-the-orphans-unlisted.md) and [591](
 
 ## Test
 
-In `thieves/carried/listing.rs`, `honest_facts_are_agreed_on_…` took 48,955 reads without the fix, and `maintenance_lists_them_…` 95,970. The other two pass without it, and guard the pieces.
+In `thieves/revocations_cross/carried/listing.rs`, `honest_facts_are_agreed_on_…` took 48,955 reads without the fix, and `maintenance_lists_them_…` 95,970. The other two pass without it, and guard the pieces.
 
 **`the_meeting_after_the_fall_takes_no_longer_…` was wrong, and was replaced.** Its meeting listed no orphan, since no other fact differed. Of its 18,590 reads, about 15,000 were the maintenance after the meeting, and about 3,000 the announcement, which looks at the 256 latest revoked keys.
 It now counts the meeting alone, with the same margin, and also with five honest facts: 78,542 reads without the fix, and 3,679 with it. That form was looser, since its small case had 300 revoked keys instead of ten. An independent check wrote the present one, which has ten again, allows 12 reads for each announced key, and has a margin of 100.

@@ -17,7 +17,7 @@ Only a start made the folder. Its files are written again when they are missing,
 
 ## Test
 
-`test_the_folder_goes…` in `processes/test_removed_copy.py`, with real daemons and controls. All three were seen to fail on a release build without the fix. The tester's load, with removals of that folder among the disk's errors, gave no wrong answer in three runs of 200 s. But one run without the fix gave none either, since its checker follows only acknowledged revocations.
+`test_the_folder_goes…` in `processes/never_forgotten/test_removed_copy.py`, with real daemons and controls. All three were seen to fail on a release build without the fix. The tester's load, with removals of that folder among the disk's errors, gave no wrong answer in three runs of 200 s. But one run without the fix gave none either, since its checker follows only acknowledged revocations.
 
 ## What it cost
 

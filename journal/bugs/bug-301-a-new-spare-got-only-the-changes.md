@@ -16,7 +16,7 @@ Before each save the spare looks whether a file is gone or short. If so it takes
 
 ## Test
 
-`test_the_files_go_while_some_wait` in `processes/test_removed_copy.py`, which was seen to fail without the fix.
+`test_the_files_go_while_some_wait` in `processes/never_forgotten/test_removed_copy.py`, which was seen to fail without the fix.
 
 ## What it cost
 

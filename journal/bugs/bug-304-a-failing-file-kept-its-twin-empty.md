@@ -16,7 +16,7 @@ The twin takes a write that has failed in the first file too, under an open stam
 
 ## Test
 
-`test_the_first_file_cannot_be_written` in `processes/test_removed_copy.py`, which was seen to fail without the fix.
+`test_the_first_file_cannot_be_written` in `processes/never_forgotten/test_removed_copy.py`, which was seen to fail without the fix.
 
 ## What it cost
 

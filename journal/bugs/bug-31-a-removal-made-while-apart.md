@@ -24,7 +24,7 @@ A new roster's version also follows cut-off versions, up to 256 above the live o
 
 ## Test
 
-`RemovalsWhileApart` in `processes/test_hurried_use.py`, `library/trust/overridden.rs`, and the version 8 test in `cli/flagged.rs`. The three tests that were expected to fail pass unchanged, and were seen to fail just before.
+`RemovalsWhileApart` in `processes/nothing_unasked/test_hurried_use.py`, `library/trust/overridden.rs`, and the version 8 test in `cli/flagged.rs`. The three tests that were expected to fail pass unchanged, and were seen to fail just before.
 
 `library/trust/edits_apart.rs` has three admins edit at random, and knows which roster each edit was made from. Seed 2075 broke the new rule as first written: an admin who later edited the list that had undone his removal counted as having chosen it. Now only the signers of the very next version count.
 

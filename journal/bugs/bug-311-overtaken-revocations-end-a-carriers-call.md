@@ -17,7 +17,7 @@ A revocation that was asked for does not count, if the named key is no longer tr
 
 ## Test
 
-`revocations_that_were_asked_for_and_overtaken_…` in `thieves/wrong_yes/cut_off_behind.rs` fails without the fix. `a_revocation_that_leaves_the_named_key_trusted_…` holds the bound. The daemons now need one call.
+`revocations_that_were_asked_for_and_overtaken_…` in `thieves/revocations_cross/cut_off_behind.rs` fails without the fix. `a_revocation_that_leaves_the_named_key_trusted_…` holds the bound. The daemons now need one call.
 
 ## What it cost
 

@@ -19,7 +19,7 @@ It asks in the order of the offer, and counts only those that are not paid for a
 
 ## Test
 
-`nor_does_an_honest_orphan_wait_…` in `meetings/stalls/orphan_names.rs`, and `thousands_that_are_paid_for_take_no_place_…` in `thieves/carried/large_subtrees.rs`. Both fail without the fix. On the daemons each orphan now crosses at once.
+`nor_does_an_honest_orphan_wait_…` in `meetings/converging/stalls/orphan_names.rs`, and `thousands_that_are_paid_for_take_no_place_…` in `thieves/revocations_cross/carried/large_subtrees.rs`. Both fail without the fix. On the daemons each orphan now crosses at once.
 
 ## What it cost
 

@@ -23,7 +23,7 @@ It cannot tell the honest tablet from the thief, so the first bound was the one 
 
 ## Test
 
-`a_cut_off_carrier_hands_over_the_revocation_of_a_teammate` in `thieves/wrong_yes/cut_off_behind.rs` was expected to fail, and is unchanged. `cut_off_keys.rs` beside it has a flood, a restart, a full disk and a lying peer.
+`a_cut_off_carrier_hands_over_the_revocation_of_a_teammate` in `thieves/revocations_cross/cut_off_behind.rs` was expected to fail, and is unchanged. `cut_off_keys.rs` beside it has a flood, a restart, a full disk and a lying peer.
 The case was staged again on real daemons, under the strict check. It gave a wrong yes before the fix, and none after.
 
 Three judges allowed no such revocation outside a full meeting. Each now allows one from a refused peer, if the taker holds an enrollment of its key: the simulator's `CutOffTaken` (if it was named and asked for on that link), the lab's `count_needless_revocations`, and `checker/judge/travel.py`. The last two have a test of both sides of that rule.

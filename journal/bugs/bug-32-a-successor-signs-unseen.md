@@ -18,11 +18,11 @@ The plan lists every enrollment with its terms, every roster with its members an
 
 ## Test
 
-`thieves/wrong_yes/handover.rs`; `the_plan_lists_every_fact…` and `nothing_is_taken_over_if…` in `library/device/handover.rs`; `accepting_shows_every_term…` in `cli/handover.rs`.
+`thieves/nothing_unasked/handover.rs`; `the_plan_lists_every_fact…` and `nothing_is_taken_over_if…` in `library/device/handover.rs`; `accepting_shows_every_term…` in `cli/handover.rs`.
 
 ## Tests that were replaced
 
-No assertion changed. These callers of `take_over` now pass the plan's basis: `thieves/wrong_yes/handover.rs`, `library/answers/handover.rs`, `library/device/handover.rs`, `test_bindings.py`, the fuzz target `signed`, and `checker/strict_check.py`.
+No assertion changed. These callers of `take_over` now pass the plan's basis: `thieves/nothing_unasked/handover.rs`, `library/answers/handover.rs`, `library/device/handover.rs`, `test_bindings.py`, the fuzz target `signed`, and `checker/strict_check.py`.
 
 ## What it cost
 

@@ -18,8 +18,8 @@ What an earlier release signed still counts. This release never signs that, so a
 
 ## Test
 
-`processes/test_bundles.py`: `test_a_snapshot_from_which_its_carrier_…` failed without the fix. `library/store/snapshots.rs` has a bare orphan, one in a notice, and one in a notice that waits.
-`processes/test_upgrading.py` provisions from a snapshot that `d65c0dc` signed.
+`processes/revocations_cross/test_bundles.py`: `test_a_snapshot_from_which_its_carrier_…` failed without the fix. `library/store/snapshots.rs` has a bare orphan, one in a notice, and one in a notice that waits.
+`processes/nothing_lost/test_upgrading.py` provisions from a snapshot that `d65c0dc` signed.
 
 One test's set-up was changed. `an_old_snapshot_of_either_provenance_…` signs a frozen store with a stand-in, which lacked that store's pending notice, and so one revoked key. It now holds it. The assertions are the same.
 

@@ -20,7 +20,7 @@ One that was written after it last changed is (`File::is_dated_ahead`). A `chown
 
 ## Test
 
-`processes/test_upgrading.py`: `test_a_backup_that_is_put_back_under_a_clock_…` failed without the fix, and `test_after_the_upgrade_such_times_cost_nothing` guards the other side.
+`processes/nothing_lost/test_upgrading.py`: `test_a_backup_that_is_put_back_under_a_clock_…` failed without the fix, and `test_after_the_upgrade_such_times_cost_nothing` guards the other side.
 For the false alarm, `a_file_that_was_written_after_the_clock_went_back_is_no_copy`, and on a real disk `scripts/comeback-disks`.
 
 ## What it cost

@@ -18,7 +18,7 @@ The first attempt looked under cut-off chains with a query that skips cut-off fa
 
 ## Test
 
-`Handovers.test_two_leavers_are_revoked_in_the_other_order` in `processes/test_hurried_use.py`, and `a_device_goes_on_following…` and `a_device_follows_although…` in `library/device/handover.rs`, with and without a compaction. `a_device_follows_although_its_only_consent…` was expected to fail, and passes unchanged since compactions keep the consent.
+`Handovers.test_two_leavers_are_revoked_in_the_other_order` in `processes/nothing_unasked/test_hurried_use.py`, and `a_device_goes_on_following…` and `a_device_follows_although…` in `library/device/handover.rs`, with and without a compaction. `a_device_follows_although_its_only_consent…` was expected to fail, and passes unchanged since compactions keep the consent.
 
 ## What it cost
 

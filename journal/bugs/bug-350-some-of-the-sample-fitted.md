@@ -18,7 +18,7 @@ This count has since been replaced by [the account](bug-412-more-than-eight-spon
 
 ## Test
 
-`the_rest_are_awaited_although_…` in `meetings/no_room/unnamed.rs`, both of which failed before. On real daemons the 443 are now refused. `a_deputys_flood_from_a_carrier_with_room_…` guards the admin's keys.
+`the_rest_are_awaited_although_…` in `meetings/same_facts/no_room/unnamed.rs`, both of which failed before. On real daemons the 443 are now refused. `a_deputys_flood_from_a_carrier_with_room_…` guards the admin's keys.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ So does an answer about a team, for the signers of the roster in force and of th
 
 ## Test
 
-`the_roster_of_an_admin_whose_revocation_…` in `meetings/no_room/unnamed.rs`, which failed before. On real daemons the yes is now a refusal. The simulator allows it only for such a roster.
+`the_roster_of_an_admin_whose_revocation_…` in `meetings/same_facts/no_room/unnamed.rs`, which failed before. On real daemons the yes is now a refusal. The simulator allows it only for such a roster.
 
 ## What it cost
 

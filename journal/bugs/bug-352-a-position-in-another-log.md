@@ -16,7 +16,7 @@ The place is kept as a cursor, which checks the history before it. If that is no
 
 ## Test
 
-`the_wait_holds_in_a_log_that_is_shorter_…` in `meetings/no_room/unnamed.rs`, which failed before. On real daemons none of the keys now gets a yes.
+`the_wait_holds_in_a_log_that_is_shorter_…` in `meetings/same_facts/no_room/unnamed.rs`, which failed before. On real daemons none of the keys now gets a yes.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ A sponsor gets a note of its own, unless over 64 have been merged above it. A fu
 
 ## Test
 
-`the_wait_below_a_tablet_…` in `meetings/no_room/unnamed.rs`, which failed before.
+`the_wait_below_a_tablet_…` in `meetings/same_facts/no_room/unnamed.rs`, which failed before.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ It takes only those of keys in the subtree that had no room. The thief could as 
 
 ## Test
 
-`a_thief_that_repeats_another_teams_revocations_…` in `meetings/no_room/unnamed.rs`, which failed before.
+`a_thief_that_repeats_another_teams_revocations_…` in `meetings/same_facts/no_room/unnamed.rs`, which failed before.
 
 ## What it cost
 

@@ -16,4 +16,4 @@ By [the account](bug-412-more-than-eight-sponsors.md#fix) the carrier names the 
 
 ## Test
 
-`a_revoked_deputy_leaves_no_wait_…` in `meetings/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.
+`a_revoked_deputy_leaves_no_wait_…` in `meetings/same_facts/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.

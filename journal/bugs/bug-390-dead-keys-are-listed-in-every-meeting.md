@@ -16,7 +16,7 @@ The list is kept until a fact comes that can change it: one that names a dead ke
 
 ## Test
 
-`everyday_facts_do_not_have_a_thiefs_dead_keys_listed_again` in `thieves/carried/inquiries.rs` counts reads, and fails without the fix. `each_fact_that_changes_the_dead_keys_…` guards the rule, and passes with and without it.
+`everyday_facts_do_not_have_a_thiefs_dead_keys_listed_again` in `thieves/revocations_cross/carried/inquiries.rs` counts reads, and fails without the fix. `each_fact_that_changes_the_dead_keys_…` guards the rule, and passes with and without it.
 On the daemons the first meeting still takes 2.7 s, and the others 0.03 s.
 
 ## What it cost

@@ -18,7 +18,7 @@ Pages of strangers are no exception: a device that skips them always asks, whate
 
 ## Test
 
-`one_orphan_beside_a_large_dead_subtree_…` in `meetings/stalls/orphan_names.rs` fails without the fix. `a_peer_is_asked_whenever_its_large_groups_have_changed` in `thieves/carried/inquiries.rs` guards the rule. On the daemons every meeting is complete again.
+`one_orphan_beside_a_large_dead_subtree_…` in `meetings/converging/stalls/orphan_names.rs` fails without the fix. `a_peer_is_asked_whenever_its_large_groups_have_changed` in `thieves/revocations_cross/carried/inquiries.rs` guards the rule. On the daemons every meeting is complete again.
 
 ## What it cost
 

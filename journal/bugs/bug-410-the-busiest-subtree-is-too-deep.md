@@ -17,4 +17,4 @@ The device no longer guesses from the keys that come. By [the account](bug-412-m
 
 ## Test
 
-`two_revoked_subkeys_do_not_draw_…` in `meetings/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.
+`two_revoked_subkeys_do_not_draw_…` in `meetings/same_facts/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.

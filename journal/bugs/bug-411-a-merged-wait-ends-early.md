@@ -20,6 +20,6 @@ A search for full subtrees at each review, while such a wait runs. A tablet that
 
 ## Test
 
-`a_tablet_that_stays_full_…` in `meetings/no_room/left_behind.rs` guards the other keys.
+`a_tablet_that_stays_full_…` in `meetings/same_facts/no_room/left_behind.rs` guards the other keys.
 
-`a_merged_wait_lasts_…` in `meetings/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.
+`a_merged_wait_lasts_…` in `meetings/same_facts/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.

@@ -36,5 +36,5 @@ An independent check found one of these too lax: any daemon of an earlier releas
 
 ## Test
 
-`the_rest_are_awaited_below_more_than_eight_sponsors` in `meetings/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.
-`meetings/no_room/left_behind.rs` and `thieves/revoked_in.rs` have more, with many sponsors, crowds, an earlier release and a liar.
+`the_rest_are_awaited_below_more_than_eight_sponsors` in `meetings/same_facts/no_room/unnamed.rs`, which was an expected failure, and is otherwise unchanged.
+`meetings/same_facts/no_room/left_behind.rs` and `thieves/witnesses/revoked_in.rs` have more, with many sponsors, crowds, an earlier release and a liar.

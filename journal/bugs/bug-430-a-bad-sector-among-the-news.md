@@ -17,7 +17,7 @@ A failed read there now only means that the list is made anew. That costs one li
 
 ## Test
 
-`nor_does_keeping_the_list_of_dead_keys` in `thieves/carried/inquiries.rs` failed before, and has lost its mark. Its control restarts the device.
+`nor_does_keeping_the_list_of_dead_keys` in `thieves/revocations_cross/carried/inquiries.rs` failed before, and has lost its mark. Its control restarts the device.
 
 An independent check read the change and found no fault: after an error the old list is never used, and an error in making the new one is still reported.
 It ran the case with two daemons once, on a debug build with the fix. All three meetings beside the bad sector were complete, and the late revocation crossed. It tried no new attack.

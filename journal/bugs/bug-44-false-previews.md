@@ -16,7 +16,7 @@ A preview has `stale`, unless the device has lately agreed with a witness on all
 
 ## Test
 
-`library/answers/handover.rs::a_handover_is_not_complete…`, `library/device/handover.rs::a_device_that_has_met_nobody…`, and the `stale` and `sign_again` tests of `Handovers` in `processes/test_hurried_use.py`.
+`library/answers/handover.rs::a_handover_is_not_complete…`, `library/device/handover.rs::a_device_that_has_met_nobody…`, and the `stale` and `sign_again` tests of `Handovers` in `processes/nothing_unasked/test_hurried_use.py`.
 
 ## What it cost
 

@@ -20,7 +20,7 @@ No proof can be demanded while earlier releases are met. Take an honest deputy o
 
 ## Test
 
-`a_deputys_own_false_account_…` in `thieves/revoked_in.rs` is expected to fail. `it_counts_only_where_the_device_has_no_room` holds the bound.
+`a_deputys_own_false_account_…` in `thieves/witnesses/revoked_in.rs` is expected to fail. `it_counts_only_where_the_device_has_no_room` holds the bound.
 
 ## Since release 0.1.0
 

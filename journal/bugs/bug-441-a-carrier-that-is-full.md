@@ -25,7 +25,7 @@ A carrier of an earlier release does none of this: [bug 442](bug-442-a-full-carr
 
 ## Test
 
-`a_revocation_crosses_from_a_carrier_that_is_full_…` and `so_do_more_than_that_carrier_can_name` in `meetings/no_room/left_behind.rs`. The four in `meetings/no_room/full_carrier.rs` fail without the search. `a_peer_that_fills_up_later_is_given_the_account_again` in `thieves/revoked_in.rs` tests the second account, and was not run without it.
+`a_revocation_crosses_from_a_carrier_that_is_full_…` and `so_do_more_than_that_carrier_can_name` in `meetings/same_facts/no_room/left_behind.rs`. The four in `meetings/same_facts/no_room/full_carrier.rs` fail without the search. `a_peer_that_fills_up_later_is_given_the_account_again` in `thieves/witnesses/revoked_in.rs` tests the second account, and was not run without it.
 
 ## What it cost
 

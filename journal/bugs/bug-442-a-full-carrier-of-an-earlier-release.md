@@ -32,7 +32,7 @@ A call by the carrier ends it, and so do its upgrade and a raise that reaches it
 
 ## Test
 
-`a_full_carrier_of_an_earlier_release_that_dials_…` in `thieves/revoked_in.rs`. `nothing_stays_with_a_full_carrier_of_an_earlier_release`, in which the device dials, is expected to fail.
+`a_full_carrier_of_an_earlier_release_that_dials_…` in `thieves/witnesses/revoked_in.rs`. `nothing_stays_with_a_full_carrier_of_an_earlier_release`, in which the device dials, is expected to fail.
 
 ## Ended
 

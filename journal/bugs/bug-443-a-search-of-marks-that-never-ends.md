@@ -19,7 +19,7 @@ A search or a survey no longer withholds that, since it lies only where nothing 
 
 ## Test
 
-`a_search_that_is_cut_does_not_hide_…` in `meetings/no_room/full_carrier.rs` fails without the fix. `short_meetings_end_partial_beside_marks_that_stay_unlike` is expected to fail.
+`a_search_that_is_cut_does_not_hide_…` in `meetings/same_facts/no_room/full_carrier.rs` fails without the fix. `short_meetings_end_partial_beside_marks_that_stay_unlike` is expected to fail.
 
 ## Measured, and left
 

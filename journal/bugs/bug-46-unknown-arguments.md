@@ -23,6 +23,6 @@ A false query and a false body were sent to every endpoint but the events and th
 ## Three more bodies
 
 An independent tester of the clients found that `/v1/summaries`, `/v1/unenrolled` and a revocation's `plan` still took any field, because their types were also those of replies. The first two now have a type of their own, and a plan refuses what it does not know.
-`UnknownArguments` in `processes/test_guards.py` fails without that. It costs that a plan cannot gain a field without breaking the clients that send it back.
+`UnknownArguments` in `processes/nothing_unasked/test_guards.py` fails without that. It costs that a plan cannot gain a field without breaking the clients that send it back.
 
 An independent check read the last mend and ran its tests with real processes, and found nothing.

@@ -27,7 +27,7 @@ In the first case the thief planted 64, both peers needed two meetings on the po
 
 ## Test
 
-`thieves/wrong_yes/cut_off_room.rs`. `a_revoked_thief_adds_…` in `cut_off_keys.rs` demanded that all 600 be taken, and now demands the bound.
+`thieves/bounded_floods/cut_off_room.rs`. `a_revoked_thief_adds_…` in `cut_off_keys.rs` demanded that all 600 be taken, and now demands the bound.
 The lab's judge allowed such a revocation from a stranger or a cut-off subkey too. It now asks for a member that is revoked or cut off (`from_a_stranger_or_a_subkey_…`).
 
 ## What it cost

@@ -13,7 +13,7 @@ A refusal that the facts bear out ends every agreement, as if it had expired (`D
 A refusal alone ends nothing, not even the refuser's own agreement: any thief can refuse, and the other witnesses' agreements would still give the same yes.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_new_enrollment_does_not_bring_back_…`, and `a_thiefs_refusal_…` for the other side. The simulator's `Lapse` and the checker (`may_be_ended_by_refusal`) now allow that. `checker/tests/test_refused.py` has both sides of the checker's rule.
+`thieves/witnesses/refused.rs`: `a_new_enrollment_does_not_bring_back_…`, and `a_thiefs_refusal_…` for the other side. The simulator's `Lapse` and the checker (`may_be_ended_by_refusal`) now allow that. `checker/tests/test_refused.py` has both sides of the checker's rule.
 
 ## What it cost
 Such a device says `not_agreed` until its next meeting. A thief that is the first to bring a device the revocation of one of its sponsors can cause that too, once for each such key.

@@ -12,7 +12,7 @@ Both sponsors of a tablet were revoked. A carrier refused it, and it went on say
 The optional message `FurtherReasons` brings one for each other chain that was shown. If a chain is still left, because the device has over eight or the refuser is of an earlier release, [bug 490](bug-490-agreements-come-back-with-a-new-enrollment.md)'s rule ends its agreements.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_device_is_told_of_each_…`, `one_with_more_chains_…` and `nor_does_one_that_an_earlier_release_…`.
+`thieves/witnesses/refused.rs`: `a_device_is_told_of_each_…`, `one_with_more_chains_…` and `nor_does_one_that_an_earlier_release_…`.
 
 ## What it cost
 A message that earlier releases skip. Any peer can have eight more revocations verified in vain in a meeting.

@@ -12,4 +12,4 @@ It showed only its live chain, the subkey's. So it was refused as a stranger, wh
 A device shows its chains as a member, and one that is cut off if it has no other (`grants_to_show`). It cost nothing.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_cut_off_carrier_that_is_a_subkey_…`.
+`thieves/witnesses/refused.rs`: `a_cut_off_carrier_that_is_a_subkey_…`.

@@ -12,7 +12,7 @@ The refusal had no revocation, although the spare held it. A second sponsor was 
 Admission treats a declined revocation like a stored one (`has_fallen`). The peer is asked for its chains, gets a meeting if one is live, and is otherwise sent the revocations from the spare.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_peer_is_told_of_…` and `a_declined_revocation_leaves_…`. The simulator now lets a refusal carry a revocation that may have been declined.
+`thieves/witnesses/refused.rs`: `a_peer_is_told_of_…` and `a_declined_revocation_leaves_…`. The simulator now lets a refusal carry a revocation that may have been declined.
 `a_declined_key_gets_no_meeting_through_a_puppet_…` demanded that the puppet get no fact. It now demands that it gets exactly that revocation.
 
 ## What it cost

@@ -12,4 +12,4 @@ A thief was in a meeting with a depot whose full disk then declined its revocati
 It asks the declined keys too, at every step. That costs a lookup in memory.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_declined_revocation_ends_…`.
+`thieves/witnesses/refused.rs`: `a_declined_revocation_ends_…`.

@@ -14,7 +14,7 @@ A device with no secret gives it the stand-in. A key whose revocation was declin
 The revocation itself would not do as the answer: one with a cosigner does not fit, and the answer's size must not vary.
 
 ## Test
-`thieves/wrong_yes/without_secret.rs`. One of those replays such a call to two devices, byte by byte.
+`thieves/witnesses/without_secret.rs`. One of those replays such a call to two devices, byte by byte.
 `no_stranger_subkey_revoked_or_cut_off_key_gets_the_secret` demanded that a former member prove no key. It now demands that it does, and is refused with no facts. The rest of it is unchanged. A test of the bindings counts one more signature.
 
 ## What it cost

@@ -20,7 +20,7 @@ By argument, the other ways fail too:
 The spare drops the deepest keys of the busiest subtree first, so an admin's revocation is among the last to go.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_peer_whose_revocation_the_spare_has_dropped_…`, expected to fail. `a_thiefs_refusal_without_proof_…` shows the answers that believing would cost.
+`thieves/witnesses/refused.rs`: `a_peer_whose_revocation_the_spare_has_dropped_…`, expected to fail. `a_thiefs_refusal_without_proof_…` shows the answers that believing would cost.
 
 ## With the home
 

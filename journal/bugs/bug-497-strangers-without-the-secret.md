@@ -29,7 +29,7 @@ A carrier that holds no enrollment of the knocker sees the same as in a knock by
 A proof of membership that names nobody would do, but the signatures of today's enrollments would have to be proved in zero knowledge, which was not tried. Any simpler credential must be handed out beforehand, and the welcome is that.
 
 ## Test
-`thieves/wrong_yes/without_secret.rs`: `also_by_a_carrier_that_joined_later`, which was an expected failure and now demands more, and `one_with_a_second_sponsor_…`. `a_stranger_that_answers_so_…` fails if the tablet is not wary.
+`thieves/witnesses/without_secret.rs`: `also_by_a_carrier_that_joined_later`, which was an expected failure and now demands more, and `one_with_a_second_sponsor_…`. `a_stranger_that_answers_so_…` fails if the tablet is not wary.
 `and_by_one_that_lacks_the_secret_too`, which was an expected failure too and now tries both orders, `two_trusted_ones_…` and `two_that_do_not_know_each_other_…` are for the stand-in.
 The last step of `two_devices_without_the_secret_meet_only_if_…` demanded that neither side proves a key. It now demands that both refuse and no fact crosses.
 `also_by_a_carrier_that_has_never_heard_of_it` is expected to fail.

@@ -16,7 +16,7 @@ The leader agrees five empty parts of a span without a question, and asks about 
 
 ## Test
 
-The two in `meetings/stalls/bursts.rs` that were expected to fail pass unchanged.
+The two in `meetings/converging/stalls/bursts.rs` that were expected to fail pass unchanged.
 
 ## What it cost
 

@@ -20,7 +20,7 @@ A first form of the fix sent each key's long facts last. An older roster then us
 
 ## Test
 
-The four in `meetings/stalls/huge_facts.rs`, and `honest_facts_cross_beside_the_huge_facts_of_eight_tablets` in the simulator's `stalls.rs`, pass unchanged. New there are facts of 1.8 to 12 KB, a hundred on each side, and the answers about another team.
+The four in `meetings/converging/stalls/huge_facts.rs`, and `honest_facts_cross_beside_the_huge_facts_of_eight_tablets` in the simulator's `stalls.rs`, pass unchanged. New there are facts of 1.8 to 12 KB, a hundred on each side, and the answers about another team.
 
 With only the rule for facts over 2 KiB taken out, those of `huge_facts.rs` still passed. An independent check added `nor_do_two` there, which fails without it: beside two huge facts, 4 of 12 honest ones crossed in 100 meetings. The other parts were not taken out, and the simulator's tests were not run so.
 
@@ -32,4 +32,4 @@ A fact that takes longer than the meeting still begins again each time, and wait
 ## The independent check
 
 On real daemons, over a relay with the poor link's speed and meetings of 3 s, 12 facts passed one or six huge ones in the first meeting, also to the earlier release. From the earlier release they did not pass a single one in ten meetings, as before.
-A peer that sends the same held facts in pieces again and again is given up: `nor_do_pieces_hold_a_meeting_open_for_ever` in `thieves/holdings.rs`. By reading, pieces that bring nothing buy a thief about 16 minutes once in a meeting, or longer after a slow opening.
+A peer that sends the same held facts in pieces again and again is given up: `nor_do_pieces_hold_a_meeting_open_for_ever` in `thieves/bounded_floods/holdings.rs`. By reading, pieces that bring nothing buy a thief about 16 minutes once in a meeting, or longer after a slow opening.

@@ -18,7 +18,7 @@ It cannot name a key of which this device has not heard. Bugs [566](bug-566-a-pa
 
 ## Test
 
-`device/later_keys.rs` in the library's tests, `test_revoking_the_old_key_names_the_new_one_…` in `processes/test_earlier_keys.py`, `revoking a tablet that has moved…` in `browser/showing.test.js`, and `test_the_later_keys_…` in the bindings. No test reaches the limit of reads.
+`device/later_keys.rs` in the library's tests, `test_revoking_the_old_key_names_the_new_one_…` in `processes/nothing_unasked/test_earlier_keys.py`, `revoking a tablet that has moved…` in `browser/showing.test.js`, and `test_the_later_keys_…` in the bindings. No test reaches the limit of reads.
 
 ## What it cost
 

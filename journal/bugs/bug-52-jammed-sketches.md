@@ -18,7 +18,7 @@ A draft moved what could still be read from a jammed sketch. It was not taken: i
 
 ## Test
 
-The three in `meetings/stalls/jammed_sketches.rs` pass unchanged. The roster crosses in 3, 3 and 5 meetings, against 1 with ordinary ids.
+The three in `meetings/converging/stalls/jammed_sketches.rs` pass unchanged. The roster crosses in 3, 3 and 5 meetings, against 1 with ordinary ids.
 
 All three were seen to fail again when no cut search was remembered.
 

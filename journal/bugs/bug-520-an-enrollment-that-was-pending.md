@@ -20,4 +20,4 @@ The first fix did not count it if any fact failed during that round trip, and an
 
 ## Test
 
-`an_enrollment_that_was_pending_is_answered_for_…` in `thieves/wrong_yes/late_enrollment.rs` fails without the fix. The test after it asks after every byte of a meeting whose witness holds the revocation.
+`an_enrollment_that_was_pending_is_answered_for_…` in `thieves/witnesses/late_enrollment.rs` fails without the fix. The test after it asks after every byte of a meeting whose witness holds the revocation.

@@ -22,4 +22,4 @@ Up to 32 expired agreements stay beside a crowd of new witnesses. An older whole
 
 ## Test
 
-`a_cut_meeting_counts_however_many_complete_ones_…` in `meetings/answers.rs` fails without the fix. `device/agreements.rs` has three more.
+`a_cut_meeting_counts_however_many_complete_ones_…` in `meetings/witnesses/answers.rs` fails without the fix. `device/agreements.rs` has three more.

@@ -27,7 +27,7 @@ A second check found that three rosters of 780 members, whose first attempts fai
 
 ## Test
 
-Four tests in `meetings/stalls/failed_guesses.rs` each fail without their part of the fix. `nor_does_it_keep_the_last_of_them_back_…` is expected to fail.
+Four tests in `meetings/converging/stalls/failed_guesses.rs` each fail without their part of the fix. `nor_does_it_keep_the_last_of_them_back_…` is expected to fail.
 
 ## Traced, and ended for a few such members
 

@@ -32,7 +32,7 @@ This caused [bug 190](bug-190-a-search-that-never-lets-go.md). Since then a sear
 
 ## Test
 
-In `meetings/stalls/honest_backlog.rs`, `seven_hundred_differing_facts_cross_on_the_poor_link` passes unchanged. New are one test for the first meeting and one for very short meetings.
+In `meetings/converging/stalls/honest_backlog.rs`, `seven_hundred_differing_facts_cross_on_the_poor_link` passes unchanged. New are one test for the first meeting and one for very short meetings.
 
 The one for the first meeting was seen to fail without the limit of 384, and the one for very short meetings when no cut search was remembered.
 

@@ -16,7 +16,7 @@ If the new store lacks the fact of any remnant, its log is rewritten as by a com
 
 ## Test
 
-`processes/test_provision_after_damage.py`, and `a_store_that_is_to_replace_theirs_gets_them` in `library/store/faults/left_remnants.rs`.
+`processes/nothing_lost/test_provision_after_damage.py`, and `a_store_that_is_to_replace_theirs_gets_them` in `library/store/faults/left_remnants.rs`.
 
 ## What it cost
 

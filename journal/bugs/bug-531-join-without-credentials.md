@@ -16,7 +16,7 @@ A folder without credentials was taken for one that had never joined. [Bug 188](
 
 ## Test
 
-`processes/test_lost_credentials.py`, which also follows the cure.
+`processes/nothing_unasked/test_lost_credentials.py`, which also follows the cure.
 
 ## What it cost
 

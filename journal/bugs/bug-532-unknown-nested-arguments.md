@@ -16,7 +16,7 @@ They refuse unknown fields too. `Prefer: labels` adds a field to a response, so 
 
 ## Test
 
-`NestedArguments` in `processes/test_json_in_and_out.py`.
+`NestedArguments` in `processes/honest_refusals/test_json_in_and_out.py`.
 
 ## What it cost
 

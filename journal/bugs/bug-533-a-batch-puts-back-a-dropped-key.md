@@ -18,7 +18,7 @@ Bug [593](bug-593-a-batch-puts-back-anothers-dropped-key.md) widened that to eve
 
 ## Test
 
-`Batch` in `processes/test_last_steps.py`, which also follows the cure.
+`Batch` in `processes/nothing_lost/test_last_steps.py`, which also follows the cure.
 
 ## What it cost
 

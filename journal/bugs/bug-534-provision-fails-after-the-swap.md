@@ -16,7 +16,7 @@ A swap that cannot be synced is undone, and both stores stay until the next star
 
 ## Test
 
-`Provision` in `processes/test_last_steps.py` lets the disk fail from each `fsync` and each `fdatasync` on.
+`Provision` in `processes/nothing_lost/test_last_steps.py` lets the disk fail from each `fsync` and each `fdatasync` on.
 
 ## What it cost
 

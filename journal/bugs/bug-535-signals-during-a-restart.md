@@ -16,7 +16,7 @@ Nobody listened for signals once the daemon was stopping, and the handlers were 
 
 ## Test
 
-`processes/test_starting.py`.
+`processes/converging/test_starting.py`.
 
 ## What it cost
 

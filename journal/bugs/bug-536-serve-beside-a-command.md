@@ -16,7 +16,7 @@ Any start waits for it, for the ten seconds that commands wait, unless a daemon 
 
 ## Test
 
-`BesideACommand` in `processes/test_starting.py`.
+`BesideACommand` in `processes/converging/test_starting.py`.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ The first prints a denial, as `unknown`. The second warns on stderr and exits wi
 
 ## Test
 
-`OneLine` in `processes/test_json_in_and_out.py`.
+`OneLine` in `processes/honest_refusals/test_json_in_and_out.py`.
 
 ## What it cost
 

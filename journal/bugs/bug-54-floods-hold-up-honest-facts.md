@@ -34,7 +34,7 @@ There are several, and not all were traced. Huge facts hold up the rest ([bug 51
 
 ## Test
 
-Two `the_worst_flood_…` in the simulator's `floods.rs`, and the two in its `stalls.rs`, pass unchanged. The other two in `floods.rs` are expected to fail, and so is `a_tablet_that_was_known_before_its_admin_filled_the_subtree_goes_on_working` in `meetings/allowances.rs`. So is `a_stolen_deputy_leaves_room_for_the_rest_of_its_team` there, whose control with a stolen tablet passes.
+Two `the_worst_flood_…` in the simulator's `floods.rs`, and the two in its `stalls.rs`, pass unchanged. The other two in `floods.rs` are expected to fail, and so is `a_tablet_that_was_known_before_its_admin_filled_the_subtree_goes_on_working` in `meetings/bounded_floods/allowances.rs`. So is `a_stolen_deputy_leaves_room_for_the_rest_of_its_team` there, whose control with a stolen tablet passes.
 
 ## What it cost
 

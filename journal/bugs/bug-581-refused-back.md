@@ -12,7 +12,7 @@ The revocation in the `Refuse` also felled the only chain of the tablet that the
 It asks, and answers the refusal afterwards. The chains that a peer has shown are kept, and judged anew when one falls (`watch_peer`).
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_carrier_hands_over_its_revocations_although_…` and `a_peer_that_has_shown_two_chains_…`.
+`thieves/witnesses/refused.rs`: `a_carrier_hands_over_its_revocations_although_…` and `a_peer_that_has_shown_two_chains_…`.
 
 ## What it cost
 A round trip in such a call, and the memory of the shown chains.

@@ -12,7 +12,7 @@ Its credentials were rewritten with its only live chain, the subkey's. A compact
 Its own credentials have its best chain as a member, even if that is cut off, and a compaction keeps that chain (`own_chain_as_member`).
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_cut_off_carrier_that_is_a_subkey_keeps_…`.
+`thieves/witnesses/refused.rs`: `a_cut_off_carrier_that_is_a_subkey_keeps_…`.
 
 ## What it cost
 A compaction leaves up to eight more enrollments.

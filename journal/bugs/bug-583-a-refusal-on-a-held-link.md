@@ -12,7 +12,7 @@ A stranger asked a tablet for its chains on three links. Another meeting brought
 Unless the device is shut out, the `Refuse` must carry a valid revocation on a chain that was live when the peer asked. It then ends only the agreements of meetings that had begun by that time, so more links gain a thief nothing.
 
 ## Test
-`thieves/wrong_yes/refused.rs`: `a_refusal_without_a_valid_revocation_…` and `a_link_that_was_held_open_…`.
+`thieves/witnesses/refused.rs`: `a_refusal_without_a_valid_revocation_…` and `a_link_that_was_held_open_…`.
 
 ## What it cost
 One more revocation is verified in a refused meeting.

@@ -16,7 +16,7 @@ Such a body is first searched for duplicates, at any depth (`routes/duplicates.r
 
 ## Test
 
-`test_a_field_that_is_given_twice_beside_labels` in `processes/test_json_in_and_out.py`.
+`test_a_field_that_is_given_twice_beside_labels` in `processes/honest_refusals/test_json_in_and_out.py`.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ Those of every live signer are read too (`Trust::dropped_from`). The batch asks 
 
 ## Test
 
-`test_a_key_that_another_admin_listed_and_dropped_stays_out` in `processes/test_last_steps.py`.
+`test_a_key_that_another_admin_listed_and_dropped_stays_out` in `processes/nothing_lost/test_last_steps.py`.
 
 ## What it cost
 

@@ -16,7 +16,7 @@ All three are checked before anything is looked up (`is_over_a_limit`).
 
 ## Test
 
-`the_limits_of_a_packed_fact_hold_also_if_…` in `thieves/limits.rs`.
+`the_limits_of_a_packed_fact_hold_also_if_…` in `thieves/bounded_floods/limits.rs`.
 
 ## What it cost
 

@@ -22,7 +22,7 @@ An export writes `FILE.unfinished`, and renames that when it is whole. A failure
 
 ## Test
 
-The three in `processes/test_interrupted.py` failed before, and have lost their marks. Three are new: a killed export, another's file, and a store that was put back or wiped between two runs and has grown again. `Filling` in `full_size/test_short_runs.py` is the first case, outside the test command, and has not been run since the fix.
+The three in `processes/nothing_lost/test_interrupted.py` failed before, and have lost their marks. Three are new: a killed export, another's file, and a store that was put back or wiped between two runs and has grown again. `Filling` in `full_size/test_short_runs.py` is the first case, outside the test command, and has not been run since the fix.
 The killed export failed before too, and the last test fails if the checkpoint is ignored.
 
 ## What it cost

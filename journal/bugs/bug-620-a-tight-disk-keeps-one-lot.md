@@ -22,7 +22,7 @@ The same check saw a rare race: a key lost its place to another call just before
 
 ## Test
 
-`TightDisk` in `processes/test_cut_off_room.py`, and `a_tight_disk_keeps_each_subtrees_whole_room_…` in `thieves/wrong_yes/cut_off_room.rs`.
+`TightDisk` in `processes/bounded_floods/test_cut_off_room.py`, and `a_tight_disk_keeps_each_subtrees_whole_room_…` in `thieves/bounded_floods/cut_off_room.rs`.
 
 ## What it cost
 

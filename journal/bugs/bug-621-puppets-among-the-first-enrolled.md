@@ -28,7 +28,7 @@ A refusal about all the keys of a subtree whose room is used was rejected: one s
 
 ## Test
 
-`FirstEnrolled` in `processes/test_cut_off_room.py`, and `…_after_its_thief_has_used_the_room` in `thieves/wrong_yes/cut_off_room.rs`. Both were expected failures. `test_and_is_then_provisioned_…` is beside the first, and `the_shelf_outlasts_…` and `a_tight_disk_shelves_nothing_…` are beside the second.
+`FirstEnrolled` in `processes/bounded_floods/test_cut_off_room.py`, and `…_after_its_thief_has_used_the_room` in `thieves/bounded_floods/cut_off_room.rs`. Both were expected failures. `test_and_is_then_provisioned_…` is beside the first, and `the_shelf_outlasts_…` and `a_tight_disk_shelves_nothing_…` are beside the second.
 
 ## What it cost
 

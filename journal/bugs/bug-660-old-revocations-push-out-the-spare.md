@@ -16,7 +16,7 @@ Any share of the 224 places would push out one kind or the other. So `handover` 
 
 ## Test
 
-`BehindOldRevocations` in `processes/test_passing_on.py`, and `a_whole_spare_and_224_stored_ones_…` in `thieves/wrong_yes/unstored.rs`.
+`BehindOldRevocations` in `processes/revocations_cross/test_passing_on.py`, and `a_whole_spare_and_224_stored_ones_…` in `thieves/wrong_yes/unstored.rs`.
 
 ## What it cost
 

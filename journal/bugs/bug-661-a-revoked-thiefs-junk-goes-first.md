@@ -21,7 +21,7 @@ So it no longer guesses. It pushes the first 1,271 bytes, and any root's revocat
 
 ## Test
 
-`TightCarrier` and `PlantedBeforeTheFall` in `processes/test_junk_ahead.py`. In their controls the thieves do not call.
+`TightCarrier` and `PlantedBeforeTheFall` in `processes/revocations_cross/test_junk_ahead.py`. In their controls the thieves do not call.
 
 ## What it cost
 

@@ -16,4 +16,4 @@ The limit of four is gone. The carrier names the keys, and the peer asks for tho
 
 ## Test
 
-`test_more_than_four_keys_that_are_cut_off_at_the_carrier` in `processes/test_junk_ahead.py`.
+`test_more_than_four_keys_that_are_cut_off_at_the_carrier` in `processes/revocations_cross/test_junk_ahead.py`.

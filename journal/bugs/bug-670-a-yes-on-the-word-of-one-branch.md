@@ -17,7 +17,7 @@ A subtree that is left out is not doubted if the device has declined a fact ther
 
 ## Test
 
-`a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are` in `thieves/comeback/skipped.rs` fails without the fix. The seed passes too.
+`a_device_doubts_no_subtree_that_is_full_on_itself_however_many_are` in `thieves/never_stale/comeback/skipped.rs` fails without the fix. The seed passes too.
 
 ## What failed, and what it cost
 

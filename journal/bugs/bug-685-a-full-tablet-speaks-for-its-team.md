@@ -16,7 +16,7 @@ A full subtree inside counts only if all that the peer has declined there is ful
 
 ## Test
 
-`a_full_tablet_does_not_end_the_doubt_about_its_team` in `thieves/comeback/skipped.rs`, and a unit test in `meeting/full.rs`.
+`a_full_tablet_does_not_end_the_doubt_about_its_team` in `thieves/never_stale/comeback/skipped.rs`, and a unit test in `meeting/full.rs`.
 
 ## What it cost
 

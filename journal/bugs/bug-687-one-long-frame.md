@@ -16,7 +16,7 @@ What waits keeps its frames, so a cut link loses only the message that was under
 
 ## Test
 
-`processes/test_long_frame.py`, and `what_waited_for_the_echo_is_read_message_by_message` in `meeting/channel.rs`.
+`processes/revocations_cross/test_long_frame.py`, and `what_waited_for_the_echo_is_read_message_by_message` in `meeting/channel.rs`.
 
 ## What it cost
 

@@ -21,7 +21,7 @@ The tests now replay all five, each against the limit that it was found for. In 
 | `revocation-below-thief` | 205 round trips | 60 |
 | `slowdown-once-revoked` | 6.25 round trips | 0.5 |
 
-`thieves/comeback/remembering.rs` holds the other two. It deletes, empties or overwrites each file of a store and its second copy in turn, and an admin, a device and a subkey all stay revoked. And a device that is not confirmed has still caught up after a compaction, and still doubts its first witness.
+`thieves/never_stale/comeback/remembering.rs` holds the other two. It deletes, empties or overwrites each file of a store and its second copy in turn, and an admin, a device and a subkey all stay revoked. And a device that is not confirmed has still caught up after a compaction, and still doubts its first witness.
 These two were written after the fixes that made them true, and were not run without those.
 
 ## Tests that were replaced

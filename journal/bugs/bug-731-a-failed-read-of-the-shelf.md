@@ -15,7 +15,7 @@ A start notes the parts that it could not read, and each commit tries them again
 A record that no read has got since the start is like a damaged one until it is read: [bug 481](bug-481-a-revoked-thief-plants-revocations.md#what-is-left).
 
 ## Test
-`a_failed_read_of_the_shelf_…` and the three behind it, in `thieves/wrong_yes/cut_off_room.rs`. The provision has none.
+`a_failed_read_of_the_shelf_…` and the three behind it, in `thieves/bounded_floods/cut_off_room.rs`. The provision has none.
 
 ## What it cost
 About 50 bytes more of memory for each shelved key. While a sector stays bad, each commit reads 64 KiB around it, and maintenance looks up every shelved key every ten seconds.

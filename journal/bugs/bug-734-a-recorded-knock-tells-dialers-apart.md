@@ -12,7 +12,7 @@ The dialer went on before the listener had shown that the knock was its own.
 A dialer that is asked back answers, and then waits for a token that shows that the listener could open this answer. Without that it hangs up, whomever it knows.
 
 ## Test
-`a_recorded_knock_does_not_tell_two_dialers_apart` in `thieves/wrong_yes/without_secret.rs`.
+`a_recorded_knock_does_not_tell_two_dialers_apart` in `thieves/witnesses/without_secret.rs`.
 
 ## What it cost
 32 bytes and up to a round trip, in a meeting in which the listener knocks back. No release does that yet.

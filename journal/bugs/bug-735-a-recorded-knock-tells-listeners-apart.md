@@ -14,7 +14,7 @@ A listener could send a decoy handshake to a key that it does not know, as one w
 By reading, a recorded *answer* also shows whether a device is the one that it was for, until that restarts or gets the secret.
 
 ## Test
-`a_recorded_knock_does_not_tell_two_listeners_apart` in `thieves/wrong_yes/without_secret.rs` is expected to fail.
+`a_recorded_knock_does_not_tell_two_listeners_apart` in `thieves/witnesses/without_secret.rs` is expected to fail.
 
 ## The fix
 

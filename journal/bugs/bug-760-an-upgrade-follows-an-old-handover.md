@@ -20,7 +20,7 @@ A conversion and `provision` leave an empty file, `given-up`. When the device is
 
 ## Test
 
-`processes/test_old_handover.py`, with folders that `d65c0dc` wrote. All failed before, but for the control `test_a_snapshot_costs_no_late_copy`.
+`processes/nothing_unasked/test_old_handover.py`, with folders that `d65c0dc` wrote. All failed before, but for the control `test_a_snapshot_costs_no_late_copy`.
 
 ## What failed
 

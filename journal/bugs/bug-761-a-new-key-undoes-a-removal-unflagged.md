@@ -16,7 +16,7 @@ A member whose device had earlier keys is searched for a second time, and a live
 
 ## Test
 
-`processes/test_removed_and_moved.py`. Three failed before. Another shows that a plain move, and a knowing comeback, raise no flag.
+`processes/right_roster/test_removed_and_moved.py`. Three failed before. Another shows that a plain move, and a knowing comeback, raise no flag.
 
 ## What it cost
 

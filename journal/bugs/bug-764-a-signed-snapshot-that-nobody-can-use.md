@@ -16,7 +16,7 @@ It reads every record and the whole index before it writes anything (`store/snap
 
 ## Test
 
-`processes/test_damaged_snapshot.py`, with a daemon and without. Both failed before.
+`processes/nothing_lost/test_damaged_snapshot.py`, with a daemon and without. Both failed before.
 
 ## What it cost
 

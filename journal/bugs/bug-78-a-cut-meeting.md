@@ -21,7 +21,7 @@ The same holds for two releases with no version in common, once their 224 revoca
 
 ## Test
 
-`thieves/wrong_yes/cut_short.rs`. The first test is expected to fail. The second shows the answers that a refusal would cost.
+`thieves/witnesses/cut_short.rs`. The first test is expected to fail. The second shows the answers that a refusal would cost.
 
 ## What it cost
 

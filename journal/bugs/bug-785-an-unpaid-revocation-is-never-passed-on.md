@@ -17,7 +17,7 @@ One message of about 1 KiB goes ahead of the acknowledgement. Each further one w
 
 ## Test
 
-`processes/test_set_aside.py`, and `a_tight_disk_answers_a_live_enrollment_from_the_shelf_…` in `thieves/wrong_yes/cut_off_room.rs`.
+`processes/same_facts/test_set_aside.py`, and `a_tight_disk_answers_a_live_enrollment_from_the_shelf_…` in `thieves/bounded_floods/cut_off_room.rs`.
 The simulator's `CutOffSent` allowed no unstored revocation but the spare's. It now allows one in a `Latest`, if the peer has asked about its key and that has no live enrollment at the sender.
 
 ## What it cost

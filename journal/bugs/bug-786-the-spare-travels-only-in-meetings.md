@@ -18,7 +18,7 @@ The fix of [bug 580](bug-580-the-spare-was-not-passed-on.md) covered meetings. E
 
 ## Test
 
-`processes/test_declined_news.py`, and `a_revocation_that_comes_into_the_spare_again_is_no_news` in `transport/schedule/tests.rs`.
+`processes/revocations_cross/test_declined_news.py`, and `a_revocation_that_comes_into_the_spare_again_is_no_news` in `transport/schedule/tests.rs`.
 
 ## What it cost
 

@@ -12,7 +12,7 @@ A side says that it gives accounts by an empty `RevokedIn` as the exchange begin
 The empty account stays ahead of late facts (`meeting/exchange/sending.rs`). It agrees on nothing, so they still precede all that does.
 
 ## Test
-`no_late_fact_goes_ahead_of_the_empty_account` in `thieves/revoked_in.rs`.
+`no_late_fact_goes_ahead_of_the_empty_account` in `thieves/witnesses/revoked_in.rs`.
 
 ## What it cost
 Nothing. The order is the one that the protocol describes.

@@ -22,7 +22,7 @@ A mismatch counts as a boot, not as a copy, since `chmod` and a kill between the
 
 ## Test
 
-`thieves/seals/restores.rs::a_restore_in_place_is_noticed_without_times_of_birth` gives every seal the same inode number, and has a plain restart as its control.
+`thieves/never_stale/seals/restores.rs::a_restore_in_place_is_noticed_without_times_of_birth` gives every seal the same inode number, and has a plain restart as its control.
 
 ## What it cost
 

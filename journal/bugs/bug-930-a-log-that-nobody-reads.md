@@ -16,4 +16,4 @@ A bounded queue, with a thread of its own. [The entry](../daemon-waits-for-nobod
 
 ## Test
 
-`processes/test_unread_output.py`.
+`processes/converging/test_unread_output.py`.

@@ -16,4 +16,4 @@ Every thread of the daemon [blocks the signal](../daemon-waits-for-nobody.md#wha
 
 ## Test
 
-`processes/test_unread_output.py` makes a thread write to a broken pipe within that window, so it fails every time without the fix.
+`processes/converging/test_unread_output.py` makes a thread write to a broken pipe within that window, so it fails every time without the fix.

@@ -16,4 +16,4 @@ Each place read addresses in its own way, and a failed try was only a line of th
 
 ## Test
 
-`processes/test_addresses.py`, and the reader's own tests.
+`processes/converging/test_addresses.py`, and the reader's own tests.

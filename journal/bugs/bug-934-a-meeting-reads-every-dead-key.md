@@ -32,7 +32,7 @@ The same meeting now takes 1.9 s, and the daemon stays at the 54 MiB that it had
 
 ## Test
 
-`thieves/carried/inquiries.rs`: `an_inquiry_reads_no_more_behind_more_dead_keys`, and `an_inquiry_that_finds_revocations_goes_through_all_dead_keys_once` for the second list.
+`thieves/revocations_cross/carried/inquiries.rs`: `an_inquiry_reads_no_more_behind_more_dead_keys`, and `an_inquiry_that_finds_revocations_goes_through_all_dead_keys_once` for the second list.
 
 ## What is left
 

@@ -17,7 +17,7 @@ So it answers about the rest, and is no witness, until it has met one that has n
 
 ## Test
 
-`thieves/comeback/skipped.rs`. Without the fix it fails with a yes for a revoked key.
+`thieves/never_stale/comeback/skipped.rs`. Without the fix it fails with a yes for a revoked key.
 
 ## What it cost
 

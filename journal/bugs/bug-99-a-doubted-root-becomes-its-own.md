@@ -18,7 +18,7 @@ The daemon keeps those credentials up to date, so a restart would have undone th
 
 ## Test
 
-`thieves/comeback/other_root.rs`. Its first three tests failed without the fix, and the other two show the cures. The seed's story has changed with the meetings' salts, so it shows nothing any more.
+`thieves/never_stale/comeback/other_root.rs`. Its first three tests failed without the fix, and the other two show the cures. The seed's story has changed with the meetings' salts, so it shows nothing any more.
 
 ## Tests that were replaced
 

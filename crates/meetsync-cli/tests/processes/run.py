@@ -9,7 +9,10 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-HERE = Path(__file__).parent
+HERE = Path(__file__).resolve().parent
+# Each folder guards one promise. A test may borrow the stage of one in another folder, so no two files share a name.
+FILES = {file.stem: file for file in HERE.rglob("test_*.py")}
+FOLDERS = sorted({str(HERE), *(str(file.parent) for file in FILES.values())})
 # They mostly wait, so even a small machine can take several.
 JOBS = int(os.environ.get("JOBS", min(16, max(4, os.cpu_count()))))
 # These wait for minutes, so they start first.
@@ -24,7 +27,7 @@ def names(suite):
 def run(name):
     module, test = name.split(".", 1)
     began = time.monotonic()
-    command = [sys.executable, "-B", HERE / f"{module}.py", "--verbose", test]
+    command = [sys.executable, "-B", FILES[module], "--verbose", test]
     done = subprocess.run(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     # A file that does not call `unittest.main()` exits with 0 too.
     has_failed = done.returncode or "Ran 1 test" not in done.stdout
@@ -36,8 +39,12 @@ def run(name):
 
 
 def main(words):
+    if len(FILES) != len(list(HERE.rglob("test_*.py"))):
+        return "two files of tests have the same name"
+    sys.path += FOLDERS
+    os.environ["PYTHONPATH"] = os.pathsep.join(FOLDERS)
     loader = unittest.TestLoader()
-    found = list(names(loader.discover(HERE)))
+    found = list(names(loader.loadTestsFromNames(sorted(FILES))))
     if loader.errors:
         return "\n".join(loader.errors)
     picked = [name for name in found if any(word in name for word in words or [""])]

@@ -1,0 +1,5 @@
+//! Promise 7: no flood changes an answer, or takes disk, memory or time without bound.
+
+pub mod allowances;
+pub mod dead_subtrees;
+pub mod floods;

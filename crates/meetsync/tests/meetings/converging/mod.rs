@@ -1,0 +1,5 @@
+//! Promise 10: devices converge.
+
+pub mod honest_teams;
+pub mod slow_links;
+pub mod stalls;

@@ -1,0 +1,4 @@
+//! Promise 12: refusals are honest.
+
+pub mod peers;
+pub mod refusals;

@@ -1,0 +1,227 @@
+//! Revocations with no connection, among honest devices. `thieves/bounded_floods/datagrams.rs` has the attacks.
+
+use std::collections::HashSet;
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Guardians, Role};
+use meetsync::{Broadcast, CallerError, Device, Error, Heard, Identity, Settings};
+use meetsync_testkit::network::{give, is_revoked};
+use meetsync_testkit::{Member, Network, key, roots};
+use proptest::prelude::*;
+
+const IPHONE_BYTES: usize = 124;
+const MESHTASTIC_BYTES: usize = 233;
+/// More than the longest life of a timer.
+const ALL_TURNS: usize = 4100;
+
+fn holding(member: &Member, facts: &[Fact]) -> Device {
+    let device = Network::new().new_device(member);
+    give(&device, facts);
+    device
+}
+
+/// The turns in which it sends something.
+fn sending_turns(radio: &mut Broadcast, turns: usize) -> Vec<usize> {
+    (0..turns).filter(|_| radio.next_turn().unwrap().is_some()).collect()
+}
+
+/// Who revokes the last key of a chain.
+#[derive(Clone, Debug)]
+enum Revoker {
+    /// So many steps up, or the root if there are fewer.
+    Above(usize),
+    Guardians {
+        count: usize,
+        quorum: usize,
+        is_author_among_them: bool,
+    },
+}
+
+fn revoker() -> impl Strategy<Value = Revoker> {
+    let guardians = (1..=16_usize, 1..=8_usize, any::<bool>()).prop_map(|(count, quorum, among)| {
+        Revoker::Guardians { count, quorum: quorum.min(count), is_author_among_them: among }
+    });
+    prop_oneof![(0..=8_usize).prop_map(Revoker::Above), guardians]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn any_revocation_arrives_byte_for_byte_in_the_stated_size(
+        depth in 1..=8_usize,
+        revoker in revoker(),
+        changed_bit in any::<usize>(),
+    ) {
+        let mut chain = vec![Member::founder("root")];
+        let witness = chain[0].enroll("witness", Role::Device, "");
+        let pool = (0..16).map(|n| chain[0].enroll(&format!("guardian {n}"), Role::Device, "")).collect_vec();
+        let guardians = match revoker {
+            Revoker::Above(_) => Guardians::new([key("guardian 0")], 1),
+            Revoker::Guardians { count, quorum, .. } => Guardians::new(pool[..count].iter().map(Member::key), quorum as u8),
+        };
+        for n in 0..depth {
+            chain.push(chain[n].enroll_guarded(&format!("admin {n}"), Role::Admin, "", guardians.clone()));
+        }
+        let (target, cosigners) = (&chain[depth], pool.iter().collect_vec());
+        let (revocation, size) = match revoker {
+            Revoker::Above(steps) => (chain[depth.saturating_sub(steps)].revoke(target), 106),
+            Revoker::Guardians { quorum, is_author_among_them: true, .. } => {
+                (pool[0].revoke_with(target, &cosigners), 106 + 65 * (quorum - 1))
+            }
+            Revoker::Guardians { .. } => {
+                let revocation = witness.revoke_with(target, &cosigners);
+                (revocation.clone(), 29 + revocation.bytes().len())
+            }
+        };
+        let hearer = holding(&witness, &target.chain);
+        let sender = holding(&witness, &[&target.chain[..], std::slice::from_ref(&revocation)].concat());
+
+        prop_assert_eq!(sender.datagram(&target.key(), size - 1)?, None);
+        let datagram = sender.datagram(&target.key(), size)?.unwrap();
+        prop_assert_eq!(datagram.len(), size);
+        let mut damaged = datagram.clone();
+        damaged[changed_bit / 8 % size] ^= 1 << (changed_bit % 8);
+        prop_assert_eq!(hearer.hear_datagram(&damaged)?, Heard::Unreadable);
+        prop_assert_eq!(hearer.hear_datagram(&datagram)?, Heard::Revoked { key: target.key() });
+        prop_assert_eq!(hearer.fact(&revocation.id())?, Some(revocation));
+        prop_assert_eq!(hearer.hear_datagram(&datagram)?, Heard::AlreadyRevoked { key: target.key() });
+    }
+}
+
+#[test]
+fn a_root_is_revoked_in_a_datagram_by_itself_or_by_the_others() {
+    let [a, b, c] = roots();
+    for (revocation, max_bytes) in
+        [(a.revoke(&a), IPHONE_BYTES), (b.revoke_with(&a, &[&c]), MESHTASTIC_BYTES)]
+    {
+        let datagram = holding(&b, &[revocation]).datagram(&a.key(), max_bytes).unwrap().unwrap();
+        assert_eq!(holding(&c, &[]).hear_datagram(&datagram).unwrap(), Heard::Revoked { key: a.key() });
+    }
+}
+
+#[test]
+fn a_sender_without_the_enrollment_sends_the_whole_revocation() {
+    let net = Network::new();
+    let (admin, tablet) = (&net.teams[0][0], &net.teams[0][4]);
+    let sender = holding(&net.teams[1][3], &[net.revoke(admin, tablet)]);
+    let datagram = sender.datagram(&tablet.key(), 235).unwrap().unwrap();
+    assert_eq!(net.new_device(&net.teams[2][3]).hear_datagram(&datagram).unwrap(), Heard::UnknownKey);
+    assert_eq!(
+        net.new_device(tablet).hear_datagram(&datagram).unwrap(),
+        Heard::Revoked { key: tablet.key() }
+    );
+    assert!(matches!(sender.datagram(&admin.key(), 999), Err(Error::Caller(CallerError::NotRevoked(_)))));
+}
+
+#[test]
+fn a_datagram_makes_no_device_fresh() {
+    let net = Network::new();
+    let (sender, hearer) = net.pair(&[]);
+    give(&sender, &[net.depose(0)]);
+    let datagram = sender.datagram(&net.teams[0][0].key(), MESHTASTIC_BYTES).unwrap().unwrap();
+    let before = hearer.status().unwrap().stale;
+    hearer.hear_datagram(&datagram).unwrap();
+    assert!(is_revoked(&hearer, &net.teams[0][0]));
+    assert!(before.is_some() && hearer.status().unwrap().stale == before);
+    assert!(matches!(hearer.is_trusted(&sender.key()), Err(Error::Stale(_))));
+}
+
+#[test]
+fn without_the_members_secret_a_datagram_says_nothing() {
+    let net = Network::new();
+    let (tablet, revocation) = (&net.teams[0][4], net.revoke(&net.teams[0][0], &net.teams[0][4]));
+    let sender = net.device(&net.teams[1][3], std::slice::from_ref(&revocation));
+    let [one, other] = [(); 2].map(|()| sender.datagram(&tablet.key(), IPHONE_BYTES).unwrap().unwrap());
+    let pieces: HashSet<&[u8]> = one.windows(4).collect();
+    for bytes in [&other, revocation.bytes(), &tablet.enrollment().id().0] {
+        assert!(!bytes.windows(4).any(|piece| pieces.contains(piece)));
+    }
+    let identity = Identity { members_secret: None, ..tablet.identity() };
+    let newcomer = Device::open(net.platform(), identity, Settings::default()).unwrap();
+    assert_eq!(newcomer.hear_datagram(&one).unwrap(), Heard::Unreadable);
+}
+
+#[test]
+fn news_is_sent_at_once_then_ever_more_rarely_and_in_the_end_no_more() {
+    let net = Network::new();
+    let device = net.device(&net.teams[1][3], &[]);
+    let mut radio = device.broadcast(IPHONE_BYTES).unwrap();
+    assert!(sending_turns(&mut radio, 3).is_empty());
+    let subkey = net.enroll(&net.teams[0][3], Role::Subkey);
+    let unsent = [subkey.enrollment(), net.revoke(&net.teams[0][3], &subkey), net.depose(2)];
+    give(&device, &[&[net.revoke(&net.teams[0][0], &net.teams[0][4])], &unsent[..]].concat());
+
+    let turns = sending_turns(&mut radio, 2 * ALL_TURNS);
+    assert_eq!((turns.len(), turns[0]), (12, 0), "{turns:?}");
+    for (doublings, (earlier, later)) in (1..).zip(turns.iter().tuple_windows()) {
+        assert!((1 << (doublings - 1)..=1 << doublings).contains(&(later - earlier)), "{turns:?}");
+    }
+}
+
+#[test]
+fn after_a_restart_the_latest_goes_first_and_every_other_follows() {
+    let net = Network::new();
+    let history = net.teams.iter().map(|team| net.revoke(&team[0], &team[4])).collect_vec();
+    let mut radio = net.device(&net.teams[1][3], &history).broadcast(IPHONE_BYTES).unwrap();
+    let hearer = net.device(&net.teams[2][3], &[]);
+    let heard = hearer.hear_datagram(&radio.next_turn().unwrap().unwrap()).unwrap();
+    assert_eq!(heard, Heard::Revoked { key: net.teams[23][4].key() });
+    let sent = (0..ALL_TURNS).filter_map(|_| radio.next_turn().unwrap()).collect_vec();
+    sent.iter().for_each(|datagram| _ = hearer.hear_datagram(datagram).unwrap());
+    assert!(net.teams.iter().all(|team| is_revoked(&hearer, &team[4])));
+    assert!(sent.len() < 4 * history.len(), "{} datagrams", sent.len());
+}
+
+#[test]
+fn in_a_crowd_each_passes_it_on_once_and_few_repeat_it() {
+    let net = Network::new();
+    let tablet = &net.teams[0][4];
+    let devices = net.teams[1..13].iter().map(|team| net.device(&team[3], &[])).collect_vec();
+    let mut radios = devices.iter().map(|device| device.broadcast(IPHONE_BYTES).unwrap()).collect_vec();
+    let mut sent = vec![0; radios.len()];
+    for turn in 0..ALL_TURNS {
+        if turn == 1 {
+            give(&devices[0], &[net.revoke(&net.teams[0][0], tablet)]);
+        }
+        for sender in 0..radios.len() {
+            let Some(datagram) = radios[sender].next_turn().unwrap() else { continue };
+            sent[sender] += 1;
+            for hearer in (0..radios.len()).filter(|hearer| *hearer != sender) {
+                radios[hearer].hear(&datagram).unwrap();
+            }
+        }
+    }
+    assert!(devices.iter().all(|device| is_revoked(device, tablet)) && !sent.contains(&0));
+    assert!(sent.iter().sum::<usize>() < 12 * radios.len() / 3, "{sent:?}, where each alone would send 12");
+}
+
+#[test]
+fn a_crate_is_announced_also_after_more_old_revocations_than_the_stores_list_holds() {
+    let [root, ..] = roots();
+    let revoked_by = |admin: &Member, name: String| {
+        let device = admin.enroll(&name, Role::Device, "n");
+        [device.enrollment(), admin.revoke(&device)]
+    };
+    let mut facts = Vec::new();
+    let mut admins = Vec::new();
+    for region in 0..4 {
+        let coordinator = root.enroll(&format!("region {region}"), Role::Admin, "n");
+        facts.push(coordinator.enrollment());
+        for team in 0..16 {
+            let admin = coordinator.enroll(&format!("team {region} {team}"), Role::Admin, "n");
+            facts.push(admin.enrollment());
+            facts.extend((0..4).flat_map(|n| revoked_by(&admin, format!("old {region} {team} {n}"))));
+            admins.push(admin);
+        }
+    }
+    let relay = holding(&root, &facts);
+    let mut radio = relay.broadcast(233).unwrap();
+    sending_turns(&mut radio, 2 * ALL_TURNS);
+
+    let news = (0..20).flat_map(|n| revoked_by(&admins[0], format!("crate {n}"))).collect_vec();
+    give(&relay, &news);
+    let sent: HashSet<_> = (0..100).filter_map(|_| radio.next_turn().unwrap()).collect();
+    let heard = sent.iter().map(|datagram| format!("{:?}", relay.hear_datagram(datagram).unwrap()));
+    assert_eq!(heard.unique().count(), 20);
+}

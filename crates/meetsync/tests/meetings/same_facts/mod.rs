@@ -1,0 +1,7 @@
+//! Promise 2: no complete meeting leaves a difference.
+
+pub mod busy;
+pub mod no_room;
+pub mod reports;
+pub mod slots;
+pub mod syncing;

@@ -1,0 +1,4 @@
+//! Promise 4: no yes rests on a witness that knew better.
+
+pub mod answers;
+pub mod requests;

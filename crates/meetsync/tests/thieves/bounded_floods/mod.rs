@@ -1,0 +1,22 @@
+//! Promise 7: no flood changes an answer, or takes disk, memory or time without bound.
+
+pub mod conflicts;
+pub mod crowds;
+pub mod cut_off_keys;
+pub mod cut_off_room;
+pub mod datagrams;
+pub mod dead_sponsors;
+pub mod filling;
+pub mod holdings;
+pub mod large_rosters;
+pub mod limits;
+pub mod lookalikes;
+pub mod memory;
+pub mod nonsense;
+pub mod parting;
+pub mod planted;
+pub mod requests;
+pub mod roster_search;
+pub mod shared_keys;
+pub mod signatures;
+pub mod unpaid_work;

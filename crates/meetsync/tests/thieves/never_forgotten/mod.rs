@@ -1,0 +1,13 @@
+//! Promise 3: no revocation is forgotten.
+
+pub mod after_a_wipe;
+pub mod declined;
+pub mod declined_and_restarted;
+pub mod doubted;
+pub mod full_disk;
+pub mod home;
+pub mod kept;
+pub mod notices;
+pub mod old_stores;
+pub mod passed_over;
+pub mod second_copy;

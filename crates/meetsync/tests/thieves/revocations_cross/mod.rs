@@ -1,0 +1,11 @@
+//! Promise 9: revocations cross.
+
+pub mod always_taken;
+pub mod carried;
+pub mod crossing;
+pub mod cut_off;
+pub mod cut_off_behind;
+pub mod full_carrier;
+pub mod full_carrier_junk;
+pub mod left_behind;
+pub mod probing;

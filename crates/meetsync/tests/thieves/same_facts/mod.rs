@@ -1,0 +1,12 @@
+//! Promise 2: no complete meeting leaves a difference.
+
+pub mod asking;
+pub mod backlog;
+pub mod false_agreement;
+pub mod found_full;
+pub mod guessing;
+pub mod known_full;
+pub mod leading;
+pub mod prefix_collisions;
+pub mod sending;
+pub mod versions;

@@ -1,0 +1,7 @@
+//! Promise 11: a theft stays local.
+
+pub mod accomplices;
+pub mod admission;
+pub mod claims;
+pub mod liars;
+pub mod outsiders;

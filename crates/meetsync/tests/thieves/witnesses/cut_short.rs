@@ -1,0 +1,43 @@
+//! A meeting that is cut after the announcements leaves older agreements as they were.
+
+use meetsync::fact::Fact;
+use meetsync::{Device, Outcome};
+use meetsync_testkit::link::sessions;
+use meetsync_testkit::network::is_revoked;
+use meetsync_testkit::{Member, Network};
+
+use crate::support::{assert_no_yes, complete, device, says_yes};
+
+/// A device that has agreed on everything with a witness, and then hears only the first flight of `carrier`.
+fn after_one_flight(net: &Network, carrier: &Device) -> Device {
+    let peer = device(net, &net.teams[21][4], &[]);
+    complete(&device(net, &net.teams[22][4], &[]), &peer);
+    let [mut dialer, mut listener] = sessions([carrier, &peer]);
+    listener.receive(&dialer.transmit().unwrap());
+    assert_eq!(listener.finish().outcome, Outcome::Cut);
+    peer
+}
+
+#[test]
+#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 78.
+fn no_yes_follows_a_meeting_that_was_cut_before_an_announced_difference_crossed() {
+    let net = Network::new();
+    let revocations: Vec<Fact> = net.teams[..8].iter().map(|team| net.revoke(&team[0], &team[5])).collect();
+    let peer = after_one_flight(&net, &device(&net, &net.teams[20][4], &revocations));
+    let left: Vec<&Member> =
+        net.teams[..8].iter().map(|team| &team[5]).filter(|key| !is_revoked(&peer, key)).collect();
+    assert!((1..8).contains(&left.len()));
+    left.iter().for_each(|stolen| assert_no_yes(&peer, stolen));
+}
+
+/// Its announcement shows as large a difference, so what ended the yes above would let it silence every team.
+#[test]
+fn a_thief_that_announces_revocations_of_its_own_and_hangs_up_stops_no_answer() {
+    let net = Network::new();
+    let thief = &net.teams[20][0];
+    let puppets = (0..8).map(|_| net.enroll(thief, meetsync::fact::Role::Device));
+    let junk: Vec<Fact> =
+        puppets.flat_map(|puppet| [puppet.enrollment(), net.revoke(thief, &puppet)]).collect();
+    let peer = after_one_flight(&net, &device(&net, thief, &junk));
+    assert!(net.teams[..8].iter().all(|team| says_yes(&peer, &team[5])));
+}

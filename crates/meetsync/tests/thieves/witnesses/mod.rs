@@ -1,0 +1,9 @@
+//! Promise 4: no yes rests on a witness that knew better.
+
+pub mod cut_short;
+pub mod full_subtree;
+pub mod late_enrollment;
+pub mod midway;
+pub mod refused;
+pub mod revoked_in;
+pub mod without_secret;
