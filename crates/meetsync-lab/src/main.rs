@@ -7,7 +7,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 #[cfg(target_os = "linux")]
 use meetsync_lab::bench;
-use meetsync_lab::processes::Program;
+use meetsync_lab::processes::{Flash, Program};
 use meetsync_lab::report::Report;
 use meetsync_lab::run::{Hosts, Options, run};
 use meetsync_lab::scenario::Scenario;
@@ -72,12 +72,18 @@ struct Paths {
     /// Where worlds are kept and nodes run [default: meetsync-lab in the user's cache folder]
     #[arg(long, global = true, value_name = "DIR", env = "MEETSYNC_LAB_CACHE")]
     cache: Option<PathBuf>,
+    /// Give each device's process a disk that takes this long to flush. A phone's takes about 10
+    // Off by default, since it needs Linux and a C compiler. It shows syncs that stand in a row, which a server's disk
+    // hides: use it for any figure that is meant for phones. See journal/measuring-speed.md.
+    #[arg(long, global = true, value_name = "MS")]
+    fsync_ms: Option<u16>,
 }
 
 impl Paths {
     fn options(self, out: PathBuf, speed: Playback) -> Result<Options> {
         let program = self.meetsync.map_or_else(Program::beside_lab, |path| Program::at(&path))?;
         let cache = self.cache.map_or_else(Cache::of_user, |path| Cache::at(&path))?;
+        let program = program.on_flash(self.fsync_ms.map(|ms| Flash::new(ms, cache.root())).transpose()?);
         Ok(Options { out, speed, hosts: Hosts::only_this(), program, cache, after_boot: false })
     }
 }

@@ -2,6 +2,7 @@
 
 mod daemon;
 mod disk;
+mod flash;
 mod program;
 mod watchdog;
 
@@ -15,6 +16,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::world::Cache;
 pub use daemon::Daemon;
+pub use flash::Flash;
 pub use program::Program;
 use watchdog::Watchdog;
 

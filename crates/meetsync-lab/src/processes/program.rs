@@ -7,13 +7,18 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
+use super::Flash;
+
 #[derive(Clone, Debug)]
-pub struct Program(PathBuf);
+pub struct Program {
+    path: PathBuf,
+    flash: Option<Flash>,
+}
 
 impl Program {
     pub fn at(path: &Path) -> Result<Self> {
         let missing = || format!("there is no {}; build it with `cargo build --release`", path.display());
-        Ok(Self(path.canonicalize().with_context(missing)?))
+        Ok(Self { path: path.canonicalize().with_context(missing)?, flash: None })
     }
 
     /// The one beside this program. If cargo started the lab, or there is none, cargo brings it up to date.
@@ -31,8 +36,16 @@ impl Program {
         Self::at(&program)
     }
 
+    pub fn on_flash(self, flash: Option<Flash>) -> Self {
+        Self { flash, ..self }
+    }
+
     pub fn command(&self) -> Command {
-        Command::new(&self.0)
+        let mut command = Command::new(&self.path);
+        if let Some(flash) = &self.flash {
+            flash.apply(&mut command);
+        }
+        command
     }
 }
 
