@@ -557,7 +557,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [875](bugs/bug-875-a-record-that-no-label-counts.md) | A device with one disk loses an acknowledged revocation and does not notice | fixed |
 | [876](bugs/bug-876-a-full-disk-leaves-a-snapshot-uncopied.md) | A full disk keeps a snapshot's revocations out of the second copy | fixed |
 | [877](bugs/bug-877-a-caller-has-the-home-checked-again.md) | Every caller has all unstored revocations checked again | fixed |
-| [878](bugs/bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) | A failed provisioning leaves a revocation out of the second copy, and a wipe takes it | open, with no test yet |
+| [878](bugs/bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) | A failed provisioning leaves a revocation out of the second copy, and a wipe takes it | fixed |
 | [890](bugs/bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
 | [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
 | [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |

@@ -11,6 +11,7 @@ A start first put the second home's revocations in force, which gave the log a t
 ## Fix
 A start fills the second copy before it applies the home, too.
 A second copy that is damaged later, while the log has such a tail, is still not written again until there is room or the device restarts. Losing a revocation then takes a second fault.
+Both are ended by the fix of [bug 878](bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md).
 
 ## Test
 `a_full_disk_copies_the_revocations_of_its_snapshot`

@@ -1,6 +1,6 @@
 # Bug 878: a failed provisioning leaves a revocation out of the second copy
 
-**Found by:** the simulator, as `NoRevocationForgotten`: `meetsync-sim --seed 886001106` at commit `5fc9fb65`. **Open.** It breaks line 3 of [the contract](../../docs/promises.md).
+**Found by:** the simulator, as `NoRevocationForgotten`: `meetsync-sim --seed 886001106` at commit `5fc9fb65`. **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 ## How it shows
 1. A device is provisioned from outside, and its disk runs full halfway. The call fails, but one of the snapshot's revocations has reached the log.
@@ -16,16 +16,16 @@ In the seed the log is durable up to byte 226, and ends at 1,155.
 
 [Bug 876](bug-876-a-full-disk-leaves-a-snapshot-uncopied.md) has the same root. Its fix fills the copy before the home gives the log a tail. Here the tail is there as soon as the check ends.
 
-## The fix to make
-If that `copy_up_to` fails, `restore` appends the store's revocations with `append_anyway`, which needs no checkpoint. If that fails too, the store does not count as checked.
+The tail is the home's. The first check fails, because the full disk does not take a revocation that the copy has and the store lacks. The home then puts that one in the tail, and the second check passes.
+The provisioning need not fail: any store that holds a revocation which the copy lacks will do.
 
-This was tried, and not kept, since the code was frozen. The revocation then reached the second copy and came back after the wipe, and the seed passed. No other seed or test was run with it.
-The trial was crude. A real fix must append only what the copy lacks, in batches, or each start on a full disk grows the file. It must mark the store as checked only afterwards, and a second disk that is full too must not stop all answers.
-The same fallback in `fill` may end what is left of bug 876.
+## Fix
+Copying no longer depends on the log's tail. If the tail cannot be written, everything before it is copied, under a checkpoint at the log's durable end. The tail itself is in the home.
+`restore` also fills the whole copy before it marks the store as checked, so nothing is listed first. If the second disk takes nothing, the store counts as checked all the same.
+That ends what was left of bug 876, whose extra fill at a start is deleted.
 
-## Not traced
-- Whether the tail was the failed provisioning's own, or came from the revocations that the check put back, or both.
-- Whether it needs the seed's disk reserve of 0 bytes, or its failed reads. It was not tried with default settings, or with a real program.
+Rejected: a fallback to `append_anyway`, which passed the seed in a crude trial. Its checkpoint matches no store, so each start on a full disk would read the whole file, and grow it.
+Also rejected: copying the tail too. The next start would find the copy ahead of the log, and make a sound store catch up.
 
 ## Test
-None yet. It should follow the three steps above, beside `a_full_disk_copies_the_revocations_of_its_snapshot`.
+`a_tail_that_cannot_be_written_keeps_nothing_out_of_the_second_copy`, which failed as `NoRevocationForgotten` before the fix. The seed passes.

@@ -30,11 +30,11 @@ pub struct Checkpoint {
 }
 
 impl Store {
-    pub fn checkpoint(&self, view: &View, unread_before: Position) -> Result<Checkpoint> {
-        let (lineage, (last, earlier)) = (self.lineage(), view.log.checksums_before(view.end)?);
+    pub fn checkpoint(&self, view: &View, end: Position, unread_before: Position) -> Result<Checkpoint> {
+        let (lineage, (last, earlier)) = (self.lineage(), view.log.checksums_before(end)?);
         let log_checksum = u64::from(earlier) << 32 | u64::from(last);
         // The lineage is that of the view only if no repair has come between.
-        view.check().map(|()| Checkpoint { lineage, log_checksum, end: view.end, unread_before })
+        view.check().map(|()| Checkpoint { lineage, log_checksum, end, unread_before })
     }
 
     /// A text that ends in `end`, and is the same again only while the log is the same up to there.

@@ -161,3 +161,33 @@ fn a_full_disk_copies_the_revocations_of_its_snapshot() -> Checked {
     assert_eq!(revoked_count(&nodes[1], &revocations), 2);
     Ok(())
 }
+
+/// Bug 878. The check against the second copy fails at first, since the full disk does not take what the store lacks.
+/// It passes once the home has put that in the log's tail.
+#[test]
+fn a_tail_that_cannot_be_written_keeps_nothing_out_of_the_second_copy() -> Checked {
+    for jobs in [1, 2, 20] {
+        let mut script = Script::new(0);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        let (enrollments, revocations) = lost_devices(&script, 2);
+        nodes[0].add(&[&enrollments[..], &revocations[..1]].concat())?;
+        nodes[1].stop(DiskFault::Kill);
+        nodes[1].settings.disk_reserve_bytes = 0;
+        nodes[1].second_disk = Some(FaultyDisk::new(script.rng.fork()));
+        nodes[1].start(Device::open)?;
+        nodes[1].add(&enrollments)?;
+        nodes[1].add(&revocations[1..])?;
+        nodes[1].maintain(20)?;
+        provision_node(&mut nodes, [0, 1], &mut script.rng)?;
+        nodes[1].disk.leave_free(0);
+        nodes[1].start(Device::open)?;
+        nodes[1].maintain(jobs)?;
+        let listed = revoked_count(&nodes[1], &revocations);
+        assert!(jobs < 20 || listed == 2);
+        nodes[1].wipe();
+        nodes[1].disk.make_room();
+        nodes[1].start(Device::open)?;
+        assert!(revoked_count(&nodes[1], &revocations) >= listed, "after {jobs} jobs");
+    }
+    Ok(())
+}

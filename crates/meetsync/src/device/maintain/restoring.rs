@@ -31,8 +31,6 @@ impl Device {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
         }
         self.0.ledger.migrate();
-        // Once the log has a tail, that needs room on the store's disk. A failure is reported below.
-        _ = self.0.ledger.fill_second_copy();
         if let Err(error) = self.0.ledger.apply_home() {
             tracing::warn!(%error, "could not yet put the latest revocations in force");
         }

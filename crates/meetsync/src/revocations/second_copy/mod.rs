@@ -143,7 +143,7 @@ impl Ledger {
             if !copy.is_restored(&view) {
                 self.restore(copy, state, &view)
             } else if self.is_check_due(copy) {
-                self.check_copy(copy, state, &view)
+                self.check_copy(copy, state)
             } else {
                 self.fill(copy, state, &view)
             }
@@ -159,22 +159,24 @@ impl Ledger {
     /// the device would show them, and a wipe before maintenance would take them back.
     pub fn fill_second_copy(&self) -> Result<()> {
         let Some(copy) = &self.second_copy else { return Ok(()) };
-        loop {
-            let state = &mut *copy.state.lock();
-            // The repair of a damaged store comes here again.
-            let Ok(view) = self.store().view() else { return Ok(()) };
-            if !copy.is_restored(&view)
-                || (!state.needs_rewrite && state.unread_before == 0)
-                || view.end() == 0
-            {
-                return Ok(());
-            }
-            let filled = self.fill(copy, state, &view);
-            copy.note_work(state);
-            if filled.is_err() || state.needs_rewrite {
-                return filled;
+        let state = &mut *copy.state.lock();
+        // The repair of a damaged store comes here again.
+        let Some(view) = self.store().view().ok().filter(|view| copy.is_restored(view)) else {
+            return Ok(());
+        };
+        let filled = self.fill_all(copy, state, &view);
+        copy.note_work(state);
+        filled
+    }
+
+    fn fill_all(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) -> Result<()> {
+        while view.end() > 0 && (state.needs_rewrite || state.unread_before > 0) {
+            self.fill(copy, state, view)?;
+            if state.needs_rewrite {
+                break;
             }
         }
+        Ok(())
     }
 
     /// For a device that cannot read its store. This takes no lock, which a restore may hold for long.
@@ -207,10 +209,10 @@ impl Ledger {
     }
 
     /// If any of the file is damaged, it is written afresh.
-    fn check_copy(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) -> Result<()> {
+    fn check_copy(&self, copy: &SecondCopy, state: &mut CopyState) -> Result<()> {
         if !state.needs_rewrite && !self.file_of(state).is_intact()? {
             tracing::warn!("the second copy of the revocations is damaged, and is written again");
-            (state.needs_rewrite, state.unread_before) = (true, view.end());
+            (state.needs_rewrite, state.unread_before) = (true, copy.copied_up_to.load(Ordering::Acquire));
         }
         self.mend_home_soon();
         copy.check_at.store((self.options.clock.uptime() + CHECK_EVERY).as_secs(), Ordering::Relaxed);
@@ -261,32 +263,31 @@ impl Ledger {
             || copy.state.lock().file.append_anyway(&entries.collect_vec()).is_ok()
     }
 
-    /// Copies the revocations that are new in `view`, and returns whether that succeeded.
-    fn copy_up_to(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) -> bool {
-        // A checkpoint must not be ahead of the log on disk.
-        if self.store().write_tail().is_err() {
-            return false;
-        }
+    /// Copies the revocations that are new in `view`. What fails is left to maintenance.
+    fn copy_up_to(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) {
+        // A tail that the disk does not take is left out: the home has it, and a start that found the copy ahead of
+        // the log would conclude that the store has lost facts. It holds up nothing before it.
+        _ = self.store().write_tail();
+        let durable_end = view.durable_end();
+        let start = copy.copied_up_to.fetch_max(durable_end, Ordering::AcqRel);
+        let end = start.max(durable_end);
         let attempt = |state: &mut CopyState| {
-            let new = view.revoked_keys(copy.copied_up_to.load(Ordering::Acquire)..view.end(), usize::MAX)?;
+            let new = view.revoked_keys(start..end, usize::MAX)?;
             for (n, batch) in new.chunks(KEYS_PER_BATCH).enumerate() {
                 // A crash between two batches must leave the rest to be read.
                 let is_last = (n + 1) * KEYS_PER_BATCH >= new.len();
-                self.write(copy, state, view, batch, if is_last { state.unread_before } else { view.end() })?;
+                self.write(copy, state, view, batch, if is_last { state.unread_before } else { end })?;
             }
             Ok::<_, StoreError>(())
         };
         let copied = attempt(state).or_else(|_| {
             // The file may be gone. The next attempt makes a new one, and maintenance fills that.
-            state.unread_before = view.end();
+            state.unread_before = end;
             attempt(state)
         });
-        copy.copied_up_to.store(view.end(), Ordering::Release);
-        copied
-            .inspect_err(
-                |error| tracing::error!(%error, "could not write the second copy of the revocations"),
-            )
-            .is_ok()
+        if let Err(error) = copied {
+            tracing::error!(%error, "could not write the second copy of the revocations");
+        }
     }
 
     fn restore(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) -> Result<()> {
@@ -316,9 +317,16 @@ impl Ledger {
                 copy.copied_up_to.store(state.unread_before, Ordering::Release);
             }
         }
+        // The device lists nothing until the mark below, so a wipe cannot take back what it has listed. A second disk that
+        // takes nothing must not stop all answers, though.
+        let copied = store.view().and_then(|now| {
+            view.check()?;
+            self.copy_up_to(copy, state, &now);
+            _ = self.fill_all(copy, state, &now);
+            Ok(())
+        });
         copy.restored.store(view.generation().into(), Ordering::Release);
-        let now = store.view()?;
-        view.check().map(|()| _ = self.copy_up_to(copy, state, &now))
+        copied
     }
 
     /// Stores the copy's revocations of keys that the store does not know to be revoked, however full the disk is.
@@ -344,7 +352,6 @@ impl Ledger {
     /// Copies one batch of what the store held before the copy was begun.
     fn fill(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) -> Result<()> {
         // The checkpoint that is written claims that everything newer has been copied, so copy that first.
-        self.store().write_tail()?;
         self.copy_up_to(copy, state, view);
         let batch = view.revoked_keys(0..state.unread_before, KEYS_PER_BATCH)?;
         let unread_before = batch.last().filter(|_| batch.len() == KEYS_PER_BATCH).map_or(0, |(at, _)| *at);
@@ -352,7 +359,8 @@ impl Ledger {
         if unread_before == 0 {
             state.rewritten = HashSet::new();
         }
-        state.unread_before = if written.is_ok() { unread_before } else { view.end() };
+        state.unread_before =
+            if written.is_ok() { unread_before } else { copy.copied_up_to.load(Ordering::Acquire) };
         match written {
             // Unless the store reports damage too, it is the copy that is damaged. The next job rewrites it.
             Err(StoreError::Damaged(_)) => view.check(),
@@ -369,15 +377,16 @@ impl Ledger {
         unread_before: Position,
     ) -> Result<()> {
         let new = new.iter().map(|(_, key)| *key);
+        let end = copy.copied_up_to.load(Ordering::Acquire);
         if !std::mem::replace(&mut state.needs_rewrite, true) {
             let new = new.filter(|key| !state.rewritten.contains(key));
             let facts: Vec<_> = new.map(|key| entry_of(view, &key)).flatten_ok().try_collect()?;
-            state.file.append(&facts, &self.store().checkpoint(view, unread_before)?)?;
+            state.file.append(&facts, &self.store().checkpoint(view, end, unread_before)?)?;
         } else {
             state.rewritten = HashSet::new();
             state.file.check_room()?;
             let keys = keys_in(self.file_of(state))?.into_iter().chain(new).unique().collect_vec();
-            let checkpoint = self.store().checkpoint(view, unread_before)?;
+            let checkpoint = self.store().checkpoint(view, end, unread_before)?;
             let mut has_failed_to_read = false;
             let mut rewrite = || {
                 let mut rewritten = HashSet::new();
