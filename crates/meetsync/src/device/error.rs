@@ -4,6 +4,7 @@ use std::io;
 
 use super::{ConsentRefusal, Staleness};
 use crate::fact::{Key, Scope, SignError};
+use crate::freshness::NoAnswer;
 use crate::ingest::Refusal;
 use crate::store::{STORE_FORMAT, StoreError};
 use crate::trust::Standing;
@@ -180,6 +181,16 @@ impl From<StoreError> for Error {
             StoreError::TooOld(format) => DiskError::FormatTooOld(format).into(),
             StoreError::Foreign => CallerError::ForeignStore.into(),
             StoreError::NotEmpty => CallerError::NotEmpty.into(),
+        }
+    }
+}
+
+#[doc(hidden)]
+impl From<NoAnswer> for Error {
+    fn from(why: NoAnswer) -> Self {
+        match why {
+            NoAnswer::Stale(why) => Self::Stale(why),
+            NoAnswer::Store(error) => error.into(),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The questions that an app asks of a device.
 
 pub(super) mod access;
-pub(super) mod answers;
+pub(crate) mod answers;
+pub(super) mod condition;
 pub(super) mod status;

@@ -1,7 +1,9 @@
 //! How a device exchanges facts with others: in meetings, and by datagrams.
 
 pub(super) mod budget;
+pub(super) mod catching_up;
 pub(super) mod datagram;
 pub(super) mod reach;
+mod recording;
 pub(super) mod secret_request;
 pub(super) mod session;

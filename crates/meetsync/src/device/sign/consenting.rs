@@ -69,7 +69,7 @@ impl Device {
                 return self.second_sponsor(&self.trust()?, &invitation.sponsor).map(drop);
             }
             let context = self.answer_context()?;
-            context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)
+            Ok(context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)?)
         };
         check()?;
         if !ask_owner() {

@@ -216,7 +216,7 @@ impl Device {
         }
         let context = self.answer_context()?;
         let grant = self.own_grant(&context.trust, fits)?;
-        context.require(&grant, team).map(|()| grant)
+        Ok(context.require(&grant, team).map(|()| grant)?)
     }
 
     /// A live enrollment of this device that `fits`. What it signed under any other would be cut off at once.

@@ -6,4 +6,4 @@ pub(super) mod handover;
 pub(super) mod later_keys;
 pub(super) mod moving;
 pub(super) mod requests;
-pub(super) mod rosters;
+pub(crate) mod rosters;

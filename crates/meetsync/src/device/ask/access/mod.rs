@@ -104,15 +104,16 @@ impl Device {
     /// such as by TLS or SSH.
     pub fn check_access(&self, key: &Key, team: &Scope, need: Need) -> Result<Answer<()>, AccessError> {
         let context = self.answer_context()?;
-        let (Answer { value, witness, age_seconds }, otherwise) = match need {
-            Need::Member => (context.verdict(key, Some(team))?, Denial::NotOnRoster),
-            Need::Admin => (context.is_admin(key, team)?, Denial::NotAdmin),
+        let (answer, otherwise) = match need {
+            Need::Member => (context.verdict(key, Some(team)), Denial::NotOnRoster),
+            Need::Admin => (context.is_admin(key, team), Denial::NotAdmin),
             // A yes to either is enough, but a no needs both.
             Need::MemberOrAdmin => match (context.verdict(key, Some(team)), context.is_admin(key, team)) {
-                (Ok(yes), _) | (_, Ok(yes)) if yes.value => (yes, Denial::NotOnRoster),
-                (member, admin) => (admin.and(member)?, Denial::NotOnRoster),
+                (Ok(yes), _) | (_, Ok(yes)) if yes.value => (Ok(yes), Denial::NotOnRoster),
+                (member, admin) => (admin.and(member), Denial::NotOnRoster),
             },
         };
+        let Answer { value, witness, age_seconds } = answer.map_err(Error::from)?;
         if value {
             return Ok(Answer { value: (), witness, age_seconds });
         }

@@ -8,9 +8,9 @@ use itertools::Itertools;
 use super::chains::Chains;
 use super::facts_to_copy::{Draft, FactsToCopy};
 use super::{FACTS_PER_COMMIT, Takeover, consent, is_sure_of, permits, require_for};
-use crate::device::ask::answers::AnswerContext;
 use crate::device::{Device, Error, Staleness};
 use crate::fact::{Basis, Body, Fact, Key, Role, Roster};
+use crate::freshness::AnswerContext;
 use crate::trust::{Grant, Trust};
 
 /// Copies of what is cut off, and the grants of the live chain under which they would be signed.

@@ -16,10 +16,10 @@ use std::collections::{BTreeSet, HashSet};
 use itertools::Itertools;
 
 use super::earlier_keys;
-use crate::device::ask::answers::AnswerContext;
 use crate::device::{CallerError, ConsentRefusal, Device, Error, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Roster, RosterEdit, Scope};
+use crate::freshness::AnswerContext;
 use crate::ingest::AllowanceUse;
 use crate::ticket::Invitation;
 use crate::trust::{Grant, Trust};
@@ -285,5 +285,5 @@ fn is_sure_of(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<boo
 
 /// Refuses as stale unless the device would sign this by hand.
 fn require_for(context: &AnswerContext, grant: &Grant, body: &Body) -> Result<(), Error> {
-    context.require(grant, if let Body::Roster(roster) = body { Some(&roster.team) } else { None })
+    Ok(context.require(grant, if let Body::Roster(roster) = body { Some(&roster.team) } else { None })?)
 }

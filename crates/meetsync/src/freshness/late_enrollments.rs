@@ -3,8 +3,7 @@
 //! A witness tells of a key's revocation only once one of the two has a live enrollment of that key. So it may have
 //! held the revocation all along, if the enrollment came afterwards: in a request, in a file or from another peer.
 
-use super::ask::answers::{AnswerContext, Support};
-use super::{Error, Staleness};
+use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{FactId, Scope};
 use crate::meeting::Agreement;
 use crate::store::address::{self, Tier};
@@ -16,7 +15,7 @@ const MAX_READ: usize = 4096;
 
 impl AnswerContext<'_> {
     /// Takes `support` away unless each enrollment from `id` up is agreed on with a witness that has spoken for it.
-    pub(super) fn with_chain_shown(&self, id: &FactId, support: Support) -> Result<Support, Error> {
+    pub(super) fn with_chain_shown(&self, id: &FactId, support: Support) -> Result<Support, NoAnswer> {
         let Ok(oldest) = support else { return Ok(support) };
         let (mut index, mut next) = (oldest, self.trust.view().named_link(id)?);
         // Whoever held an enrollment held those above it too.
@@ -43,7 +42,7 @@ impl AnswerContext<'_> {
         team: &Scope,
         in_force: Option<&InForce>,
         mut support: Support,
-    ) -> Result<Support, Error> {
+    ) -> Result<Support, NoAnswer> {
         let view = self.trust.view();
         let has_shown_all = |agreement: &Agreement| agreement.shown.gaps(&(0..view.end())).next().is_none();
         let Ok(oldest) = support else { return Ok(support) };
@@ -100,7 +99,7 @@ impl AnswerContext<'_> {
     }
 
     /// Why some enrollment that has come since the last complete meeting gives no yes, if one does not.
-    pub(super) fn any_enrolled_since(&self) -> Result<Option<Staleness>, Error> {
+    pub(super) fn any_enrolled_since(&self) -> Result<Option<Staleness>, NoAnswer> {
         let (view, mut read) = (self.trust.view(), 0);
         let index = match self.complete_agreement()? {
             Ok(index) => index,

@@ -19,7 +19,7 @@ const MAX_SPAN_BYTES: usize = 32 << 10;
 
 /// Clones are cheap, and never change.
 #[derive(Clone, Default)]
-pub(super) struct Agreements {
+pub(crate) struct Agreements {
     caps: Caps,
     /// How long an agreement counts. After that it is kept only as a second word.
     period: Duration,
@@ -37,6 +37,11 @@ pub(super) struct Agreements {
 impl Agreements {
     pub fn new(caps: Caps, period: Duration) -> Self {
         Self { caps, period, ..Self::default() }
+    }
+
+    /// How long ago anything was agreed. A store that was repaired since may have lost what it had agreed on.
+    pub fn age(&self, generation: Generation, now: Duration) -> Option<Duration> {
+        self.last.filter(|(then, _)| *then == generation).map(|(_, at)| now.saturating_sub(at))
     }
 
     /// Adds what a meeting has agreed on so far.
@@ -116,7 +121,7 @@ impl Agreement {
     /// The parts of `span` that this agreement does not cover. An enrollment is covered only together with
     /// the span of its mark, if that is `needed`. The reason is that a witness has no mark for a revoked key
     /// until it has the enrollment.
-    pub(super) fn leaves_open(&self, span: &Span, needed: &Spans) -> Vec<Span> {
+    pub(crate) fn leaves_open(&self, span: &Span, needed: &Spans) -> Vec<Span> {
         let mut open = self.spans.gaps(span).collect_vec();
         for part in [Tier::Members, Tier::Rest].iter().filter_map(|tier| address::overlap(span, &tier.span()))
         {
@@ -136,12 +141,12 @@ impl Agreement {
             && old.shown.iter().all(|part| self.shown.gaps(part).next().is_none())
     }
 
-    pub(super) fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         self.spans.gaps(&address::everything()).next().is_none()
     }
 
     /// Whether the orphans have crossed too. Only then is its meeting called complete.
-    pub(super) fn is_whole(&self) -> bool {
+    pub(crate) fn is_whole(&self) -> bool {
         self.is_exhaustive && self.is_complete()
     }
 }

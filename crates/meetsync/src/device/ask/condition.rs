@@ -1,0 +1,62 @@
+//! Finds out what condition the device is in, for `freshness` to say whether it answers at all.
+
+use std::time::Duration;
+
+use crate::device::{Device, Error};
+use crate::fact::{Fact, Role};
+use crate::freshness::{Agreements, Condition, Staleness};
+use crate::trust::{Grant, Standing, Trust};
+
+impl Device {
+    /// How much longer the device answers anything, or why it answers nothing.
+    pub(in crate::device) fn freshness(&self) -> Result<Result<Duration, Staleness>, Error> {
+        self.check_process()?;
+        let agreements = self.0.agreements.lock().clone();
+        self.fresh_for(&agreements, &self.trust()?)
+    }
+
+    pub(super) fn fresh_for(
+        &self,
+        agreements: &Agreements,
+        trust: &Trust,
+    ) -> Result<Result<Duration, Staleness>, Error> {
+        let is_excluded = self.is_excluded(trust);
+        let condition = Condition {
+            is_excluded: matches!(is_excluded, Ok(true)),
+            has_members_secret: self.members_secret().is_some(),
+            alarm: self.0.ledger.alarm(),
+            is_caught_up: self.store().is_caught_up(),
+            age: agreements.age(trust.view().generation(), self.0.platform.clock.uptime()),
+            period: self.0.settings.stale_after,
+        };
+        match is_excluded {
+            Err(error) if condition.until_expiry().is_ok() => Err(error),
+            _ => Ok(condition.fresh_for()),
+        }
+    }
+
+    pub(in crate::device) fn is_excluded(&self, trust: &Trust) -> Result<bool, Error> {
+        Ok(match trust.standing(&self.key())? {
+            Standing::Trusted => self.has_lost_membership(trust)?,
+            Standing::Revoked | Standing::CutOff => true,
+            // A full disk can keep the device's own chain out of a wiped store. After a rescue, that chain is
+            // still the old key's.
+            Standing::Unknown => {
+                let chain = &self.0.identity.chain;
+                chain.last().and_then(Fact::as_enrollment).is_some_and(|own| own.key == self.key())
+                    && !trust.is_live(&chain.iter().map(Fact::author).collect::<Vec<_>>())?
+            }
+        })
+    }
+
+    /// Whether peers refuse this device although its store trusts its key: the disk has declined the revocations
+    /// that cut it off, or it is left only with an enrollment as a subkey.
+    fn has_lost_membership(&self, trust: &Trust) -> Result<bool, Error> {
+        let (key, declined) = (self.key(), self.0.ledger.doubts());
+        let is_lost = |grant: &Grant| grant.role == Role::Subkey || declined.is_on(&grant.subtree());
+        Ok(match trust.member_grant(&key)? {
+            Some(grant) => is_lost(&grant) && trust.live_grants(&key)?.iter().all(is_lost),
+            None => trust.all_grants(&key)?.next().transpose()?.is_some_and(|best| best.role != Role::Subkey),
+        })
+    }
+}

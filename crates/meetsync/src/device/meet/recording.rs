@@ -1,0 +1,70 @@
+//! Records what a meeting has agreed on, or that its peer has refused this device.
+
+use std::time::Duration;
+
+use crate::device::{Device, Error};
+use crate::meeting::{Agreement, OwnChains};
+
+impl Device {
+    /// A peer has refused this device, and has shown the fall of the `own` chains. If the facts bear that out, the peer has
+    /// kept its other revocations to itself. So no earlier agreement may answer, even once another chain admits the device.
+    pub(in crate::device) fn note_refusal(&self, own: &OwnChains) {
+        let ends_up_to = || -> Result<Option<Duration>, Error> {
+            let (trust, declined) = (self.trust()?, self.0.ledger.doubts());
+            if self.is_excluded(&trust)? || self.0.ledger.alarm().is_some() {
+                return Ok(Some(Duration::MAX));
+            }
+            for chain in &own.chains {
+                if !trust.is_live(chain)? || declined.is_on(chain) {
+                    // Or links that were opened before the fall could end each later agreement too.
+                    return Ok(Some(own.as_of));
+                }
+            }
+            Ok(None)
+        };
+        if let Some(time) = ends_up_to().unwrap_or(Some(Duration::MAX)) {
+            self.0.agreements.lock().end_up_to(time);
+            self.store().notify();
+        }
+    }
+
+    /// Records a meeting's agreement if its peer is trusted, and returns whether it did.
+    pub(crate) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
+        self.check_process()?;
+        self.0.ledger.unpack_again()?;
+        let trust = self.trust()?;
+        let has_ended = self.0.agreements.lock().ended.contains(&agreement.meeting);
+        if has_ended || self.0.ledger.doubts().is_on(&agreement.witness) {
+            return Ok(false);
+        }
+        let grant = agreement.witness.last().map(|key| trust.member_grant(key)).transpose()?.flatten();
+        if grant.is_none() || trust.view().generation() != agreement.generation {
+            return Ok(false);
+        }
+        if let Some(hearsay) = agreement.hearsay.as_ref().filter(|hearsay| hearsay.is_in_doubt())
+            && !self.take_word_in_doubt(&trust, &agreement, hearsay)?
+        {
+            return Ok(false);
+        }
+        let is_exhaustive = agreement.is_exhaustive;
+        if is_exhaustive {
+            self.catch_up(&trust, &agreement)?;
+        }
+        // Or one thief's declined junk would keep all from catching up here.
+        if !is_exhaustive && !agreement.only_unvouched.is_empty() {
+            self.catch_up(&trust, &agreement)?;
+        }
+        self.0.agreements.lock().record(agreement);
+        self.review_awaited();
+        self.store().notify();
+        Ok(true)
+    }
+
+    /// Maintenance calls it too, or the time between the last meeting and a shutdown would never count.
+    pub(in crate::device) fn review_awaited(&self) {
+        let Ok(view) = self.store().view() else { return };
+        if let Err(error) = self.0.ledger.review_awaited(&view, self.0.settings.stale_after) {
+            tracing::warn!(%error, "could not review the list of declined rosters");
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The answers to the privileged questions.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AnswerContext, NoAnswer, Staleness, Support};
+use crate::fact::{Key, Scope};
+use crate::store::address;
+use crate::trust::{Grant, InForce, Standing};
+
+/// An answer, with the oldest agreement that it rests on. It says nothing of what has been signed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Answer<T> {
+    /// The answer itself.
+    pub value: T,
+    /// `None` in a no for a key that is revoked or cut off, which rests on the revocation alone.
+    pub witness: Option<Key>,
+    /// How long ago that meeting began. Without a witness, the last meeting that counted.
+    pub age_seconds: u64,
+}
+
+impl AnswerContext<'_> {
+    pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, NoAnswer> {
+        let trust = &self.trust;
+        let (value, support) = match (trust.standing(key)?, team) {
+            // No further fact can undo a revocation. But a key that is only cut off can be enrolled again.
+            (Standing::Revoked | Standing::CutOff, _) => {
+                self.awaited(|fact| Ok(fact.key() == Some(*key)))?
+                    .map_or(Ok(()), |why| Err(NoAnswer::Stale(why)))?;
+                return Ok(Answer { value: false, witness: None, age_seconds: self.age.as_secs() });
+            }
+            (Standing::Unknown, _) => (false, self.support_for_everything()?),
+            (Standing::Trusted, None) => {
+                (true, self.support_for_any_grant(trust.live_grants(key)?)?.unwrap_or(Ok(0)))
+            }
+            (Standing::Trusted, Some(team)) => {
+                let roster = trust.apparent_roster(team)?;
+                let grants =
+                    roster.as_ref().map(|roster| trust.grants_letting_in(key, roster)).transpose()?;
+                let of_team = self.support_for_roster(team, roster.as_ref())?;
+                match self.support_for_any_grant(grants.unwrap_or_default())? {
+                    Some(of_key) => (true, of_team.and_then(|of_team| Ok(of_key?.max(of_team)))),
+                    None => (false, of_team),
+                }
+            }
+        };
+        let awaited = if value { None } else { self.awaited(|fact| Ok(fact.key() == Some(*key)))? };
+        self.answer(value, support.and_then(|index| awaited.map_or(Ok(index), Err)))
+    }
+
+    /// Whether `key` is a trusted admin of `team`. A yes rests on that enrollment's chain alone.
+    pub fn is_admin(&self, key: &Key, team: &Scope) -> Result<Answer<bool>, NoAnswer> {
+        if !self.trust.looks_trusted(key)? {
+            return self.verdict(key, None);
+        }
+        match self.support_for_any_grant(self.trust.grants_as_admin(key, team)?)? {
+            Some(support) => self.answer(true, support),
+            // With this version, the basis has the slots of all the team's admins and almost none of its
+            // rosters.
+            None => self.answer(false, self.support_for_team(team, u64::MAX)?),
+        }
+    }
+
+    pub fn roster(&self, team: &Scope) -> Result<Answer<Option<InForce>>, NoAnswer> {
+        let roster = self.trust.apparent_roster(team)?;
+        let support = self.support_for_roster(team, roster.as_ref())?;
+        self.answer(roster, support)
+    }
+
+    /// Why a peer may hold more below `key` than the verdicts show.
+    pub fn staleness_below(&self, key: &Key) -> Result<Option<Staleness>, NoAnswer> {
+        let grants = self.trust.live_grants(key)?;
+        let spans: Vec<_> = grants.iter().flat_map(|grant| address::below(&grant.subtree())).collect();
+        Ok(if spans.is_empty() { None } else { self.support_for_basis(|| Ok(spans.clone()))?.err() })
+    }
+
+    /// Why some questions would be refused. `None` if all are answered.
+    pub fn partial_staleness(&self) -> Result<Option<Staleness>, NoAnswer> {
+        let (view, unvouched) = (self.trust.view(), self.ledger.unvouched_subtrees(self.trust.view())?);
+        let top = unvouched.first().and_then(|subtree| subtree.last().or(view.roots().first()));
+        let declined = top.map(|key| Staleness::RevocationDeclined { key: *key });
+        let unconfirmed = |key: &Key| Staleness::Unconfirmed { branch: *key };
+        Ok(declined
+            .or(self.doubted.first().map(unconfirmed))
+            .or(self.support_for_everything()?.err())
+            .or(self.awaited(|_| Ok(true))?)
+            .or(self.any_enrolled_since()?)
+            .or(self.suspects.first().map(unconfirmed)))
+    }
+
+    /// Fails unless the chain of `grant` is agreed on, and with a team, its rosters from its highest version up.
+    pub fn require(&self, grant: &Grant, team: Option<&Scope>) -> Result<(), NoAnswer> {
+        self.support_for_grant(grant)?.map_err(NoAnswer::Stale)?;
+        if let Some(team) = team {
+            let support = self.support_for_team(team, self.trust.highest_version(team)?.unwrap_or(0))?;
+            // An edit signs the list in force again, and would outlast that list's signer.
+            let in_force = self.trust.apparent_roster(team)?;
+            let support = self.with_signers_shown(team, in_force.as_ref(), support)?;
+            self.with_signers_unrevoked(team, in_force.as_ref(), support)?.map_err(NoAnswer::Stale)?;
+        }
+        Ok(())
+    }
+
+    /// The one function that says yes. Only a no that rests on a revocation is given without it.
+    fn answer<T>(&self, value: T, support: Support) -> Result<Answer<T>, NoAnswer> {
+        let agreement = self.agreements.get(support.map_err(NoAnswer::Stale)?);
+        let rests_on = agreement.and_then(|agreement| Some((*agreement.witness.last()?, agreement.as_of)));
+        let (witness, as_of) = rests_on.ok_or(NoAnswer::Stale(Staleness::JustStarted))?;
+        Ok(Answer { value, witness: Some(witness), age_seconds: self.now.saturating_sub(as_of).as_secs() })
+    }
+}

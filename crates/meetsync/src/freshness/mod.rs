@@ -1,0 +1,64 @@
+//! Decides whether a question may be answered. `trust` says what the facts imply, and this says whether the device has
+//! lately compared those facts with a witness.
+//!
+//! 1. `condition`: some reasons refuse every question. Only a device with none gets an [`AnswerContext`].
+//! 2. `support`: finds the `agreements` that one answer would rest on. `late_enrollments` and `second_word` take away those
+//!    whose witness cannot speak for it.
+//! 3. `answers`: **every yes, in every interface, comes from its function `answer`,** which needs such support.
+//!
+//! Nothing here writes, or reads a clock.
+
+mod agreements;
+mod answers;
+mod condition;
+mod late_enrollments;
+mod second_word;
+mod staleness;
+mod support;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::fact::Key;
+use crate::ingest::Ledger;
+use crate::meeting::Agreement;
+use crate::revocations::Doubts;
+use crate::store::{StoreError, Subtree};
+use crate::trust::Trust;
+pub(crate) use agreements::Agreements;
+pub use answers::Answer;
+pub(crate) use condition::Condition;
+pub use staleness::Staleness;
+
+/// What answers are worked out from: the verdicts at one moment, and the agreements that the device had then.
+pub(crate) struct AnswerContext<'a> {
+    pub trust: Trust<'a>,
+    /// Newest first.
+    pub agreements: Arc<Vec<Arc<Agreement>>>,
+    /// The meetings whose agreements a refusal has ended.
+    pub ended: Arc<Vec<u64>>,
+    pub now: Duration,
+    /// The age of the latest agreement, whether or not its witness is still trusted.
+    pub age: Duration,
+    pub period: Duration,
+    /// The keys that the store doubts, since it lost its past.
+    pub doubted: Subtree,
+    /// While the store may be an old image: the keys that have had no second word.
+    pub suspects: Vec<Key>,
+    /// It has only a snapshot or a bundle in place of its past, and no second word yet.
+    pub has_lost_past: bool,
+    pub declined: Doubts,
+    pub ledger: &'a Ledger,
+}
+
+/// The index of the oldest agreement that an answer rests on, or why the agreements do not suffice.
+type Support = Result<usize, Staleness>;
+
+/// Why a question gets neither a yes nor a no.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum NoAnswer {
+    #[error(transparent)]
+    Stale(Staleness),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

@@ -1,0 +1,140 @@
+//! A witness does not vouch for a key on its own chain, whenever the device may have forgotten a revocation.
+//!
+//! The thief of a key can be that key, or any that it enrolls. A store that has lost its past **doubts** such keys, on
+//! disk, and is no witness meanwhile. One that only may be an old image holds them as **suspects**, until a second word.
+
+use itertools::Itertools;
+
+use super::{AnswerContext, NoAnswer, Staleness, Support};
+use crate::fact::{Key, Role, Scope};
+use crate::meeting::Agreement;
+use crate::store::address::Tier;
+use crate::store::{EnrollmentFilter, Subtree};
+use crate::trust::Grant;
+
+impl Agreement {
+    /// The keys whose thief could be the source of all that the witness has said: those that it repeats, and its chain.
+    pub(crate) fn sources(&self) -> impl Iterator<Item = &Key> {
+        let repeated = self.hearsay.iter().filter(|hearsay| !hearsay.is_in_doubt());
+        repeated.flat_map(|hearsay| hearsay.keys.iter()).chain(self.witness.iter())
+    }
+}
+
+impl AnswerContext<'_> {
+    /// The keys about which `agreement` is no second word. What its witness repeats counts only if this device is
+    /// known to have lost its past. Or a team that has heard everything from one visitor would refuse after each boot.
+    fn unvouched_by<'s>(&self, agreement: &'s Agreement) -> impl Iterator<Item = &'s Key> + use<'s> {
+        let has_lost_past = self.has_lost_past;
+        agreement.sources().filter(move |key| has_lost_past || agreement.witness.contains(key))
+    }
+
+    /// The trusted keys on its witnesses' chains for which no complete meeting with another witness has vouched.
+    pub(crate) fn find_suspects(&self, exempt: &[Key]) -> Result<Vec<Key>, NoAnswer> {
+        let keys = self.agreements.iter().flat_map(|agreement| self.unvouched_by(agreement).copied());
+        let mut suspects = Vec::new();
+        'keys: for key in keys.unique().filter(|key| !exempt.contains(key)) {
+            for other in self.others_than(&key).filter(|other| other.is_complete()) {
+                if self.has_shown_key(other, &key)? && self.stands(other)? {
+                    continue 'keys;
+                }
+            }
+            suspects.extend(self.trust.looks_trusted(&key)?.then_some(key));
+        }
+        Ok(suspects)
+    }
+
+    /// Takes `support` away if a key down to `grant` is doubted, or is a suspect on whose slot no other witness has
+    /// agreed. One since the start is enough, however long ago: the device has forgotten nothing since.
+    pub(super) fn with_second_word(&self, grant: &Grant, support: Support) -> Result<Support, NoAnswer> {
+        self.unless_unconfirmed(grant, true, support)
+    }
+
+    fn unless_unconfirmed(
+        &self,
+        grant: &Grant,
+        must_be_shown: bool,
+        support: Support,
+    ) -> Result<Support, NoAnswer> {
+        if support.is_ok() && !(self.doubted.is_empty() && self.suspects.is_empty()) {
+            for key in grant.subtree().iter() {
+                if self.doubted.contains(key)
+                    || (self.suspects.contains(key) && !self.has_other_word(grant, key, must_be_shown)?)
+                {
+                    return Ok(Err(Staleness::Unconfirmed { branch: *key }));
+                }
+            }
+        }
+        Ok(support)
+    }
+
+    /// The same for the keys that could sign for `team`. All who are above such a key could too.
+    pub(super) fn with_second_word_on_admins(
+        &self,
+        team: &Scope,
+        lowest: u64,
+        mut support: Support,
+    ) -> Result<Support, NoAnswer> {
+        for key in self.doubted.iter().chain(&self.suspects) {
+            if !self.trust.is_revoked(key)? {
+                for grant in self.trust.grants_as_admin(key, team)? {
+                    let has_signed = self.has_signed_below(&grant.subtree(), team, lowest)?;
+                    support = self.unless_unconfirmed(&grant, has_signed, support)?;
+                }
+            }
+        }
+        Ok(support)
+    }
+
+    /// Whether the answer may rest on a roster from `subtree`. If not, a late enrollment there changes nothing.
+    fn has_signed_below(&self, subtree: &Subtree, team: &Scope, lowest: u64) -> Result<bool, NoAnswer> {
+        if self.trust.highest_version(team)?.is_none_or(|highest| highest < lowest) {
+            return Ok(false);
+        }
+        let in_force = self.trust.apparent_roster(team)?;
+        let Some(rosters) = self.deciding_rosters(team, in_force.as_ref())? else { return Ok(true) };
+        for roster in rosters {
+            let link = roster.fact.via().map(|via| self.trust.view().named_link(&via)).transpose()?.flatten();
+            let signer =
+                link.map_or_else(|| Subtree::from_iter([roster.fact.author()]), |link| link.subtree());
+            if subtree.holds(&signer) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn has_other_word(&self, grant: &Grant, key: &Key, must_be_shown: bool) -> Result<bool, NoAnswer> {
+        let leaf = self.trust.view().named_link(&grant.id)?;
+        let links = std::iter::successors(leaf, |link| link.above.clone()).collect_vec();
+        let place = links.iter().position(|link| link.enrollment().key == *key);
+        let of_root = Tier::RevokedMembers.slot(&Subtree::default(), Role::Admin, key);
+        for other in self.others_than(key) {
+            let speaks = match place {
+                Some(place) => {
+                    // Whoever held an enrollment held those above it too.
+                    let is_shown = links[..=place].iter().any(|link| other.shown.contains(&link.at));
+                    self.speaks_for(other, &links[place], !must_be_shown || is_shown)?
+                }
+                None => other.spans.gaps(&of_root).next().is_none(),
+            };
+            if speaks && self.stands(other)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The agreements with witnesses that the thief of `key` could not be.
+    fn others_than<'s>(&'s self, key: &'s Key) -> impl Iterator<Item = &'s Agreement> {
+        self.agreements
+            .iter()
+            .map(|agreement| &**agreement)
+            .filter(|agreement| !self.unvouched_by(agreement).contains(key))
+    }
+
+    fn has_shown_key(&self, agreement: &Agreement, key: &Key) -> Result<bool, NoAnswer> {
+        let view = self.trust.view();
+        let links = view.live_enrollments(key, EnrollmentFilter::ANY, view.caps().further_enrollments)?;
+        Ok(view.roots().contains(key) || links.iter().any(|link| agreement.shown.contains(&link.at)))
+    }
+}

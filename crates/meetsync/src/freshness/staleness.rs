@@ -1,0 +1,128 @@
+//! The reasons for a refusal.
+
+use serde::{Deserialize, Serialize};
+
+use crate::fact::Key;
+
+/// Why a device refuses a privileged request, and what cures that.
+///
+/// `NotCaughtUp`, `JustStarted`, `Expired`, `Excluded` and `NoMembersSecret` refuse every request. The others refuse only some, but
+/// `RevocationDeclined` refuses all if the device's own key may be the one.
+///
+/// A **witness** is a trusted root, admin or device that has caught up and is confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(tag = "reason", rename_all = "snake_case")]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub enum Staleness {
+    /// It is new, wiped or a copy, or lost facts to damage, and has had no complete meeting since.
+    #[error(
+        "it has not caught up yet; finish a meeting with {WITNESS}, or provision it from a snapshot. If there is \
+         neither, and its folder was only moved or copied, declare it current"
+    )]
+    NotCaughtUp,
+    /// It has agreed with no witness since it started, or since its store was rewritten.
+    #[error("no meeting has counted since it started or its store was rewritten; meet {WITNESS}")]
+    JustStarted,
+    /// Its last agreement is older than the period in the settings.
+    #[error("the last meeting that counted was {seconds} s ago; meet {WITNESS}")]
+    Expired {
+        /// The age of that agreement.
+        seconds: u64,
+    },
+    /// Its own key is revoked or cut off. This is said from the moment that the device knows it, whatever it has
+    /// agreed on before.
+    #[error(
+        "its own key is revoked or cut off, so no device will meet it; have a trusted admin rescue it under a fresh key"
+    )]
+    Excluded,
+    /// `subtree` is the narrowest that holds the first thing missing, unless that is a root's or the whole network.
+    #[error("{}", not_agreed(.subtree))]
+    NotAgreed {
+        /// The key at its top.
+        subtree: Option<Key>,
+    },
+    /// What this answer rests on was agreed only with a peer that has since lost trust.
+    #[error(
+        "what this answer rests on was agreed with {witness:.8}, which is no longer trusted; meet {WITNESS}"
+    )]
+    WitnessUntrusted {
+        /// That peer.
+        witness: Key,
+    },
+    /// Every witness to this key was the key itself or one below it, and so could be its thief.
+    #[error(
+        "it has only the word of {branch:.8}, or of keys below it, that this key is not revoked; finish a meeting with \
+         a confirmed device outside that branch. If none helps: after a wipe, damage or a restore, provision it from \
+         a snapshot; if that is done, or it was only booted or moved, declare it current"
+    )]
+    Unconfirmed {
+        /// The key at the top of that branch.
+        branch: Key,
+    },
+    /// The disk could not store a revocation, so no yes rests on that key.
+    #[error(
+        "its disk was too full to store a revocation, or failed to, which may be that of {key:.8}; free some space or repair the disk. \
+If the refusal stays, meet a device that has the revocation, hand it in again, or revoke that key anew. If it still stays, \
+too many came to remember them all: give it them all, and then declare that they were handed in again"
+    )]
+    RevocationDeclined {
+        /// The key, or the top of a subtree that holds it.
+        key: Key,
+    },
+    /// A fact that would change this answer may have been declined, or held back by a peer, for want of room.
+    #[error("{}", no_room(.subtree))]
+    NoRoom {
+        /// The admin whose subtree has used up its allowance. `None` if the disk is full.
+        subtree: Option<Key>,
+    },
+    /// It declined a roster, an enrollment or a revocation that could change this answer, and may still lack it.
+    #[error(
+        "it had no room for a roster or an enrollment that {signer:.8} signed, or for revocations below that key, and may \
+         still lack it; if that key's allowance is used up, have its sponsor raise it or revoke the key. Then meet a device \
+         that has the fact. If none does, or the revocations were too many to name, it is given up after one period with room"
+    )]
+    FactAwaited {
+        /// The key that signed it.
+        signer: Key,
+    },
+    /// The answer rests on an enrollment that no witness has seen here yet, and so none has said whether its key is revoked.
+    #[error(
+        "the enrollment of {key:.8} came after the meetings that this answer rests on, so no witness has said whether \
+         that key is revoked; meet {WITNESS}"
+    )]
+    EnrolledSince {
+        /// The enrolled key.
+        key: Key,
+    },
+    /// It lacks the members' secret, so a device that does not know its key cannot tell it of any revocation.
+    #[error(
+        "it does not have the members' secret, so it might not be told that a key is revoked; accept its welcome, or \
+         meet a device that has the secret and knows its key, such as the one that enrolled it"
+    )]
+    NoMembersSecret,
+}
+
+const WITNESS: &str = "a trusted device whose status says that it is confirmed";
+
+fn not_agreed(subtree: &Option<Key>) -> String {
+    let (what, which) = match subtree {
+        Some(key) => (format!("the subtree of {key:.8}, on which this answer rests"), "that subtree"),
+        None => ("all that this answer rests on".into(), "a subtree"),
+    };
+    format!(
+        "no recent meeting has settled {what}; meet {WITNESS} until the meeting is complete. If {which} has used \
+         up its allowance, its sponsor must first raise that"
+    )
+}
+
+fn no_room(subtree: &Option<Key>) -> String {
+    let Some(key) = subtree else {
+        return "its disk is too full to take a fact that could change this answer; free some space. If it shows room, it \
+                has failed or is over a quota: mend that, and then meet a peer".into();
+    };
+    format!(
+        "the subtree of {key:.8} has no room for a fact that could change this answer; have its sponsor raise its \
+         allowance, or revoke the stolen key that filled it. If that key is revoked already, compact this device"
+    )
+}

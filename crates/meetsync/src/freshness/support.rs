@@ -1,0 +1,251 @@
+//! Finds the agreements that an answer rests on. The device must have agreed with a witness on every span of its basis.
+
+use std::collections::hash_map::{Entry, HashMap};
+
+use itertools::Itertools;
+
+use super::{AnswerContext, NoAnswer, Staleness, Support};
+use crate::fact::{Key, Scope};
+use crate::ingest::Awaited;
+use crate::meeting::Agreement;
+use crate::store::Subtree;
+use crate::store::address::{self, Span, Spans};
+use crate::trust::{Grant, InForce};
+
+impl AnswerContext<'_> {
+    /// The support for one of `grants`. `None` if there are none.
+    pub(super) fn support_for_any_grant(&self, grants: Vec<Grant>) -> Result<Option<Support>, NoAnswer> {
+        let mut first_refusal = None;
+        for grant in grants {
+            match self.support_for_grant(&grant)? {
+                Ok(agreement) => return Ok(Some(Ok(agreement))),
+                refusal => first_refusal = first_refusal.or(Some(refusal)),
+            }
+        }
+        Ok(first_refusal)
+    }
+
+    pub(super) fn support_for_grant(&self, grant: &Grant) -> Result<Support, NoAnswer> {
+        if let Some(key) = self.declined.first_on(&grant.subtree()) {
+            return Ok(Err(Staleness::RevocationDeclined { key }));
+        }
+        let support = self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?))?;
+        let support = self.with_second_word(grant, self.with_chain_shown(&grant.id, support)?)?;
+        let awaited = self.awaited(|fact| fact.may_revoke(self.trust.view(), grant))?;
+        Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
+    }
+
+    pub(super) fn support_for_roster(
+        &self,
+        team: &Scope,
+        in_force: Option<&InForce>,
+    ) -> Result<Support, NoAnswer> {
+        let support = self.support_for_team(team, in_force.map_or(0, |roster| roster.version))?;
+        self.with_signers_unrevoked(team, in_force, self.with_signers_shown(team, in_force, support)?)
+    }
+
+    /// Takes `support` away if an awaited revocation could cut off a roster that decides.
+    pub(super) fn with_signers_unrevoked(
+        &self,
+        team: &Scope,
+        in_force: Option<&InForce>,
+        support: Support,
+    ) -> Result<Support, NoAnswer> {
+        let view = self.trust.view();
+        let (Ok(_), Some(of_any)) = (&support, self.awaited(|fact| fact.may_revoke_admin(view, team))?)
+        else {
+            return Ok(support);
+        };
+        let Some(rosters) = self.deciding_rosters(team, in_force)? else { return Ok(Err(of_any)) };
+        for roster in rosters {
+            if let Some(via) = roster.fact.via()
+                && let Some(grant) = self.trust.grant(&via, &roster.fact.author())?
+                && let Some(why) = self.awaited(|fact| fact.may_revoke(view, &grant))?
+            {
+                return Ok(Err(why));
+            }
+        }
+        Ok(support)
+    }
+
+    pub(super) fn support_for_team(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
+        if let Some(key) = self.declined_admin(team)? {
+            return Ok(Err(Staleness::RevocationDeclined { key }));
+        }
+        let support = self.with_room(Some(team), self.support_for_versions(team, lowest)?)?;
+        let support = self.with_second_word_on_admins(team, lowest, support)?;
+        let awaited = self.awaited(|fact| fact.matters_to(self.trust.view(), team, lowest))?;
+        Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
+    }
+
+    pub(super) fn awaited(
+        &self,
+        matters: impl Fn(&Awaited) -> crate::store::Result<bool>,
+    ) -> Result<Option<Staleness>, NoAnswer> {
+        let fact = self.ledger.awaited(self.trust.view(), matters)?;
+        Ok(fact.and_then(|fact| Some(Staleness::FactAwaited { signer: *fact.chain.last()? })))
+    }
+
+    /// Takes `support` away if a roster or an admin of `team` could have been left out for want of room. Without a
+    /// team, that goes for the enrollment of any admin or device.
+    ///
+    /// A yes for a chain needs no room: a revocation is always taken, and no other fact can undo a yes.
+    fn with_room(&self, team: Option<&Scope>, support: Support) -> Result<Support, NoAnswer> {
+        let oldest = support.as_ref().ok().and_then(|index| self.agreements.get(*index));
+        if self.ledger.store().is_low_on_space()
+            || oldest.is_some_and(|oldest| self.ledger.has_declined_with_room_since(oldest.as_of))
+        {
+            return Ok(Err(Staleness::NoRoom { subtree: None }));
+        }
+        let view = self.trust.view();
+        for full in self.ledger.without_room(view)?.iter().filter(|_| support.is_ok()) {
+            let mut matters = team.is_none();
+            for scope in team.iter().flat_map(|team| team.and_above()) {
+                matters |= view.has_admin_in(full, &scope)?;
+            }
+            if matters {
+                return Ok(Err(Staleness::NoRoom { subtree: full.last().copied() }));
+            }
+        }
+        Ok(support)
+    }
+
+    fn support_for_versions(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
+        self.support_for_basis(|| {
+            // Cached, since it is asked for each of a thief's admins, about the same few subtrees above them.
+            let mut known = HashMap::new();
+            let is_settled = |subtree: &Subtree| match known.entry(subtree.clone()) {
+                Entry::Occupied(known) => Ok(*known.get()),
+                Entry::Vacant(new) => {
+                    Ok(*new.insert(self.support_for_spans(address::below(subtree).into())?.is_ok()))
+                }
+            };
+            Ok(self.trust.basis_of_team(team, lowest, is_settled, || self.unsettled())?)
+        })
+    }
+
+    /// The subtrees around the spans that no valid agreement covers, an enrollment together with its mark.
+    fn unsettled(&self) -> crate::store::Result<Vec<Subtree>> {
+        let all = Spans::from_iter([address::everything()]);
+        let mut gaps = all.clone();
+        for agreement in self.agreements.iter() {
+            if self.is_valid(agreement)? {
+                gaps = gaps.iter().flat_map(|gap| agreement.leaves_open(gap, &all)).collect();
+            }
+        }
+        Ok(gaps.iter().map(address::subtree_around).unique().collect())
+    }
+
+    /// A key that could sign for `team`, or one above it, whose revocation the disk has declined.
+    fn declined_admin(&self, team: &Scope) -> Result<Option<Key>, NoAnswer> {
+        if self.declined.is_empty() {
+            return Ok(None);
+        }
+        let view = self.trust.view();
+        // Only a thief gives a team more admins than this, and it can silence that team anyway.
+        let Some(mut admins) = self.trust.admins_of(team, view.caps().team_admins)? else {
+            return Ok(self
+                .ledger
+                .unvouched_subtrees(view)?
+                .first()
+                .and_then(|it| it.last().or(view.roots().first()))
+                .copied());
+        };
+        admins.extend(view.roots().iter().map(|root| Subtree::from_iter([*root])));
+        for admin in admins {
+            if let Some(key) = self.declined.first_on(&admin)
+                && self.trust.is_live(&admin)?
+            {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The support for saying that a key is unknown. Any fact at all could enroll it, so only a complete
+    /// meeting rules that out.
+    pub(super) fn support_for_everything(&self) -> Result<Support, NoAnswer> {
+        self.with_room(None, self.complete_agreement()?)
+    }
+
+    pub fn complete_agreement(&self) -> Result<Support, NoAnswer> {
+        for (index, agreement) in self.agreements.iter().enumerate() {
+            if agreement.is_whole() && self.is_valid(agreement)? {
+                return Ok(Ok(index));
+            }
+        }
+        Ok(Err(self
+            .untrusted_witness(Agreement::is_whole)?
+            .unwrap_or(Staleness::NotAgreed { subtree: None })))
+    }
+
+    /// Skips working out the `basis` if the last meeting was complete, as it is on most days.
+    pub(super) fn support_for_basis(
+        &self,
+        basis: impl Fn() -> Result<Vec<Span>, NoAnswer>,
+    ) -> Result<Support, NoAnswer> {
+        match self.agreements.first() {
+            Some(last) if last.is_complete() && self.is_valid(last)? => Ok(Ok(0)),
+            _ => Ok(self.support_for_spans(basis()?)?),
+        }
+    }
+
+    fn support_for_spans(&self, needed: Vec<Span>) -> crate::store::Result<Support> {
+        let needed: Spans = needed.into_iter().collect();
+        let mut missing = needed.clone();
+        for (index, agreement) in self.agreements.iter().enumerate() {
+            // Enrollments count only along with their marks, so an agreement with none of those that are needed is no help.
+            let helps = |span: &Span| {
+                agreement.spans.overlaps(span)
+                    && agreement.leaves_open(span, &needed) != std::slice::from_ref(span)
+            };
+            if missing.iter().any(helps) && self.is_valid(agreement)? {
+                missing = missing.iter().flat_map(|span| agreement.leaves_open(span, &needed)).collect();
+                if missing.is_empty() {
+                    return Ok(Ok(index));
+                }
+            }
+        }
+        let settles = |agreement: &Agreement| {
+            missing.iter().all(|span| agreement.leaves_open(span, &needed).is_empty())
+        };
+        // A root has no allowance, and no sponsor to turn to.
+        let around = missing.iter().next().map(address::subtree_around).filter(|subtree| subtree.len() > 1);
+        let subtree = around.and_then(|subtree| subtree.last().copied());
+        Ok(Err(self.untrusted_witness(settles)?.unwrap_or(Staleness::NotAgreed { subtree })))
+    }
+
+    /// The refusal to give if an agreement that `would_do` is invalid only because its witness is no longer
+    /// trusted.
+    fn untrusted_witness(
+        &self,
+        would_do: impl Fn(&Agreement) -> bool,
+    ) -> crate::store::Result<Option<Staleness>> {
+        for agreement in self.agreements.iter().filter(|agreement| self.is_recent(agreement)) {
+            if would_do(agreement) && !self.is_valid(agreement)? {
+                return Ok(match self.declined.first_on(&agreement.witness) {
+                    Some(key) => Some(Staleness::RevocationDeclined { key }),
+                    None => agreement.witness.last().map(|key| Staleness::WitnessUntrusted { witness: *key }),
+                });
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_recent(&self, agreement: &Agreement) -> bool {
+        agreement.generation == self.trust.view().generation()
+            && self.now.saturating_sub(agreement.as_of) < self.period
+            && !self.ended.contains(&agreement.meeting)
+    }
+
+    pub fn is_valid(&self, agreement: &Agreement) -> crate::store::Result<bool> {
+        Ok(self.is_recent(agreement) && self.stands(agreement)?)
+    }
+
+    /// Whether it would be valid, but for its age.
+    pub fn stands(&self, agreement: &Agreement) -> crate::store::Result<bool> {
+        Ok(agreement.generation == self.trust.view().generation()
+            && self.trust.is_witness(&agreement.witness)?
+            && self.declined.first_on(&agreement.witness).is_none())
+    }
+}
