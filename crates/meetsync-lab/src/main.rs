@@ -1,12 +1,15 @@
 mod fleet_commands;
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use clap::{Args, Parser};
 #[cfg(target_os = "linux")]
 use meetsync_lab::bench;
+use meetsync_lab::link::{self, Shape};
 use meetsync_lab::processes::{Flash, Program};
 use meetsync_lab::report::Report;
 use meetsync_lab::run::{Hosts, Options, run};
@@ -14,6 +17,7 @@ use meetsync_lab::scenario::Scenario;
 use meetsync_lab::timetable::Playback;
 use meetsync_lab::world::Cache;
 use meetsync_lab::{demo, progress};
+use serde_json::json;
 
 /// Runs fleets of real meetsync devices, and judges and measures them from outside.
 #[derive(Parser)]
@@ -47,6 +51,16 @@ enum Command {
         after_boot: bool,
         #[command(flatten)]
         paths: Paths,
+    },
+    /// Open standard links to a running device, each for one meeting of up to 3 seconds
+    ///
+    /// It prints lines of JSON: the addresses to dial, then the number of each link that comes up, with the time in
+    /// seconds since 1970. It ends when all have been used.
+    Link {
+        peer: SocketAddr,
+        /// How many
+        #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=300))]
+        count: u16,
     },
     /// Run a benchmark, and print its table. Those against other projects need `--features rivals`
     #[cfg(target_os = "linux")]
@@ -101,6 +115,20 @@ fn execute(command: Command) -> Result<ExitCode> {
             let options = paths.options(out, Playback::AS_WRITTEN)?;
             Ok(conclude(&demo::run(&options)?, &options.out))
         }
+        Command::Link { peer, count } => {
+            link::lend(
+                peer,
+                Shape::STANDARD,
+                Duration::from_secs(3),
+                count.into(),
+                |addresses| println!("{}", json!(addresses)),
+                |number, up| {
+                    let up = up.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+                    println!("{}", json!({ "link": number, "up": up }));
+                },
+            )?;
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Fleet(command) => fleet_commands::execute(command),
         Command::Run { scenario: path, out, speed, after_boot, paths } => {
             let (scenario, options) =
@@ -113,7 +141,7 @@ fn execute(command: Command) -> Result<ExitCode> {
         #[cfg(target_os = "linux")]
         Command::Bench { benchmark, out, seed, paths } => {
             let Options { out, program, cache, .. } = paths.options(out, Playback::AS_WRITTEN)?;
-            let seed = seed.unwrap_or(std::time::UNIX_EPOCH.elapsed()?.as_secs());
+            let seed = seed.unwrap_or(UNIX_EPOCH.elapsed()?.as_secs());
             print!("{}", bench::Bench::new(out, seed, program, cache)?.run(&benchmark)?);
             Ok(ExitCode::SUCCESS)
         }

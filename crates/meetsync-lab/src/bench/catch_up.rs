@@ -107,7 +107,7 @@ impl Trial<'_> {
         let bare = Rate { wall: before.wall.max(after.wall), cpu: before.cpu.max(after.cpu) };
         let rate = Rate { wall, cpu: facts / (usage.cpu_ms / 1e3) };
         let (percent, by_cpu) = (100.0 * rate.wall / bare.wall, 100.0 * rate.cpu / bare.cpu);
-        let size = usage::disk_bytes(&phone.daemon.folder.store())? as f64 / phone.held.len() as f64;
+        let size = usage::disk_bytes(phone.daemon.folder.path())? as f64 / phone.held.len() as f64;
         let figures =
             [cores.len() as f64, facts, rate.wall, bare.wall, percent, by_cpu, usage.peak_private_mib, size];
         table.row(name, &figures, Target::at_least(TARGET_PERCENT, percent));

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -91,15 +91,28 @@ pub fn on_cores<T: Send>(cores: &[usize], work: impl FnOnce() -> Result<T> + Sen
     })
 }
 
+/// Those in the folders below it too.
+fn files(folder: &Path) -> Result<Vec<(PathBuf, fs::Metadata)>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        match entry.metadata()? {
+            file if file.is_file() => found.push((entry.path(), file)),
+            inner if inner.is_dir() => found.extend(files(&entry.path())?),
+            _ => {}
+        }
+    }
+    Ok(found)
+}
+
 /// The blocks that a folder's files take up, in bytes.
 pub fn disk_bytes(folder: &Path) -> Result<u64> {
-    fs::read_dir(folder)?.map(|entry| Ok(entry?.metadata()?.blocks() * 512)).sum()
+    Ok(files(folder)?.iter().map(|(_, file)| file.blocks() * 512).sum())
 }
 
 /// As [`disk_bytes`], without the files that it shares with the world.
 pub fn own_disk_bytes(folder: &Path) -> Result<u64> {
-    let own = |file: fs::Metadata| if file.nlink() == 1 { file.blocks() * 512 } else { 0 };
-    fs::read_dir(folder)?.map(|entry| Ok(own(entry?.metadata()?))).sum()
+    Ok(files(folder)?.iter().filter(|(_, file)| file.nlink() == 1).map(|(_, file)| file.blocks() * 512).sum())
 }
 
 /// The most that the kernel reads ahead on a folder's disk, or not a number if it does not say.
@@ -114,11 +127,11 @@ pub fn readahead_kib(folder: &Path) -> Result<f64> {
 /// Gives a folder its own copy of each file that it shares, so that [`evict`] touches nobody else.
 pub fn unshare(folder: &Path) -> Result<()> {
     let copy = folder.with_extension("copy");
-    for entry in fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()? {
-        if entry.metadata()?.nlink() > 1 {
-            fs::copy(entry.path(), &copy).context("cannot copy a store; is the disk full?")?;
+    for (path, file) in files(folder)? {
+        if file.nlink() > 1 {
+            fs::copy(&path, &copy).context("cannot copy a store; is the disk full?")?;
             File::open(&copy)?.sync_all()?;
-            fs::rename(&copy, entry.path())?;
+            fs::rename(&copy, path)?;
         }
     }
     Ok(())
@@ -126,8 +139,8 @@ pub fn unshare(folder: &Path) -> Result<()> {
 
 /// Drops a folder's files from the page cache.
 pub fn evict(folder: &Path) -> Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let file = File::open(entry?.path())?;
+    for (path, _) in files(folder)? {
+        let file = File::open(path)?;
         file.sync_all()?;
         fadvise(&file, 0, None, Advice::DontNeed)?;
     }

@@ -2,6 +2,7 @@
 
 mod buffers;
 mod call;
+mod lend;
 
 use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
@@ -14,6 +15,7 @@ use socket2::{Domain, Socket, Type};
 
 use buffers::BufferedRadio;
 pub use call::{Call, dial};
+pub use lend::lend;
 
 /// How long the nodes get, after a cut, to store what had crossed and to hang up.
 const WIND_DOWN: Duration = Duration::from_secs(10);

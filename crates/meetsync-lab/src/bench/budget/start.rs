@@ -52,8 +52,8 @@ fn start(ground: &mut Ground, pair: &mut Pair, is_cold: bool) -> Result<(f64, Us
     let phone = &pair.0[0];
     phone.daemon.kill();
     if is_cold {
-        usage::unshare(&phone.daemon.folder.store())?;
-        usage::evict(&phone.daemon.folder.store())?;
+        usage::unshare(phone.daemon.folder.path())?;
+        usage::evict(phone.daemon.folder.path())?;
     }
     let start = Instant::now();
     phone.restart()?;

@@ -1,6 +1,4 @@
-//! What a device costs to keep. `scripts/compare costs` joins these figures with those of `budget` and `catch-up`.
-//!
-//! That script copies this folder into older checkouts, so it may use only what their labs have too.
+//! What a device costs to keep. `scripts/speed` finds the rows of the depot and of questions by their names.
 
 mod depot;
 mod month;
@@ -68,7 +66,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
 }
 
 fn disk_row(when: &str, phone: &Phone, table: &mut Table) -> Result<()> {
-    let each = disk_bytes(&phone.daemon.folder.store())? as f64 / phone.held.len() as f64;
+    let each = disk_bytes(phone.daemon.folder.path())? as f64 / phone.held.len() as f64;
     table.capped_row(format!("disk: bytes a fact, {when}"), &[each], BYTES_PER_FACT);
     Ok(())
 }

@@ -27,7 +27,7 @@ pub fn measure(bench: &Bench, args: &Args, table: &mut Table) -> Result<()> {
     let mut ground = bench.ground_in(Style::Lifelike, args.facts)?;
     let mut pair = Pair::new(bench, &ground)?;
     let [device, peer] = &mut pair.0;
-    let (store, before) = (device.daemon.folder.store(), device.usage()?);
+    let (folder, before) = (device.daemon.folder.path().to_owned(), device.usage()?);
     let facts_per_meeting = (DAY_S / SECONDS_PER_FACT / f64::from(MEETINGS_PER_DAY)).round() as u32;
     let (mut flushed, mut worst_day) = (before.flushed_mib, 0.0_f64);
     for _ in progress::bar("days", args.days as usize).wrap_iter(0..args.days) {
@@ -60,8 +60,8 @@ pub fn measure(bench: &Bench, args: &Args, table: &mut Table) -> Result<()> {
         ("peak memory, MiB", after.peak_private_mib),
     ];
     rows("month", month, table);
-    let [whole, own, world] =
-        [disk_bytes(&store)?, own_disk_bytes(&store)?, disk_bytes(&ground.snapshot)?].map(|b| b as f64 / MIB);
+    let [whole, own, world] = [disk_bytes(&folder)?, own_disk_bytes(&folder)?, disk_bytes(&ground.snapshot)?]
+        .map(|b| b as f64 / MIB);
     let limits = [
         ("by disk", MACHINE_DISK_MIB / whole),
         ("by disk, sharing a snapshot", (MACHINE_DISK_MIB - world).max(0.0) / own),

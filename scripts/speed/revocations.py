@@ -1,0 +1,164 @@
+"""Round trips from link-up until a revocation is durable and in force."""
+
+import json
+import math
+import re
+import select
+import subprocess
+import time
+from collections.abc import Iterator
+from itertools import islice
+from typing import Any
+
+from devices import Device, require
+from stage import COMPARE, HOME, SMALL_WORLD, WEEK, Rows, Stage, latest_facts, phone
+
+Spread = COMPARE["Spread"]
+ROUND_TRIP_S, MEETING_S = 0.05, 3
+# For the first meeting after a start, and for a device that has other work.
+BUSY_TARGET = 1.5
+
+
+def play(stage: Stage, name: str, target: float, fsync_ms: int = 0) -> Rows:
+    """One of scenarios/, shortened as `scripts/compare play --quick` does."""
+    parts, speed = COMPARE["parts_of"](name, as_written=False, quick=True)
+    run, program = stage.out / name, stage.program_on_flash(fsync_ms) if fsync_ms else None
+
+    def play_part(part: str) -> None:
+        stage.lab("run", stage.scenario(run / part, parts[part]), "--out", run / part, "--speed", speed, program=program)
+
+    COMPARE["at_once"](play_part, list(parts))
+    figures, row = dict(COMPARE["figures"](run)), f"{name}, {fsync_ms} ms fsync" if fsync_ms else name
+    yield row, figures["revoked rtt"], target
+    if name.startswith("meetings"):
+        yield " sync/floor, median", figures["synced/floor"].columns()["median"], 1.4 if fsync_ms else 1.3
+        yield " idle bytes", figures["idle B"], 2500
+    violations = list(COMPARE["violations"](run))
+    require(not violations, f"{len(violations)} VIOLATIONS: {violations[:1]}")
+
+
+def many(stage: Stage) -> Rows:
+    for count, target in [(25, 2.1), (200, 4.5), (300, 6.5)]:
+        yield from play(stage, f"revoked-{count}", target)
+
+
+def worst_flood(stage: Stage) -> Rows:
+    """It replays the worst case of the last search in the simulator, and makes no new search."""
+    command = [stage.program("meetsync-sim"), "floods", "--replay", HOME / "results/floods/other-revocation.json"]
+    text = subprocess.run([*map(str, command)], capture_output=True, text=True).stdout
+    require(re.search(r"wrong-yes +0 ", text), "the replay failed, or had a wrong yes")
+    found = re.search(r"other-revocation +(?:BROKEN)? *([\d.]+) round trips", text)
+    yield "worst saved flood (simulated)", float(found[1]) if found else None, 8
+
+
+def victims(admin: Device, scope: str) -> Iterator[str]:
+    """Plain devices, so that none cuts off another."""
+    return (each["key"] for each in admin.ask(f"devices?scope={scope}")["devices"] if each["role"] == "device")
+
+
+def revoke(admin: Device, key: str) -> tuple[Device, str, str]:
+    """The carrier, the key, and the id of its revocation."""
+    return admin, key, admin.ask("revocations", {"key": key})["id"]
+
+
+def deliver(carried: list[tuple[Device, str, str]], taker: Device, cursor: Any) -> list[float | None]:
+    """The carriers all dial at once, each over its own standard link, and leave when the taker has all revocations."""
+    command = [str(HOME / "target/release/meetsync-lab"), "link", taker.address, "--count", str(len(carried))]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as links:
+        try:
+            assert links.stdout
+            lines = map(json.loads, links.stdout)
+            calls = [carrier.dial(address) for (carrier, _, _), address in zip(carried, next(lines), strict=True)]
+            awaited, came, until = {id for _, _, id in carried}, {}, time.monotonic() + 3 * MEETING_S
+            while awaited and time.monotonic() < until:
+                page = taker.ask(f"arrivals?after={cursor}&wait_ms=200&limit=65536")
+                now, cursor = time.time(), page["next"]
+                for id in awaited.intersection(page["ids"]):
+                    came[id] = now
+                    awaited.remove(id)
+            # A call that is over may never have reached its link.
+            links.kill()
+            up = {line["link"]: line["up"] for line in lines}
+        finally:
+            links.kill()
+    for call in calls:
+        call.answer()
+        call.close()
+    for _, key, id in carried:
+        require(id in awaited or taker.ask(f"explain?key={key}")["standing"] == "revoked", f"{key} is not revoked")
+    require(len(up) == len(carried), "a carrier never dialed")
+    seconds = [came.get(id, math.inf) - up[number] for number, (_, _, id) in enumerate(carried)]
+    return [each / ROUND_TRIP_S if each <= MEETING_S else None for each in seconds]
+
+
+def after_a_start(stage: Stage) -> Rows:
+    """The carrier, the taker, or both have just started."""
+    carrier, taker = stage.lay_out(["c1", phone(0)])
+    keys, samples = victims(carrier.start(stage.far), "r1"), []
+    taker.start(stage.near).meet(carrier)
+    for restarted in [[carrier], [taker], [carrier, taker]] * 7:
+        carried, cursor = revoke(carrier, next(keys)), taker.cursor()
+        for device in restarted:
+            device.stop()
+            device.start(stage.near if device is taker else stage.far)
+        samples += deliver([carried], taker, cursor)
+        taker.meet(carrier)
+        carrier.settle()
+        taker.settle()
+    yield "after a start", Spread(samples), BUSY_TARGET
+
+
+def during_a_merge(stage: Stage) -> Rows:
+    """Both are handed a week in pieces. A call counts if the taker is maintaining its index just before it."""
+    source, carrier, taker = stage.lay_out([phone(2), "c1", phone(0)], WEEK)
+    facts, samples = latest_facts(source.start(stage.far), WEEK), []
+    keys = victims(carrier.start(stage.far), "r1")
+    taker.start(stage.near).meet(carrier)
+    carried = revoke(carrier, next(keys))
+    while piece := list(islice(facts, 4000)):
+        carrier.add(piece)
+        carrier.settle()
+        taker.add(piece)
+        if (status := taker.ask("status"))["maintaining"]:
+            samples += deliver([carried], taker, status["cursor"])
+            taker.meet(carrier)
+            carried = revoke(carrier, next(keys))
+    require(samples, "no merge lasted until a call")
+    yield "during a merge", Spread(samples), BUSY_TARGET
+
+
+def during_a_backlog(stage: Stage) -> Rows:
+    """Up to ten calls to each of three takers, while it takes a week from another peer with no link to slow that."""
+    ahead, *others = stage.lay_out([phone(0), "c1", phone(4), "c2", phone(5), "c3", phone(6)], WEEK, age_days=7)
+    ahead.start(stage.far).settle()
+    samples = []
+    for region, (carrier, taker) in enumerate(zip(others[::2], others[1::2], strict=True), 1):
+        keys = victims(carrier.start(stage.far), f"r{region}")
+        taker.start(stage.near).meet(carrier)
+        taker.settle()
+        backlog = taker.dial(ahead.address)
+        for key in islice(keys, 10):
+            time.sleep(0.2)
+            carried, cursor = revoke(carrier, key), taker.cursor()
+            if select.select([backlog.sock], [], [], 0)[0]:
+                break
+            samples += deliver([carried], taker, cursor)
+        report = backlog.answer()
+        require(report["outcome"] == "complete", f"a backlog's meeting was {report['outcome']}: {report.get('reason')}")
+        carrier.stop()
+        taker.stop()
+    require(samples, "no backlog lasted until a call")
+    yield "during a backlog", Spread(samples), BUSY_TARGET
+
+
+def crowd(stage: Stage) -> Rows:
+    """200 admins each bring their own revocation. With 3 million facts their second copies alone would take 13 GB."""
+    stage.facts, teams = SMALL_WORLD, range(400, 600)
+    depot, *admins = stage.lay_out([phone(0), *(f"d{16 * team}" for team in teams)])
+    depot.start(stage.near)
+    for admin in admins:
+        admin.start(stage.far).meet(depot)
+    carried = [revoke(admin, next(victims(admin, f"r{t % 25}/t{t}"))) for admin, t in zip(admins, teams, strict=True)]
+    for device in [*admins, depot]:
+        device.settle()
+    yield "200 carriers (100,000 facts)", Spread(deliver(carried, depot, depot.cursor())), 8

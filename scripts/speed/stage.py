@@ -1,0 +1,115 @@
+"""What a group of rows is measured with: a checkout, a folder and some cores.
+
+Only a checkout's own lab can make stores that its program opens, so that lab plays scenarios and lays out devices.
+"""
+
+import json
+import os
+import runpy
+import shlex
+import subprocess
+from collections import deque
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from devices import Device, require
+
+HOME = Path(__file__).resolve().parents[2]
+COMPARE = runpy.run_path(str(HOME / "scripts/compare"))
+WEEK = 140_000
+# The least that has all 2,500 teams.
+SMALL_WORLD = 100_000
+
+# Each is a row's name, its figure, and its target if it has one.
+Rows = Iterator[tuple[str, Any, float | None]]
+
+
+def phone(number: int) -> str:
+    """A device of a team of the usual size."""
+    return f"d{4805 + 16 * number}"
+
+
+def world(facts: int) -> dict[str, int]:
+    return {"regions": 25, "teams": 2500, "team_size": 16, "facts": facts}
+
+
+@dataclass
+class Stage:
+    checkout: Path
+    facts: int
+    # Is deleted afterwards, and serves as the lab's cache.
+    work: Path
+    # Keeps histories and logs.
+    out: Path
+    cores: list[int]
+    cleanup: ExitStack
+
+    @property
+    def near(self) -> list[int]:
+        """For the device that is measured."""
+        return self.cores[:4]
+
+    @property
+    def far(self) -> list[int]:
+        """For its peers."""
+        return self.cores[4:] or self.cores
+
+    def program(self, name: str = "meetsync") -> Path:
+        return self.checkout / "target/release" / name
+
+    def flash(self, flush_ms: int) -> dict[str, str]:
+        """The environment that does what the lab's --fsync-ms does, which an older lab lacks."""
+        library, source = self.work / "flash.so", HOME / "crates/meetsync-lab/src/processes/flash.c"
+        require(not {" ", ":"} & set(str(library)), "a slow flash needs a cache with no space or colon in its path")
+        if not library.exists():
+            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-pthread", source, "-o", library], check=True)
+        return {"LD_PRELOAD": str(library), "MEETSYNC_LAB_FSYNC_MS": str(flush_ms)}
+
+    def program_on_flash(self, flush_ms: int) -> Path:
+        wrapper, settings = self.work / "meetsync", [f"{name}={value}" for name, value in self.flash(flush_ms).items()]
+        wrapper.write_text(f'#!/bin/sh\nexec env {shlex.join([*settings, str(self.program())])} "$@"\n')
+        wrapper.chmod(0o700)
+        return wrapper
+
+    def lab(self, *arguments: object, program: Path | None = None) -> str:
+        """Returns what it printed. Violations are left for the caller to read from the history."""
+        command = [self.program("meetsync-lab"), *arguments, "--cache", self.work, "--meetsync", program or self.program()]
+        done = subprocess.run([*map(str, command)], capture_output=True, text=True)
+        require(done.returncode in (0, 1), done.stderr.strip().rpartition("\n")[2])
+        return done.stdout
+
+    def bench(self, *arguments: str) -> dict[str, float | None]:
+        """The first figure of each row of a benchmark's table."""
+        text = self.lab("bench", *arguments, "--facts", self.facts, "--out", self.out)
+        rows = [[cell.strip() for cell in line.split("|")] for line in text.splitlines() if line.startswith("| ")]
+        return {row[1]: None if row[2] == "-" else float(row[2].replace(",", "")) for row in rows[1:]}
+
+    def scenario(self, folder: Path, lines: list[Any]) -> Path:
+        folder.mkdir(parents=True, exist_ok=True)
+        lines = [lines[0] | {"world": world(self.facts)}, *lines[1:]]
+        (folder / "scenario.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+        return folder / "scenario.jsonl"
+
+    def lay_out(self, nodes: list[str], ahead: int = 0, age_days: int = 0) -> list[Device]:
+        """Stopped devices that hold the world. The first is so many facts ahead. The caller then keeps off `near`."""
+        churn = {"do": "churn", "count": ahead, "to": nodes[:1], "age_days": age_days, "at": 0}
+        meeting = {"do": "meet", "a": nodes[0], "b": nodes[1], "seconds": 3, "at": 1}
+        header = {"scenario": "speed", "seed": 1, "nodes": nodes}
+        file, hosts = self.scenario(self.out, [header, churn, meeting] if ahead else [header, meeting]), self.out / "hosts"
+        hosts.write_text("127.0.0.1:0\n")
+        # With no --start it only gets ready.
+        self.lab("fleet", "play", file, "--hosts", hosts, "--index", 0, "--out", self.out)
+        (part,) = self.work.glob("part-*")
+        devices = [Device(self.program(), part / "devices" / name) for name in nodes]
+        for device in devices:
+            self.cleanup.callback(device.stop)
+        os.sched_setaffinity(0, self.far)
+        return devices
+
+
+def latest_facts(source: Device, count: int) -> Iterator[str]:
+    """The bytes of those that a device is ahead by, each after the facts that it names."""
+    return (source.ask(f"facts/{id}")["bytes"] for id in deque(source.arrivals(0), count))
