@@ -6,13 +6,17 @@
 //! | in a subtree that is left out | `survey` |
 //! | in a full subtree, of which the peer has yet to hear | `left_behind`, `mark_search` |
 //! | with no live enrollment, which is in no sum | `orphans` |
+//!
+//! `probing` runs the first two, and `accounts` the third.
 
+pub(super) mod accounts;
 pub(super) mod left_behind;
 pub(super) mod mark_search;
 pub(super) mod orphan_inquiry;
 pub(super) mod orphan_pages;
 pub(super) mod orphans;
 pub(super) mod probe;
+pub(super) mod probing;
 pub(super) mod survey;
 
 #[cfg(test)]

@@ -6,3 +6,4 @@ pub(super) mod channel;
 pub(super) mod eager;
 pub(super) mod frames;
 pub(super) mod hearsay;
+pub(super) mod own_standing;

@@ -2,5 +2,6 @@
 //! store (`unreadable`, `salvage`).
 
 pub(super) mod last_words;
+pub(super) mod refusing;
 pub(super) mod salvage;
 pub(super) mod unreadable;

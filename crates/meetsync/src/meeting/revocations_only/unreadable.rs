@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::last_words::Hearing;
+use super::refusing::Refusing;
 use super::salvage::Salvage;
 use crate::fact::{Fact, Key, file};
 use crate::meeting::codec::List;
@@ -100,12 +101,11 @@ impl Meeting {
         self.report.reason = Some(
             "the peer cannot read its store, or has lost revocations, so only those were swapped; meet it again once it is repaired".into(),
         );
-        self.has_shown_chain = true;
-        self.outgoing.push_back(admission::own_chain(host)?);
+        self.outgoing.push_back(self.own.show_unasked(host)?);
         self.outgoing.extend(handover(host)?);
         // An earlier release takes this for the end.
         self.outgoing.push_back(Message::LastWords(LastWords::Want(List(Vec::new()))));
-        (self.stage, self.hearing) = (Stage::Refusing(MAX_FINAL_REVOCATIONS), Some(Hearing::new(false)));
+        self.stage = Stage::Refusing(Refusing::listening(Some(Hearing::new(false))));
         Ok(())
     }
 

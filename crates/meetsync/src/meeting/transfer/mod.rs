@@ -15,6 +15,7 @@ mod packing;
 mod samples;
 pub(super) mod shown;
 mod unpacking;
+pub(super) mod unsought;
 mod window;
 
 use std::collections::HashSet;

@@ -1,0 +1,84 @@
+//! Turns the state of an exchange into the meeting's outcome, and into what the device may rely on.
+
+use std::time::Duration;
+
+use super::exchange::Exchange;
+use super::{Agreement, Host, MeetingFindings, Outcome, Report, SharedRevocations};
+use crate::fact::Role;
+use crate::store::address::Tier;
+use crate::store::{Generation, Position};
+
+pub struct Conclusions {
+    meeting: u64,
+    generation: Generation,
+    /// The uptime at link-up, and where the log ended then.
+    started: Duration,
+    log_end: Position,
+    /// As of the last update: the number of changes to the agreement, and whether a late fact was still owed
+    /// to the peer, or a survey unfinished.
+    seen: (u64, bool),
+    shared: Option<SharedRevocations>,
+}
+
+impl Conclusions {
+    pub fn new(meeting: u64, generation: Generation, started: Duration, log_end: Position) -> Self {
+        Self { meeting, generation, started, log_end, seen: (0, false), shared: None }
+    }
+
+    /// Writes the outcome and the agreement, if either has changed.
+    pub fn update(
+        &mut self,
+        host: &Host,
+        exchange: &Exchange,
+        report: &mut Report,
+        findings: &mut MeetingFindings,
+    ) {
+        let (progress, owes_facts) =
+            (exchange.progress(), exchange.owes_late_facts() || exchange.owes_orphans());
+        let owes = owes_facts || exchange.is_surveying();
+        let has_swapped_orphans = exchange.has_swapped_orphans();
+        let may_lack_orphans = exchange.may_lack_orphans();
+        let changes = 8 * (progress.changes + exchange.shown().changes)
+            + 4 * u64::from(owes_facts)
+            + 2 * u64::from(may_lack_orphans)
+            + u64::from(has_swapped_orphans);
+        if std::mem::replace(&mut self.seen, (changes, owes)) != self.seen {
+            let unsettled = progress.unsettled().filter(|_| !owes && !may_lack_orphans);
+            (report.outcome, report.unsettled) = match unsettled {
+                Some(none) if none.is_empty() => (Outcome::Complete, none),
+                Some(subtrees) => (Outcome::Partial, subtrees),
+                None => (Outcome::Cut, Vec::new()),
+            };
+            // A survey is only of subtrees that are left out, where no mark counts as agreed.
+            self.shared = (!owes_facts).then(|| SharedRevocations {
+                peer: exchange.peer().clone(),
+                as_of: self.started,
+                generation: self.generation,
+                log_end: self.log_end,
+                marks: progress.agreed_in(&Tier::of_mark(Role::Device).span()),
+            });
+            findings.agreement = (!progress.vouched().is_empty()).then(|| Agreement {
+                meeting: self.meeting,
+                witness: exchange.peer().clone(),
+                hearsay: exchange.hearsay().cloned(),
+                as_of: self.started,
+                generation: self.generation,
+                spans: progress.vouched().clone(),
+                shown: exchange.shown().parts.clone(),
+                log_end: host.view().map_or(Position::MAX, |view| view.end()),
+                is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
+                skipped: exchange.full_only_at_peer(),
+                only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },
+            });
+        }
+    }
+
+    /// The report has been overwritten, so the next update writes it again.
+    pub fn forget(&mut self) {
+        self.seen = (0, false);
+    }
+
+    pub fn take_shared(&mut self) -> Option<SharedRevocations> {
+        self.shared.take().filter(|shared| !shared.marks.is_empty())
+    }
+}

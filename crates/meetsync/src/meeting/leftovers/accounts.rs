@@ -1,0 +1,117 @@
+//! Gives and hears the accounts of revoked keys in full subtrees, and fetches those that this side has room for.
+
+use super::left_behind::{LeftBehind, RevokedIn};
+use super::mark_search::{self, MarkMessage, MarkSearch};
+use crate::meeting::codec::{List, ShortId};
+use crate::meeting::transfer::full::FullSubtrees;
+use crate::meeting::{Failure, Host, Result};
+use crate::store::Subtree;
+use crate::store::address::Span;
+
+pub struct Accounts {
+    salt: [u8; 32],
+    left_behind: LeftBehind,
+    mark_search: MarkSearch,
+    /// The span whose marks the peer has asked about, until it is answered.
+    asked: Option<Span>,
+    /// The bytes of the marks that either side has listed.
+    listed_bytes: u64,
+}
+
+/// What a message about marks calls for.
+pub enum Reply {
+    Say(MarkMessage),
+    /// Send the enrollments of these marks.
+    Serve(Vec<ShortId>),
+}
+
+impl Accounts {
+    pub fn new(salt: &[u8; 32]) -> Self {
+        let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt));
+        Self { salt: *salt, left_behind, mark_search, asked: None, listed_bytes: 0 }
+    }
+
+    pub fn note_full(&mut self, subtree: &Subtree) {
+        self.left_behind.note_full(subtree);
+    }
+
+    pub fn is_owed(&self, full: &FullSubtrees, left_out: &[Subtree]) -> bool {
+        self.left_behind.untold(full, left_out).is_some()
+    }
+
+    /// Whether either side may yet ask for revoked keys of an account.
+    pub fn is_fetching(&self) -> bool {
+        !self.mark_search.is_done() || self.left_behind.awaits_peer()
+    }
+
+    pub fn has_skipped(&self) -> bool {
+        self.mark_search.has_skipped
+    }
+
+    /// The next account that is owed.
+    pub fn tell(
+        &mut self,
+        host: &Host,
+        full: &FullSubtrees,
+        left_out: &[Subtree],
+    ) -> Result<Option<RevokedIn>> {
+        self.left_behind.tell(host, full, left_out)
+    }
+
+    /// Returns the keys whose revocations are to be asked for.
+    pub fn hear(&mut self, host: &Host, account: RevokedIn) -> Result<Vec<ShortId>> {
+        let (keys, subtrees) = self.left_behind.hear(host, account)?;
+        subtrees.iter().for_each(|subtree| self.mark_search.add(subtree));
+        Ok(keys)
+    }
+
+    pub fn hear_of_marks(&mut self, host: &Host, message: MarkMessage) -> Result<Option<Reply>> {
+        match message {
+            MarkMessage::Ask(_) if self.asked.is_some() => return Err(Failure::OUT_OF_TURN),
+            MarkMessage::Ask(span) => self.asked = Some(span.resolve()?),
+            MarkMessage::Listed(List(marks)) => {
+                let lacked = self.mark_search.hear_list(&host.view()?, &marks)?;
+                self.note_listed(host, &marks)?;
+                return Ok((!lacked.is_empty()).then_some(Reply::Say(MarkMessage::Want(List(lacked)))));
+            }
+            MarkMessage::Parts(parts) => self.mark_search.hear_parts(&host.view()?, &parts.0)?,
+            MarkMessage::Want(List(marks)) => {
+                return Ok(Some(Reply::Serve(mark_search::few(&marks)?.into())));
+            }
+            MarkMessage::Through(accounts) => self.left_behind.hear_through(accounts),
+        }
+        Ok(None)
+    }
+
+    /// The answer to the peer's question about marks, if one is open.
+    pub fn answer(&mut self, host: &Host) -> Result<Option<MarkMessage>> {
+        let Some(span) = self.asked.take() else { return Ok(None) };
+        let answer = mark_search::answer(&host.view()?, &span, &self.salt)?;
+        if let MarkMessage::Listed(marks) = &answer {
+            self.note_listed(host, &marks.0)?;
+        }
+        Ok(Some(answer))
+    }
+
+    /// The next step of this side's own search: a question if it `may_ask`, and the word that it is through.
+    pub fn search(&mut self, may_ask: bool) -> impl Iterator<Item = MarkMessage> + use<> {
+        let question = may_ask.then(|| self.mark_search.next(self.left_behind.was_full())).flatten();
+        let through = self.mark_search.is_done().then(|| self.left_behind.say_through()).flatten();
+        question.into_iter().chain(through.map(MarkMessage::Through))
+    }
+
+    pub fn useful_bytes(&self) -> u64 {
+        self.listed_bytes
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.mark_search.memory_bytes()
+    }
+
+    /// One pass over the marks that both have keeps the meeting alive too, in each direction.
+    fn note_listed(&mut self, host: &Host, marks: &[ShortId]) -> Result<()> {
+        let most = 2 * host.view()?.len() * size_of::<ShortId>() as u64;
+        self.listed_bytes += most.saturating_sub(self.listed_bytes).min(size_of_val(marks) as u64);
+        Ok(())
+    }
+}

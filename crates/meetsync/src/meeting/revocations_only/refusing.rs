@@ -1,0 +1,53 @@
+//! This side has refused the peer, and takes only its revocations.
+
+use std::collections::VecDeque;
+
+use serde_bytes::ByteBuf;
+
+use super::last_words::{Heard, Hearing};
+use crate::meeting::limits::MAX_FINAL_REVOCATIONS;
+use crate::meeting::message::{LastWords, Message};
+use crate::meeting::opening::admission;
+use crate::meeting::{Host, Result};
+
+/// By default it takes nothing.
+#[derive(Default)]
+pub struct Refusing {
+    /// How many more final revocations it will take.
+    left: usize,
+    hearing: Option<Hearing>,
+}
+
+impl Refusing {
+    /// It takes final revocations, and with a `hearing` asks for further ones.
+    pub fn listening(hearing: Option<Hearing>) -> Self {
+        Self { left: MAX_FINAL_REVOCATIONS, hearing }
+    }
+
+    /// Takes a final revocation, along with those that follow it in `waiting`.
+    pub fn take_final(
+        &mut self,
+        host: &Host,
+        revocation: ByteBuf,
+        waiting: &mut VecDeque<Message>,
+    ) -> Result<Heard> {
+        if self.left == 0 {
+            return Ok(Heard::default());
+        }
+        let some = admission::next_final_revocations(revocation, waiting, self.left);
+        let taken = admission::take_revocations(host, &some)?;
+        self.left = self.left.saturating_sub(taken.weight);
+        if let Some(hearing) = &mut self.hearing {
+            hearing.has_declined |= taken.is_declined;
+        }
+        Ok(Heard { new: taken.new, useful_bytes: taken.new_bytes, ..Heard::default() })
+    }
+
+    pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
+        Ok(self.hearing.as_mut().map(|hearing| hearing.hear(host, words)).transpose()?.unwrap_or_default())
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.hearing.as_ref().map_or(0, Hearing::memory_bytes)
+    }
+}
