@@ -19,8 +19,11 @@ pub struct Prefetch {
 }
 
 impl Prefetch {
-    /// Adds what was found in the same view.
+    /// Adds what was found in the same view or a later one.
     pub fn merge(mut self, other: Self) -> Self {
+        if self.generation != other.generation {
+            return other;
+        }
         Arc::make_mut(&mut self.links).extend(Arc::unwrap_or_clone(other.links));
         self
     }
