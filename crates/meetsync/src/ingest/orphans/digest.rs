@@ -1,4 +1,6 @@
-//! A digest of all the revoked keys. It is kept in parts by their first byte, so a new key costs one part.
+//! The digest of the revoked keys in their order, for a peer that does not offer their sum ([`View::revoked_digest`]).
+//!
+//! It is made when the first such peer calls, and kept in parts by the first byte, so a new key costs one part.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -85,7 +85,7 @@ impl Ledger {
         if *failed_at == now || !self.is_upkeep_due(&view) {
             return false;
         }
-        self.keep_up(&view, is_idle).unwrap_or_else(|error| {
+        self.keep_up(is_idle).unwrap_or_else(|error| {
             tracing::warn!(%error, "could not list the revocations of keys that have no live enrollment");
             *failed_at = now;
             // It may have found damage.
@@ -108,13 +108,12 @@ impl Ledger {
         }
     }
 
-    fn keep_up(&self, view: &View, is_idle: bool) -> Result<bool> {
+    fn keep_up(&self, is_idle: bool) -> Result<bool> {
         let Some(lacks_offer) =
             self.after_piece(latest, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
         else {
             return Ok(true);
         };
-        self.revoked_digest(view)?;
         if lacks_offer && is_idle {
             self.offered_orphans(&|| {})?;
         }

@@ -1,13 +1,17 @@
 //! A thief acts whenever a meeting that waits for the list of orphans lets others take a turn.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use crate::Caps;
 use crate::fact::{
     Author, Body, Consent, Enrollment, Fact, Guardians, Key, Revocation, Role, Scope, SecretKey, Signer,
 };
 use crate::ingest::OrphanOffer;
 use crate::meeting::fixture::Fixture;
 use crate::meeting::{Host, Share};
+use crate::platform::{MemoryDisk, work};
 use crate::store::Subtree;
 
 struct Scene {
@@ -38,12 +42,15 @@ impl Member {
 }
 
 impl Scene {
-    /// So many keys are revoked that a search takes several pieces.
+    /// So many marks are cut off, and not yet retired, that a search takes several pieces.
     fn new() -> Self {
         let scene = Self { fixture: Fixture::new(), keys_made: Cell::new(0) };
-        let devices: Vec<_> = (0..5000).map(|_| scene.enroll(&ROOT, Role::Device)).collect();
-        scene.add(devices.iter().flat_map(|device| [device.enrollment(), scene.revoke(&ROOT, device)]));
+        let admin = scene.enroll(&ROOT, Role::Admin);
+        let devices: Vec<_> = (0..7000).map(|_| scene.enroll(&admin, Role::Device)).collect();
+        scene.add([admin.enrollment()]);
+        scene.add(devices.iter().flat_map(|device| [device.enrollment(), scene.revoke(&admin, device)]));
         while scene.fixture.ledger.store().maintain().unwrap() {}
+        scene.add([scene.revoke(&ROOT, &admin)]);
         scene
     }
 
@@ -97,7 +104,7 @@ impl Scene {
         self.add([self.revoke(&ROOT, &puppet)]);
     }
 
-    fn offer_while(&self, others: impl Fn()) -> std::sync::Arc<OrphanOffer> {
+    fn offer_while(&self, others: impl Fn()) -> Arc<OrphanOffer> {
         Host { share: &Others(others), ..self.fixture.host() }.offered_orphans().unwrap()
     }
 }
@@ -178,4 +185,76 @@ fn a_wait_for_the_orphans_takes_one_search_at_most() {
     scene.add_fall(&hub);
     _ = scene.fixture.ledger.maintain_orphans(true);
     assert!(turns_after_a_fall() <= one_search, "the thief has prolonged the wait");
+}
+
+#[test]
+fn the_list_has_every_orphan_whatever_the_order_of_facts_maintenance_and_restarts() {
+    let caps = Caps {
+        marks_per_commit: 1,
+        marks_per_step: 1,
+        retired_per_step: 2,
+        retiring_spans: 1,
+        ..Caps::default()
+    };
+    for seed in 0..60u8 {
+        let mut random = blake3::Hasher::new().update(&[seed]).finalize_xof();
+        let mut below = |bound: usize| {
+            let mut bytes = [0; 2];
+            random.fill(&mut bytes);
+            usize::from(u16::from_le_bytes(bytes)) % bound
+        };
+        let (disk, caps) = (Arc::<MemoryDisk>::default(), if seed % 3 == 0 { Caps::default() } else { caps });
+        let mut scene = Scene { fixture: Fixture::on(disk.clone(), caps), keys_made: Cell::new(0) };
+        let mut members = vec![scene.enroll(&ROOT, Role::Admin)];
+        for _ in 0..200 {
+            let (one, other) = (members[below(members.len())].clone(), members[below(members.len())].clone());
+            let is_above = |fact: &Fact| fact.subject() == Some(one.key());
+            let fits = other.chain.len() < 4 && !other.chain.iter().any(is_above);
+            let sponsor = if fits && below(4) > 0 { other } else { ROOT };
+            match below(16) {
+                0 | 1 => members.push(scene.enroll(&sponsor, Role::Admin)),
+                2..=4 => members.push(scene.enroll_seed(&sponsor, one.seed, Role::Admin)),
+                5..=8 => scene.add(one.chain),
+                9 => scene.add([scene.revoke(&ROOT, &one)]),
+                10 | 11 => (0..below(12)).for_each(|_| _ = scene.fixture.ledger.store().maintain().unwrap()),
+                12 => scene.fixture.ledger.store().release_memory().unwrap(),
+                13 if below(3) == 0 => scene.fixture = Fixture::on(disk.clone(), caps),
+                _ => {
+                    let view = scene.fixture.ledger.store().view().unwrap();
+                    let is_orphan =
+                        |key: &Key| view.is_revoked(key).unwrap() && !view.is_enrolled(key).unwrap();
+                    let orphans = members.iter().map(Member::key).filter(is_orphan);
+                    let expected: BTreeSet<_> = orphans.map(|key| key.0.as_chunks().0[0]).collect();
+                    assert_eq!(scene.offer_while(|| {}).keys, expected, "seed {seed}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn after_a_start_the_digest_and_the_list_take_no_read_for_each_revoked_key() {
+    let digests = [false, true].map(|revocations_first| {
+        let disk = Arc::<MemoryDisk>::default();
+        let mut scene =
+            Scene { fixture: Fixture::on(disk.clone(), Caps::default()), keys_made: Cell::new(0) };
+        let devices: Vec<_> = (0..1000).map(|_| scene.enroll(&ROOT, Role::Device)).collect();
+        for revokes in [revocations_first, !revocations_first] {
+            scene.add(
+                devices.iter().map(|it| if revokes { scene.revoke(&ROOT, it) } else { it.enrollment() }),
+            );
+        }
+        let without_orphan = scene.fixture.ledger.store().view().unwrap().revoked_digest();
+        while scene.fixture.ledger.store().maintain().unwrap() {}
+        let lost = scene.add_orphan();
+        scene.fixture.ledger.store().release_memory().unwrap();
+
+        let before = work::so_far().reads;
+        scene.fixture = Fixture::on(disk, Caps::default());
+        let digest = scene.fixture.ledger.store().view().unwrap().revoked_digest();
+        assert!(lost.is_in(&scene.offer_while(|| {})) && digest != without_orphan);
+        assert!(work::so_far().reads - before < 100, "{}", work::so_far().reads - before);
+        digest
+    });
+    assert_eq!(digests[0], digests[1]);
 }

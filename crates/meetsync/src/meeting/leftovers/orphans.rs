@@ -21,7 +21,7 @@ use crate::meeting::limits::{
     ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE,
 };
 use crate::meeting::message::{Message, MoreOrphans, OrphanMessage};
-use crate::meeting::parameters::Parameters;
+use crate::meeting::parameters::{KeysDigest, Parameters};
 use crate::meeting::{Failure, Host, Result, Side};
 use crate::platform::work;
 use crate::store::Position;
@@ -34,6 +34,7 @@ type Fingerprint = [u8; 16];
 pub struct OrphanSwap {
     side: Side,
     salt: [u8; 32],
+    keys_digest: KeysDigest,
     peer: Option<Key>,
     /// Both sides have had the same revoked keys at some moment, or the leader has said that no round follows.
     is_needless: bool,
@@ -113,6 +114,7 @@ impl OrphanSwap {
         Self {
             side: parameters.side,
             salt: parameters.salt,
+            keys_digest: parameters.keys_digest,
             peer: parameters.peer.last().copied(),
             is_needless: false,
             followers: None,
@@ -353,7 +355,7 @@ impl OrphanSwap {
     }
 
     fn fingerprint(&self, host: &Host) -> Result<Fingerprint> {
-        Ok(self.salted(&host.ledger.revoked_digest(&host.view()?)?))
+        Ok(self.salted(&self.keys_digest.of(host, &host.view()?)?))
     }
 
     fn salted(&self, digest: &[u8; 32]) -> Fingerprint {

@@ -28,6 +28,7 @@ use crate::meeting::limits::{
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
 use crate::meeting::message::{FURTHER_REASONS, Message};
+use crate::meeting::parameters::KeysDigest;
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -53,7 +54,7 @@ pub struct Offer {
 
 impl Default for Offer {
     fn default() -> Self {
-        Self { versions: VERSIONS, features: Self::FULL_MEETINGS }
+        Self { versions: VERSIONS, features: Self::FULL_MEETINGS | Self::SUMMED_KEYS }
     }
 }
 
@@ -62,6 +63,8 @@ impl Offer {
     pub const FULL_MEETINGS: u32 = 1;
     /// The sender cannot read its store, and asks for revocations only. It counts only if nothing else is offered.
     pub const UNREADABLE: u32 = 1 << 1;
+    /// The sender can compare the revoked keys by their sum.
+    pub const SUMMED_KEYS: u32 = 1 << 3;
 
     /// The highest version that both speak.
     pub fn version_with(&self, other: &Self) -> Option<u8> {
@@ -205,6 +208,11 @@ impl Channel {
 
     pub fn is_peer_outdated(&self) -> bool {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::FULL_MEETINGS == 0)
+    }
+
+    pub(in crate::meeting) fn keys_digest(&self) -> KeysDigest {
+        let shared = self.peer.as_ref().map_or(0, |(_, offer)| offer.features & self.offer.features);
+        if shared & Offer::SUMMED_KEYS == 0 { KeysDigest::Ordered } else { KeysDigest::Summed }
     }
 
     /// A value that both sides know, and that nobody knew before this meeting.

@@ -200,7 +200,7 @@ impl ExchangeContext<'_> {
 /// one. They cover the revoked keys too.
 fn fingerprints_of_all(context: &ExchangeContext, view: &View) -> Result<[[u8; 16]; 2]> {
     let (digest, parameters) = (view.sum(&address::everything(), &Digest::default())?, context.parameters);
-    let revoked = context.host.ledger.revoked_digest(view)?;
+    let revoked = parameters.keys_digest.of(context.host, view)?;
     Ok([Side::Listener, Side::Dialer].map(|side| {
         let covered = [&[side as u8][..], &revoked].concat();
         digest.fingerprint(blake3::keyed_hash(&parameters.salt, &covered).as_bytes())

@@ -75,6 +75,8 @@ keyspaces! {
     /// What the edits of a team's roster say of each key. It has the edit's version and its `via`, and the payload is
     /// [`Mentioned`](crate::store::Mentioned).
     RosterEdits, roster_edits(Team, WholeKey, Descending, LongIdPrefix, Payload);
+    /// The queue of the revoked keys that may have no live enrollment.
+    Unmarked, unmarked(Ascending);
 }
 
 impl Keyspace {

@@ -53,7 +53,8 @@ impl Footer {
     fn parse(bytes: &[u8]) -> postcard::Result<Self> {
         let ((first, totals, usage, fingerprint), rest): (([_; FIRST_KEYSPACES], _, _, _), _) =
             postcard::take_from_bytes(bytes)?;
-        let later: LaterLayouts = if rest.is_empty() { [None; _] } else { postcard::from_bytes(rest)? };
+        // A keyspace that is later than the table reads as `None`.
+        let later: LaterLayouts = postcard::from_bytes(&[rest, &[0; Keyspace::COUNT]].concat())?;
         let all = [&first[..], &later].concat();
         Ok(Self { keyspaces: std::array::from_fn(|index| all[index]), totals, usage, fingerprint })
     }

@@ -1,13 +1,13 @@
 //! Goes through all the revoked keys, in the index alone.
 
-use crate::fact::{Key, Role};
-use crate::store::address::{Span, Tier};
+use crate::fact::Key;
+use crate::store::Item;
+use crate::store::address::Span;
 use crate::store::error::Result;
 use crate::store::index::entry::successor;
 use crate::store::index::schema;
 use crate::store::log::Record;
 use crate::store::view::View;
-use crate::store::{Item, address};
 
 const MARKS_AT_ONCE: usize = 4096;
 
@@ -44,75 +44,5 @@ impl View {
             span.start = successor(&last.address);
         }
         Ok(marks)
-    }
-}
-
-/// Finds the revoked keys that have no live mark: those with no live enrollment, and any that the backlog has yet to mark.
-/// It works in pieces, all in one view.
-pub struct UnmarkedSearch {
-    /// In ascending order, each with whether its mark has been seen.
-    keys: Vec<(Key, bool)>,
-    /// The keys are gathered first, from here on.
-    next_key: Option<Key>,
-    marks: Vec<Span>,
-}
-
-impl Default for UnmarkedSearch {
-    fn default() -> Self {
-        let marks = vec![Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()];
-        Self { keys: Vec::new(), next_key: Some(Key([0; 32])), marks }
-    }
-}
-
-impl UnmarkedSearch {
-    /// Goes through up to `most` entries, and returns the keys once it has seen all. A failure loses nothing.
-    pub fn go_on(&mut self, view: &View, most: usize) -> Result<Option<Vec<Key>>> {
-        if let Some(from) = self.next_key {
-            return self.gather(view, from, most).map(|()| None);
-        }
-        let Some(mut span) = self.marks.last().cloned().filter(|_| !self.keys.is_empty()) else {
-            return Ok(Some(
-                self.keys.iter().filter(|(_, is_marked)| !is_marked).map(|(key, _)| *key).collect(),
-            ));
-        };
-        let marks = view.items(&span, most)?;
-        marks.iter().try_for_each(|mark| self.note_mark(view, mark))?;
-        self.marks.pop();
-        if let Some(last) = marks.last() {
-            span.start = successor(&last.address);
-            self.marks.push(span);
-        }
-        Ok(None)
-    }
-
-    fn gather(&mut self, view: &View, from: Key, most: usize) -> Result<()> {
-        let mut scan = view.index.scan(&schema::revocations())?;
-        scan.skip_to(&schema::revocations().with(&from))?;
-        let mut keys = Vec::new();
-        self.next_key = loop {
-            match scan.rest().and_then(|(key, _)| key.first_chunk().copied()).map(Key) {
-                Some(key) if keys.len() < most => keys.push((key, false)),
-                next => break next,
-            }
-            scan.advance()?;
-        };
-        self.keys.extend(keys);
-        Ok(())
-    }
-
-    fn note_mark(&mut self, view: &View, mark: &Item) -> Result<()> {
-        let sponsor = address::chain_at(&mark.address);
-        if !view.has_exact_sums() && view.first_revoked(&sponsor)?.is_some() {
-            return Ok(());
-        }
-        // An address has only the first bytes of the key, which a thief can match.
-        let start = address::marked_at(&mark.address);
-        let first = self.keys.partition_point(|(key, _)| key.0[..] < *start);
-        for (key, is_marked) in self.keys[first..].iter_mut().take_while(|(key, _)| key.0.starts_with(start))
-        {
-            let is_its_mark = |role| address::mark_id(&sponsor, role, key) == mark.id;
-            *is_marked |= [Role::Subkey, Role::Device, Role::Admin].into_iter().any(is_its_mark);
-        }
-        Ok(())
     }
 }

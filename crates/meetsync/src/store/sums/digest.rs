@@ -5,6 +5,7 @@
 use std::ops::{Add, Sub};
 
 use bytemuck::{bytes_of, bytes_of_mut};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use wide::u16x16;
 
 use super::{Sum, Totals};
@@ -40,6 +41,25 @@ impl Digest {
         let mut numbers = ZERO;
         output.fill(bytes_of_mut(&mut numbers));
         self.combine(&numbers, operation);
+    }
+}
+
+impl std::fmt::Debug for Digest {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.debug_tuple("Digest").field(&self.fingerprint(&[0; 32])).finish()
+    }
+}
+
+impl Serialize for Digest {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytes_of(&*self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Digest {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::from_bytes(Deserialize::deserialize(deserializer)?)
+            .ok_or_else(|| serde::de::Error::custom("a digest has another length"))
     }
 }
 
