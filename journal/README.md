@@ -54,6 +54,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | entry | the decision |
 | --- | --- |
 | [announcements](announcements.md) | The latest revocations cross before the handshake |
+| [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
 | [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |
 | [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |
 | [one-reconciler](one-reconciler.md) | One step finds any difference, and one fair queue says what goes next |

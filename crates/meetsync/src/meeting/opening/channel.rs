@@ -27,7 +27,7 @@ use crate::meeting::limits::{
     FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES,
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
-use crate::meeting::message::{FURTHER_REASONS, Message};
+use crate::meeting::message::{Announcement, FURTHER_REASONS, Message};
 use crate::meeting::parameters::KeysDigest;
 use crate::meeting::{Failure, Fault, Result, Side};
 
@@ -233,6 +233,14 @@ impl Channel {
     /// Whether the frame of the peer's announcement has arrived.
     pub fn has_heard(&self) -> bool {
         self.opening.has_heard
+    }
+
+    /// The packed revocations of the peer's announcement, once they have all come and while its tag has not. Anyone on
+    /// the link may have changed them.
+    pub fn unauthenticated_revocations(&self) -> Option<Vec<u8>> {
+        let Expected::Announcement = self.expected() else { return None };
+        let start = self.opening.decrypt_unauthenticated(self.ciphertext.get(size_of::<u16>()..)?)?;
+        Announcement::latest_in(&start).map(<[u8]>::to_vec)
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -5,8 +5,10 @@
 //! **echoes** the listener's nonce. That shows the listener that the dialer is not a replay, half a round
 //! trip before the handshake could.
 
+use chacha20::ChaCha20;
+use chacha20::cipher::{KeyIvInit, StreamCipher, StreamCipherSeek};
 use chacha20poly1305::aead::{Aead, Payload};
-use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
+use chacha20poly1305::{ChaCha20Poly1305, Key, KeyInit};
 use zeroize::Zeroizing;
 
 use crate::fact::MembersSecret;
@@ -15,6 +17,8 @@ use crate::meeting::{Failure, Fault, Result, Side};
 
 const NONCE_BYTES: usize = 16;
 const TAG_BYTES: usize = 16;
+/// RFC 8439 spends the first block of the key stream on the key of the tag.
+const KEY_STREAM_START: u32 = 64;
 pub const SEALED_BYTES: usize = NONCE_BYTES + PADDED_ANNOUNCEMENT_BYTES + TAG_BYTES;
 pub const ECHO_BYTES: usize = TAG_BYTES;
 
@@ -56,7 +60,8 @@ impl Opening {
     /// `plaintext` is padded with zeros.
     pub fn announce(&self, mut plaintext: Vec<u8>) -> Result<Vec<u8>> {
         plaintext.resize(PADDED_ANNOUNCEMENT_BYTES, 0);
-        let (cipher, aad) = self.of_announcement(self.side, &self.own);
+        let (key, aad) = self.of_announcement(self.side, &self.own);
+        let cipher = ChaCha20Poly1305::new(&key);
         let sealed =
             cipher.encrypt(&Default::default(), Payload { msg: &plaintext, aad }).map_err(|_| FOREIGN)?;
         Ok([&self.own[..], &sealed].concat())
@@ -64,8 +69,8 @@ impl Opening {
 
     pub fn hear(&mut self, frame: &[u8]) -> Result<Vec<u8>> {
         let (nonce, msg) = frame.split_first_chunk().ok_or(FOREIGN)?;
-        let sender = if self.side == Side::Dialer { Side::Listener } else { Side::Dialer };
-        let (cipher, aad) = self.of_announcement(sender, nonce);
+        let (key, aad) = self.of_announcement(self.peers_side(), nonce);
+        let cipher = ChaCha20Poly1305::new(&key);
         let plaintext = cipher.decrypt(&Default::default(), Payload { msg, aad }).map_err(|_| FOREIGN)?;
         (self.peers, self.has_heard) = (Some(*nonce), true);
         Ok(plaintext)
@@ -74,6 +79,16 @@ impl Opening {
     /// Takes the nonce from an announcement that is still arriving, so that the echo need not wait for the rest.
     pub fn peek_nonce(&mut self, start: &[u8]) {
         self.peers = start.first_chunk().copied();
+    }
+
+    /// Decrypts the start of an announcement that is still arriving. Anyone on the link may have changed any bit of it.
+    pub fn decrypt_unauthenticated(&self, start: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, ciphertext) = start.split_first_chunk()?;
+        let (key, _) = self.of_announcement(self.peers_side(), nonce);
+        let (mut cipher, mut text) = (ChaCha20::new(&key, &Default::default()), ciphertext.to_vec());
+        cipher.seek(KEY_STREAM_START);
+        cipher.apply_keystream(&mut text);
+        Some(text)
     }
 
     pub fn has_nonce(&self) -> bool {
@@ -88,22 +103,27 @@ impl Opening {
         self.of_echo()?.decrypt(&Default::default(), frame).map(drop).map_err(|_| FOREIGN)
     }
 
-    fn of_announcement(&self, sender: Side, nonce: &Nonce) -> (ChaCha20Poly1305, &[u8]) {
+    fn peers_side(&self) -> Side {
+        if self.side == Side::Dialer { Side::Listener } else { Side::Dialer }
+    }
+
+    fn of_announcement(&self, sender: Side, nonce: &Nonce) -> (Key, &[u8]) {
         match sender {
-            Side::Dialer => (self.cipher(FrameKind::DialersAnnouncement, &[*nonce]), &self.handshake),
-            Side::Listener => (self.cipher(FrameKind::ListenersAnnouncement, &[*nonce]), &[]),
+            Side::Dialer => (self.key(FrameKind::DialersAnnouncement, &[*nonce]), &self.handshake),
+            Side::Listener => (self.key(FrameKind::ListenersAnnouncement, &[*nonce]), &[]),
         }
     }
 
     fn of_echo(&self) -> Result<ChaCha20Poly1305> {
         let (own, peers) = (self.own, self.peers.ok_or(FOREIGN)?);
-        Ok(self.cipher(FrameKind::Echo, &if self.side == Side::Dialer { [own, peers] } else { [peers, own] }))
+        let nonces = if self.side == Side::Dialer { [own, peers] } else { [peers, own] };
+        Ok(ChaCha20Poly1305::new(&self.key(FrameKind::Echo, &nonces)))
     }
 
     /// Each key seals one message, so the cipher's own nonce is zero.
-    fn cipher(&self, frame: FrameKind, nonces: &[Nonce]) -> ChaCha20Poly1305 {
+    fn key(&self, frame: FrameKind, nonces: &[Nonce]) -> Key {
         let key = blake3::keyed_hash(&self.secret, &[&[frame as u8], nonces.as_flattened()].concat());
-        ChaCha20Poly1305::new(key.as_bytes().into())
+        (*key.as_bytes()).into()
     }
 }
 

@@ -4,6 +4,7 @@
 pub(super) mod admission;
 pub(super) mod channel;
 pub(super) mod eager;
+pub(super) mod early;
 pub(super) mod frames;
 pub(super) mod hearsay;
 pub(super) mod own_standing;
