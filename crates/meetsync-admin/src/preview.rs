@@ -141,16 +141,18 @@ pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgre
     // A key that outlives the leaver only by an ordinary second sponsor signs nothing again, whomever it meets. It
     // waits for the takeover of the key above it that the leaver enrolled, which may be itself.
     for key in std::mem::take(&mut progress.to_sign_again) {
-        let (mut to_take_over, mut will_follow) = (Vec::new(), false);
+        let mut to_take_over = Vec::new();
         for grant in trust.live_grants(&key)? {
             let chain = grant.subtree();
             let mut below = chain.iter().skip_while(|above| *above != leaver).skip(1).peekable();
-            to_take_over.extend(below.peek().map(|first| **first));
+            // Each chain counts by itself: the handover of one may be for another team.
+            let (first, mut will_follow) = (below.peek().map(|first| **first), false);
             for one in below {
                 will_follow = will_follow || device.is_handed_over(one, leaver)?;
             }
+            to_take_over.extend(first.filter(|_| !will_follow));
         }
-        if will_follow || to_take_over.is_empty() {
+        if to_take_over.is_empty() {
             progress.to_sign_again.insert(key);
         } else {
             progress.to_take_over.extend(to_take_over);

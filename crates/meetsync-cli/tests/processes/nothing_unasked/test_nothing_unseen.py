@@ -6,7 +6,7 @@ import zlib
 
 from known_issues import known_issue
 from one_secret import put_aside, replaced, secrets
-from support import ERROR, YES
+from support import ERROR, YES, comes_to_hold
 from test_handover_limits import TEAM, Region, brought_back, running, sign_as_shown
 
 
@@ -107,6 +107,23 @@ class SecondSponsor(Region):
         self.gather(self.sam, alma)
         progress = self.root.api("GET", f"/v1/handover/progress?key={self.sam.key}")[1]
         self.assertEqual((progress["to_take_over"], progress["to_sign_again"]), ([alma.key], []))
+
+    def test_does_not_follow_because_her_sponsor_in_another_scope_was_handed_over(self):
+        alma, ivo = self.admin(self.dana, "alma", "north/u"), self.admin(self.dana, "ivo", "north/v")
+        self.gather(alma, ivo)
+        alma.sponsor("tablet", "--scope", "north/u")
+        request = alma.ok("join", ivo.ok("invite")["invitation"], "--keep-key", "--yes")["request"]
+        self.gather(alma, ivo)
+        ivo.ok("enroll", request, "--role", "admin", "--yes", "--even-if-known")
+        ivo.ok("handover", "consent", self.omar.ok("invite")["invitation"], "--from", self.dana.key, "--yes", "--even-if-stale")
+        self.gather(alma, ivo)
+        sign_as_shown(self.omar, "handover", "accept", self.dana.key)
+        self.gather(alma, ivo)
+        self.assertTrue(comes_to_hold(lambda: len(ivo.api("GET", f"/v1/explain?key={alma.key}")[1]["chains"]) == 3))
+        self.gather(alma, ivo)
+        progress = self.root.api("GET", f"/v1/handover/progress?key={self.dana.key}")[1]
+        self.assertIn(alma.key, progress["to_take_over"])
+        self.assertEqual(progress["to_sign_again"], [])
 
 
 class RequestsThroughTheApi(Region):
