@@ -132,6 +132,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [home-check](home-check.md) | An independent check of the home and the migration on real processes: no yes unless every copy was lost, and four ways to stop a device |
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
+| [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
@@ -585,6 +586,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
 | [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
 | [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | open |
+| [1100](bugs/bug-1100-one-chain-speaks-for-another.md) | A handover waits for a key whose other sponsor was handed over | fixed |
 
 ### Limits that have no test
 

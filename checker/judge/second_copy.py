@@ -24,9 +24,8 @@ def check(history, findings):
             until = writable_until(item)
             has_room_aside |= bool(until)
             if item.listings and not item.on_damage:
-                first = item.trust(item.listings[0].length, item.listings[0].notices)
                 findings.count("revoked keys owed after a wipe or damage", len(copied) * is_at_risk)
-                back = {key for key in copied if not first.revoked(key)}
+                back = forgotten(item, copied)
                 findings.require(not back, TWICE, item, f"no longer knows {len(back)} keys to be revoked, such as {sorted(back)[:3]}")
                 copied, is_at_risk = copied - back, False
                 held = owed(item, len(item.arrivals))
@@ -37,6 +36,20 @@ def check(history, findings):
                 stored = held
             elif until:
                 copied |= stored
+
+
+def forgotten(run: Run, keys: set[str]) -> set[str]:
+    """One that may be quiet need not be listed at the start. But it must be once it cannot be quiet, and no reply may show that it is gone."""
+    unlisted = keys - owed(run, run.listings[0].length)
+    lost = set()
+    for length, notices in {(listing.length, listing.notices) for listing in run.listings} if unlisted else ():
+        trust = run.trust(length, notices)
+        lost |= {key for key in unlisted if not trust.revoked(key)}
+    for call in run.answers("trusted", "allowed", "explain"):
+        is_gone = call.body["standing"] != "revoked" if call.op == "explain" else call.body["answer"] in ("trusted", "allowed")
+        if is_gone and call.args["key"] in unlisted:
+            lost.add(call.args["key"])
+    return lost
 
 
 def owed(run, length):

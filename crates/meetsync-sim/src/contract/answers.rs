@@ -162,7 +162,7 @@ impl Record {
             let limit = |it: Difference| match it.what {
                 _ if !met.is_honest => Some(Limit::B),
                 _ if met.is_cramped && it.chain.len() > 1 => Some(Limit::E),
-                Lacked::Revocation(_) if self.has_had_disk_trouble => Some(Limit::A),
+                Lacked::Revocation(_) if self.disk_troubles > met.disk_troubles => Some(Limit::A),
                 _ => None,
             };
             let limits: Option<Vec<Limit>> = lacked.map(limit).collect();

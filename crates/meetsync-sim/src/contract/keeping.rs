@@ -87,7 +87,7 @@ impl Record {
         let is_put_back = harm.contains(&Harm::OldDisk) || (harm.contains(&Harm::OldFile) && self.harms > 1);
         // So can the loss of revocations that a full disk had room for in one place alone.
         let is_put_back = is_put_back
-            || (has_lost_only_revocations && self.has_had_disk_trouble && self.may_have_lost_every_copy());
+            || (has_lost_only_revocations && self.has_had_disk_trouble() && self.may_have_lost_every_copy());
         if self.is_behind && self.excuse(Limit::C, is_put_back, &harm) {
             self.is_behind = false;
         }

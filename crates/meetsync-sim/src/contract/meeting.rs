@@ -1,6 +1,6 @@
 //! Promises 2, 7, 9 and 11, for a meeting: what it may take, how long it may last, and what must have crossed.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, LazyCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -38,6 +38,7 @@ pub(super) struct Met {
     has_peer_had_trouble: Cell<bool>,
     /// The device's own counts at the start.
     pub upsets: u64,
+    pub disk_troubles: u64,
     losses: u64,
 }
 
@@ -68,6 +69,7 @@ impl Encounter {
                 blames_disk: false.into(),
                 has_peer_had_trouble: peer.may_doubt_a_key().into(),
                 upsets: record.upsets,
+                disk_troubles: record.disk_troubles,
                 losses: record.losses,
             })
         };
@@ -128,12 +130,18 @@ impl Encounter {
                 "lacks {lacked:?}, after a meeting that {} calls {outcome:?}",
                 records[side].terms.name
             );
-            if *outcome == Outcome::Complete
-                && let Some(key) = met.peer_held.revoked.difference(&record.held.revoked).next()
-            {
-                let is_excused =
-                    record.excuse(Limit::D, records.iter().any(|it| it.holds_flood_of_orphans()), key)
-                        || record.excuse(Limit::E, records[1 - taker].has_been_cramped, key);
+            let giver = records[1 - taker];
+            let is_flooded = LazyCell::new(|| {
+                let has_refused = giver.meetings.iter().any(|met| met.is_refused.get());
+                record.orphans() >= FLOOD
+                    || giver.orphans() >= if has_refused { FLOOD_FROM_REFUSED } else { FLOOD }
+            });
+            let lacked = met.peer_held.revoked.difference(&record.held.revoked);
+            for key in lacked.filter(|_| *outcome == Outcome::Complete) {
+                let is_orphan = |held: &Model| held.live_grants(*key).next().is_none();
+                let may_stay = (is_orphan(&met.peer_held) || is_orphan(&giver.held)) && *is_flooded;
+                let is_excused = record.excuse(Limit::D, may_stay, key)
+                    || record.excuse(Limit::E, giver.has_been_cramped, key);
                 promise!(
                     record,
                     NoDifferenceLeft,
@@ -174,12 +182,12 @@ impl Encounter {
         let was_upset = (0..2).any(|side| records[side].upsets != self.0[side].upsets);
         // A revocation that has found no room still keeps its key from being met.
         let is_doubted = self.0.iter().any(|met| met.is_refused.get())
-            && records.iter().any(|it| it.has_had_disk_trouble || it.may_have_lost_past);
+            && records.iter().any(|it| it.may_suspect_disk() || it.may_have_lost_past);
         if was_upset || is_doubted {
             // Or else one side has stopped or rewritten its store, and the meeting has not run to its end.
             record.excuse(
                 Limit::A,
-                is_doubted || records.iter().any(|it| it.has_had_disk_trouble),
+                is_doubted || records.iter().any(|it| it.has_had_disk_trouble()),
                 &"a meeting",
             );
             return Ok(());
@@ -188,7 +196,7 @@ impl Encounter {
         for (record, _) in records.iter().zip(&self.0).filter(|(_, met)| met.blames_disk.get()) {
             let what = &"it blames its disk";
             if record.excuse(Limit::C, record.may_have_lost_past, what)
-                || record.excuse(Limit::A, record.has_had_disk_trouble, what)
+                || record.excuse(Limit::A, record.has_had_disk_trouble(), what)
             {
                 return Ok(());
             }
@@ -246,10 +254,8 @@ impl Record {
         *self.terms.chain.last().expect("it has started")
     }
 
-    fn holds_flood_of_orphans(&self) -> bool {
-        let orphans = self.held.revoked.iter().filter(|key| self.held.live_grants(**key).next().is_none());
-        let has_refused = self.meetings.iter().any(|met| met.is_refused.get());
-        orphans.count() >= if has_refused { FLOOD_FROM_REFUSED } else { FLOOD }
+    fn orphans(&self) -> usize {
+        self.held.revoked.iter().filter(|key| self.held.live_grants(**key).next().is_none()).count()
     }
 
     /// A peer can add nothing below a revoked key, and not much more than its allowance below any other.

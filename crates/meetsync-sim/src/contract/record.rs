@@ -85,6 +85,10 @@ pub struct Record {
     /// To its store, since that was last listed whole, and ever.
     pub(super) unlisted_harm: Vec<Harm>,
     pub(super) harms: usize,
+    /// How many of those may still lie unread. Each time that it finds damage accounts for one.
+    pub(super) unfound_harms: usize,
+    /// Its last reply was that its store is damaged.
+    pub(super) reports_damage: bool,
     /// To each disk, since it has had a start and maintenance in peace.
     pub(super) unmended: [Vec<Harm>; 2],
     pub(super) has_unmended_failure: bool,
@@ -100,9 +104,12 @@ pub struct Record {
     /// To a device, a boot looks like an image that was put back.
     pub(super) has_booted: bool,
     pub(super) disks: DiskState,
-    pub(super) has_had_disk_trouble: bool,
-    /// It was given revocations while its store was damaged, and may have had no room for them.
-    has_left_unstored: bool,
+    /// Grows with every call in which a disk fails or is short of room.
+    pub(super) disk_troubles: u64,
+    /// A death or a compaction has cut a call short, which it cannot tell from trouble. That excuses only refusals.
+    was_interrupted: bool,
+    /// The keys whose revocations it was given while its store was damaged, and may have had no room for.
+    left_unstored: BTreeSet<Key>,
     pub(super) has_been_cramped: bool,
     /// Grows whenever it stops, its disks give trouble, or its store is rewritten.
     pub(super) upsets: u64,
@@ -133,6 +140,8 @@ impl Record {
             revoked: BTreeSet::new(),
             unlisted_harm: Vec::new(),
             harms: 0,
+            unfound_harms: 0,
+            reports_damage: false,
             unmended: Default::default(),
             has_unmended_failure: false,
             has_started_since_harm: false,
@@ -142,8 +151,9 @@ impl Record {
             has_doubted_its_past: false,
             has_booted: false,
             disks: DiskState::default(),
-            has_had_disk_trouble: false,
-            has_left_unstored: false,
+            disk_troubles: 0,
+            was_interrupted: false,
+            left_unstored: BTreeSet::new(),
             has_been_cramped: false,
             upsets: 0,
             losses: 0,
@@ -155,13 +165,25 @@ impl Record {
         }
     }
 
-    pub fn may_have_left_unstored(&mut self) {
-        self.has_left_unstored = true;
+    pub fn may_have_left_unstored(&mut self, keys: &[Key]) {
+        self.left_unstored.extend(keys);
+    }
+
+    pub fn interrupted(&mut self) {
+        (self.was_interrupted, self.upsets) = (true, self.upsets + 1);
+    }
+
+    pub(super) fn has_had_disk_trouble(&self) -> bool {
+        self.disk_troubles > 0
+    }
+
+    pub(super) fn may_suspect_disk(&self) -> bool {
+        self.has_had_disk_trouble() || self.was_interrupted
     }
 
     /// It may know of a revocation that found no room, and is then no witness for that key (limit A).
     pub(super) fn may_doubt_a_key(&self) -> bool {
-        self.has_had_disk_trouble || self.has_left_unstored
+        self.may_suspect_disk() || !self.left_unstored.is_subset(&self.held.revoked)
     }
 
     /// It begins with the network, and so has no past to catch up on.
@@ -187,7 +209,7 @@ impl Record {
 
     pub fn disks_are(&mut self, disks: DiskState) {
         if disks != self.disks || disks.is_short_of_room {
-            (self.has_had_disk_trouble, self.upsets) = (true, self.upsets + 1);
+            (self.disk_troubles, self.upsets) = (self.disk_troubles + 1, self.upsets + 1);
         }
         self.has_unmended_failure |= disks.failures > self.disks.failures;
         self.disks = disks;
@@ -195,7 +217,7 @@ impl Record {
 
     pub fn harmed(&mut self, harm: Harm) {
         self.unlisted_harm.push(harm);
-        self.harms += 1;
+        (self.harms, self.unfound_harms) = (self.harms + 1, self.unfound_harms + 1);
         self.note_harm(0, harm);
     }
 
@@ -212,7 +234,7 @@ impl Record {
         self.harmed(Harm::Damage);
         self.lose_past();
         // Nothing is left of earlier harm, and no fact is owed any more.
-        (self.harms, self.unlisted_harm, self.owed) = Default::default();
+        (self.harms, self.unfound_harms, self.unlisted_harm, self.owed) = Default::default();
         self.held = Rc::new(Model::of(&self.held.charter, []));
     }
 
@@ -220,6 +242,7 @@ impl Record {
     pub fn provisioned(&mut self, source: &Inheritance, is_whole: bool) {
         self.is_behind = source.is_behind;
         self.harms = source.harms + usize::from(!is_whole);
+        self.unfound_harms = self.harms;
     }
 
     /// What a snapshot of it would pass on.

@@ -25,6 +25,7 @@ pub(super) struct Given {
 impl Record {
     pub(super) fn answered(&mut self, question: &Question, since: Duration) {
         self.recorder.count(ANSWERED);
+        self.reports_damage = false;
         self.given.insert(question.clone(), Given { held: self.held.clone(), upsets: self.upsets, since });
     }
 
@@ -34,7 +35,7 @@ impl Record {
             Error::Disk(DiskError::Damaged(_)) => {
                 ("refused: damaged", self.may_have_lost_past || self.disks.has_failed_write, None)
             }
-            _ => ("refused: disk", self.has_had_disk_trouble || self.may_have_lost_past, None),
+            _ => ("refused: disk", self.may_suspect_disk() || self.may_have_lost_past, None),
         };
         self.recorder.count(what);
         self.has_doubted_its_past |= matches!(error, Error::Stale(Staleness::NotCaughtUp));
@@ -52,7 +53,12 @@ impl Record {
                 && self.time.now() < given.since + self.terms.period
         });
         // Damage can lie unread for long.
-        let has_found_damage = self.harms > 0 && matches!(error, Error::Disk(DiskError::Damaged(_)));
+        let reports_damage = matches!(error, Error::Disk(DiskError::Damaged(_)));
+        let is_news = !std::mem::replace(&mut self.reports_damage, reports_damage);
+        let has_found_damage = reports_damage && self.unfound_harms > 0;
+        self.unfound_harms -= usize::from(has_found_damage && is_news);
+        // No answer from before that counts any more.
+        self.upsets += u64::from(has_found_damage);
         if has_lapsed && !has_found_damage && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
             let is_excused = self.excuse(Limit::E, self.is_cramped(), question);
             promise!(
@@ -68,9 +74,8 @@ impl Record {
     /// How the reason is counted, whether it can be true, and the limit under which it may outlast the faults.
     fn weigh(&self, why: &Staleness) -> (&'static str, bool, Option<Limit>) {
         let may_lack_witness = !self.has_witness_for_everything();
-        let may_be_old = self.may_have_lost_past || self.has_booted || self.has_had_disk_trouble;
-        let may_have_declined =
-            self.has_had_disk_trouble || self.may_have_lost_past || self.terms.is_strained;
+        let may_be_old = self.may_have_lost_past || self.has_booted || self.may_suspect_disk();
+        let may_have_declined = self.may_suspect_disk() || self.may_have_lost_past || self.terms.is_strained;
         match why {
             Staleness::NotCaughtUp => {
                 ("refused: not caught up", may_be_old && may_lack_witness, Some(Limit::C))
@@ -86,10 +91,10 @@ impl Record {
             }
             Staleness::Unconfirmed { .. } => ("refused: unconfirmed", may_be_old, Some(Limit::C)),
             Staleness::RevocationDeclined { .. } => ("refused: revocation declined", may_have_declined, None),
-            Staleness::NoRoom { subtree: None } => ("refused: disk full", self.has_had_disk_trouble, None),
+            Staleness::NoRoom { subtree: None } => ("refused: disk full", self.may_suspect_disk(), None),
             Staleness::NoRoom { .. } => ("refused: subtree full", self.has_been_cramped, None),
             Staleness::FactAwaited { .. } => {
-                ("refused: fact awaited", self.has_had_disk_trouble || self.has_been_cramped, None)
+                ("refused: fact awaited", self.may_suspect_disk() || self.has_been_cramped, None)
             }
             // Every simulated device has it.
             Staleness::NoMembersSecret => ("refused: no members' secret", false, None),
@@ -123,14 +128,14 @@ impl Record {
 
     /// The same, or a revocation on it may have found no room.
     fn may_have_fallen(&self, key: Key) -> bool {
-        self.has_fallen(key) || self.has_had_disk_trouble || self.may_have_lost_every_copy()
+        self.has_fallen(key) || self.may_suspect_disk() || self.may_have_lost_every_copy()
     }
 
     /// Its operator has had to speak before it would answer again.
     pub fn needed_operator(&mut self) -> Kept {
         let may_be_old = self.may_have_lost_past || self.has_booted;
         let is_excused = self.excuse(Limit::C, may_be_old, &"an operator")
-            || self.excuse(Limit::A, self.has_had_disk_trouble, &"an operator");
+            || self.excuse(Limit::A, self.has_had_disk_trouble(), &"an operator");
         promise!(self, DevicesConverge, is_excused, "needs an operator, and has lost nothing");
         self.is_behind = false;
         Ok(())
@@ -149,7 +154,7 @@ impl Record {
             Limit::C,
             !has_peer_with_whole_past || (doubts_its_past && self.may_have_lost_past),
             refusal,
-        ) || self.excuse(Limit::A, doubts_its_past && self.has_had_disk_trouble, refusal);
+        ) || self.excuse(Limit::A, doubts_its_past && self.has_had_disk_trouble(), refusal);
         promise!(self, DevicesConverge, is_excused, "does not answer again: {refusal}");
         Ok(())
     }

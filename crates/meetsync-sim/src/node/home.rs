@@ -62,7 +62,7 @@ impl Node {
     pub(super) fn may_doubt(&mut self, keys: &[Key]) {
         self.observer.maybe_doubted.extend(keys);
         if !keys.is_empty() && self.device.is_some() && self.observer.is_unreadable && self.has_small_home() {
-            self.record.may_have_left_unstored();
+            self.record.may_have_left_unstored(keys);
         }
         // Even their names may have had no room.
         let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
@@ -83,8 +83,9 @@ impl Node {
         // A device with a small reserve has a small home.
         let room =
             self.settings.caps.home_bytes.min((self.settings.disk_reserve_bytes as usize / 2).max(128 << 10));
-        // Those that it holds may not have left the home yet.
+        let at_home = self.at_home(&self.images());
         let held = self.observer.model.valid.values().filter_map(Fact::revocation);
+        let held = held.filter(|fact| at_home.contains(&fact.id()));
         let all = revocations.iter().copied().chain(held).unique_by(|fact| fact.id());
         if all.map(|fact| charge(&fact)).sum::<usize>() > room {
             self.beyond_share.extend(revocations.iter().filter_map(|it| it.revoked_key()));
@@ -129,10 +130,6 @@ impl Node {
     pub(super) fn note_losses_at_home(&mut self, before: &[Image], corruption: Option<Corruption>) {
         self.harms += 1;
         let registry = &self.env.registry;
-        let at_home = |images: &[Image]| -> BTreeSet<FactId> {
-            let files = images.iter().flatten().filter(|(name, _)| is_home(name));
-            files.flat_map(|(_, bytes)| registry.spot(without_zeros(bytes))).map(|fact| fact.id()).collect()
-        };
         let now = self.images();
         // A record is lost with any of its bytes, so only a file that was never harmed is sure to stand in.
         let sound = Vec::from_iter(
@@ -141,7 +138,7 @@ impl Node {
                 .filter(|(_, is_harmed)| !is_harmed)
                 .map(|(image, _)| image.clone()),
         );
-        let mut lost = &at_home(before) - &at_home(&sound);
+        let mut lost = &self.at_home(before) - &self.at_home(&sound);
         if !lost.is_empty() && (self.harms, corruption) != (1, Some(Corruption::FlippedBit)) {
             // After a failed write, a record in the log may be part of a commit that was never made.
             if self.disk.errors() == 0 {
@@ -155,6 +152,14 @@ impl Node {
                 matches!(corruption, Some(Corruption::OldFile | Corruption::OldDisk));
             self.observer.has_spoilt_home |= corruption.is_some();
         }
+    }
+
+    fn at_home(&self, images: &[Image]) -> BTreeSet<FactId> {
+        let files = images.iter().flatten().filter(|(name, _)| is_home(name));
+        files
+            .flat_map(|(_, bytes)| self.env.registry.spot(without_zeros(bytes)))
+            .map(|fact| fact.id())
+            .collect()
     }
 
     pub(super) fn images(&self) -> Vec<Image> {

@@ -42,15 +42,16 @@ impl Node {
             self.record.harmed(Harm::Damage);
         }
         // A device runs on to the end of the call that it dies in. So its other disk sees one fail, and keeps a trace of that.
-        self.interruptions +=
-            u64::from(self.halted().is_some() && (self.second_disk.is_some() || self.has_small_home()));
+        if self.halted().is_some() && (self.second_disk.is_some() || self.has_small_home()) {
+            self.record.interrupted();
+        }
         let failures = self.disks().map(FaultyDisk::failures).sum();
         let has_failed_write = self.disks().any(|disk| disk.errors() > 0);
         self.record.disks_are(DiskState {
             is_short_of_room: counts.is_none(),
             failures,
             has_failed_write,
-            faults: counts.unwrap_or(0) + self.interruptions,
+            faults: counts.unwrap_or(0),
         });
     }
 
