@@ -79,6 +79,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [platforms-and-the-store](platforms-and-the-store.md) | Four assumptions about disks and clocks that did not hold |
 | [packing](packing.md) | Records refer to earlier ones, which halves the disk |
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
+| [measuring-speed](measuring-speed.md) | A phone's flash in the lab, and one script that measures this release and the last alike |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
 | [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
 | [public-api](public-api.md) | The store is private, and what only an administrator needs is a crate of its own |

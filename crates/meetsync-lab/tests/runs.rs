@@ -211,3 +211,35 @@ fn killing_the_lab_leaves_no_process_or_folder_behind_not_even_a_paused_one() {
     assert!((0..3000).inspect(|_| sleep(Duration::from_millis(20))).any(|_| processes() == 0));
     assert_eq!(fs::read_dir(lab.path("cache")).unwrap().count(), 1, "only the worlds are kept");
 }
+
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn devices_sync_through_the_slow_flash() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let lab = Lab::new();
+    let program = meetsync_lab::processes::Program::beside_lab().unwrap().command();
+    // Each device's process leaves its id, by which its count of syncs is found.
+    let script =
+        format!("#!/bin/sh\necho $$ >{:?}\nexec {:?} \"$@\"\n", lab.path("pid"), program.get_program());
+    fs::write(lab.path("meetsync"), script).unwrap();
+    fs::set_permissions(lab.path("meetsync"), fs::Permissions::from_mode(0o700)).unwrap();
+    let events = [json!({"do": "churn", "count": 10, "share": 1}), json!({"do": "wait", "seconds": 60})];
+    let mut command = lab.command(&lab.scenario(&events));
+    let mut run = command.args(["--fsync-ms", "1", "--meetsync"]).arg(lab.path("meetsync")).spawn().unwrap();
+    let syncs = || {
+        let pid = fs::read_to_string(lab.path("pid")).ok()?;
+        let mut files =
+            fs::read_dir(format!("/proc/{}/fd", pid.trim())).ok()?.flatten().map(|file| file.path());
+        let is_tally = |file: &PathBuf| {
+            fs::read_link(file).is_ok_and(|to| to.to_string_lossy().starts_with("/memfd:syncs"))
+        };
+        Some(fs::metadata(files.find(is_tally)?).ok()?.len())
+    };
+    while syncs().unwrap_or(0) == 0 {
+        assert!(run.try_wait().unwrap().is_none(), "no sync went through the flash");
+        sleep(Duration::from_millis(20));
+    }
+    run.kill().unwrap();
+    run.wait().unwrap();
+}
