@@ -33,3 +33,13 @@ With flushes of 10 ms, two syncs in a row took 20.7 ms, and three threads releas
 We first meant to write the crowd and the backlog as scenarios. But `run` gives a device one event at a time, and `fleet` gives each meeting a head start of a second, so neither can make calls come together. `meetsync-lab link` lends the lab's links to the script instead.
 
 `compact` is timed twice, since stopping when nothing is cut off would meet the target with the work no faster. Likewise a start's CPU and reads count until the device is idle, so that work which is only put off for a moment still shows.
+
+To call during a merge, we first asked `status` whether the device was maintaining. That gave 1 call in 35 tries, probably because in 0.1.0 the status takes longer than a flush. Watching the folder for a new table, after larger pieces, gave 14 in 14.
+
+## What 0.1.0 gave
+
+One run each, with all devices on 4 cores of a busy machine. So they show that the rows work, and are no baseline. In round trips, median and slowest 1%:
+
+| `meetings` on flash | after a start | during a merge | during a backlog | 200 carriers |
+| --- | --- | --- | --- | --- |
+| 2.23; 3.20 | 1.86; 2.79 | 3.09; 4.35 | 1.17; 2.88 | 26.5; 4 of 200 missed |

@@ -133,6 +133,8 @@ def side_by_side(given: argparse.Namespace, names: list[str]) -> dict[str, tuple
             ended: Any = wait(list(running))[0]
             name, cores = running.pop(ended)
             done[name], free = ended.recv(), sorted(free + cores)
+    for process in multiprocessing.active_children():
+        process.join()
     return done
 
 

@@ -176,6 +176,9 @@ class Device:
     def files(self) -> list[Path]:
         return [path for path in self.folder.rglob("*") if path.is_file()]
 
+    def index_tables(self) -> set[Path]:
+        return set(self.folder.glob("store/index-*"))
+
     def bytes_a_fact(self) -> float:
         return sum(path.stat().st_blocks for path in self.files()) * 512 / self.ask("status")["facts"]
 

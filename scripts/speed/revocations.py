@@ -7,7 +7,9 @@ import select
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from itertools import islice
+from pathlib import Path
 from typing import Any
 
 from devices import Device, require
@@ -108,22 +110,40 @@ def after_a_start(stage: Stage) -> Rows:
     yield "after a start", Spread(samples), BUSY_TARGET
 
 
+def has_begun_a_table(device: Device, before: set[Path], handed: Future[Any]) -> bool:
+    """Watches the folder, since the status of 0.1.0 can take longer than the merge."""
+    until = math.inf
+    while time.monotonic() < until:
+        if device.index_tables() - before:
+            return True
+        if handed.done():
+            until = min(until, time.monotonic() + 0.5)
+        time.sleep(0.001)
+    return False
+
+
 def during_a_merge(stage: Stage) -> Rows:
-    """Both are handed a week in pieces. A call counts if the taker is maintaining its index just before it."""
+    """Both are handed a week in pieces. The carrier calls when the taker begins a new table of its index."""
     source, carrier, taker = stage.lay_out([phone(2), "c1", phone(0)], WEEK)
     facts, samples = latest_facts(source.start(stage.far), WEEK), []
     keys = victims(carrier.start(stage.far), "r1")
     taker.start(stage.near).meet(carrier)
     carried = revoke(carrier, next(keys))
-    while piece := list(islice(facts, 4000)):
+    while piece := list(islice(facts, 10_000)):
         carrier.add(piece)
         carrier.settle()
-        taker.add(piece)
-        if (status := taker.ask("status"))["maintaining"]:
-            samples += deliver([carried], taker, status["cursor"])
-            taker.meet(carrier)
-            carried = revoke(carrier, next(keys))
-    require(samples, "no merge lasted until a call")
+        cursor, tables = taker.cursor(), taker.index_tables()
+        with ThreadPoolExecutor(1) as pool:
+            # On a connection of its own.
+            handed = pool.submit(Device(taker.program, taker.folder).add, piece)
+            if has_begun_a_table(taker, tables, handed):
+                samples += deliver([carried], taker, cursor)
+                handed.result()
+                taker.meet(carrier)
+                carried = revoke(carrier, next(keys))
+            handed.result()
+        taker.settle()
+    require(samples, "the index was never merged")
     yield "during a merge", Spread(samples), BUSY_TARGET
 
 
