@@ -51,6 +51,21 @@ pub(crate) fn map_pipelined<T: Send, R: Send>(
     })
 }
 
+/// Work that mostly waits for a disk.
+pub(crate) type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
+
+/// Runs each of `jobs` on a thread of its own while this one runs `main`. Without threads they follow it, in order.
+pub(crate) fn beside<T>(may_spawn: bool, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
+    let (threads, jobs) = (if may_spawn { jobs.len() } else { 0 }, Mutex::new(jobs.into_iter()));
+    let work_off = || std::iter::from_fn(|| jobs.lock().next()).for_each(|job| job());
+    std::thread::scope(|scope| {
+        (0..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work_off)));
+        let result = main();
+        work_off();
+        result
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use std::thread;

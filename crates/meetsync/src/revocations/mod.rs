@@ -5,8 +5,9 @@
 //! 2. `home`: a write-ahead file in each of the two folders. The revocation is in force once it is durable there.
 //! 3. `second_copy`: every revocation, outside the store's folder. The home is emptied once this and the log have it.
 //!
-//! `migration` reads the files in which earlier releases kept revocations.
+//! `committing` orders their syncs. `migration` reads the files in which earlier releases kept revocations.
 
+pub(crate) mod committing;
 mod home;
 mod migration;
 mod seals;
@@ -17,7 +18,7 @@ pub use home::file::{Carrier, HomeFile, HomeRecord, Label, Loss, NAMES, Name, Or
 pub(crate) use home::{Doubts, Home, STRANGER, Stake};
 pub(crate) use migration::Migration;
 pub(crate) use migration::old_files::{OldFiles, Waiting};
-pub(crate) use seals::Seals;
+pub use seals::Seals;
 use seals::file::Seal;
 pub(crate) use second_copy::SecondCopy;
 use second_copy::file::{CopyEntry, CopyFile};

@@ -27,6 +27,25 @@ impl StoreError {
     pub(crate) const REWRITTEN: &str = "the store was rewritten during the meeting; meet it again";
 }
 
+/// For each caller of a group commit.
+impl Clone for StoreError {
+    fn clone(&self) -> Self {
+        match self {
+            Self::Damaged(what) => Self::Damaged(what.clone()),
+            Self::Rewritten => Self::Rewritten,
+            Self::Full => Self::Full,
+            Self::Io(error) => Self::Io(match error.raw_os_error() {
+                Some(code) => io::Error::from_raw_os_error(code),
+                None => io::Error::new(error.kind(), error.to_string()),
+            }),
+            Self::Foreign => Self::Foreign,
+            Self::TooNew(format) => Self::TooNew(*format),
+            Self::TooOld(format) => Self::TooOld(*format),
+            Self::NotEmpty => Self::NotEmpty,
+        }
+    }
+}
+
 pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 
 impl From<io::Error> for StoreError {

@@ -70,7 +70,7 @@ impl Store {
             exclusive_job: Default::default(),
             manifest: manifest.clone().into(),
             appender: None.into(),
-            commits_waiting: 0.into(),
+            commits: Default::default(),
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
             has_earlier_format: has_earlier_format.into(),

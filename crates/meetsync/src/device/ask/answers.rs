@@ -65,7 +65,7 @@ impl Device {
     pub(in crate::device) fn answer_context(&self) -> Result<AnswerContext<'_>, Error> {
         self.check_process()?;
         // Read the agreements first: verdicts that were read earlier could predate the meeting that made one.
-        let is_vouched_for = self.0.ledger.is_vouched_for();
+        let is_vouched_for = self.0.ledger.seals().is_vouched_for();
         let agreements = self.0.agreements.lock().clone();
         // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
         let (was_caught_up, doubted) = self.store().catching_up();
@@ -88,7 +88,7 @@ impl Device {
             period,
             doubted: doubted.unwrap_or_default(),
             suspects: Vec::new(),
-            has_lost_past: !is_vouched_for && !self.0.ledger.provided_by().is_empty(),
+            has_lost_past: !is_vouched_for && !self.0.ledger.seals().provided_by().is_empty(),
             declined,
             ledger: &self.0.ledger,
         };

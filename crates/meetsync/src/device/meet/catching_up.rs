@@ -28,10 +28,10 @@ impl Device {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
-        self.0.ledger.mark_caught_up(trust.view(), None)?;
-        self.0.ledger.set_repeats(Subtree::default())?;
-        self.0.ledger.set_provided_by(Subtree::default())?;
-        self.0.ledger.mark_vouched_for();
+        self.0.ledger.seals().mark_caught_up(self.store(), trust.view(), None)?;
+        self.0.ledger.seals().set_repeats(self.store(), Subtree::default())?;
+        self.0.ledger.seals().set_provided_by(self.store(), Subtree::default())?;
+        self.0.ledger.seals().mark_vouched_for(self.store());
         self.store().notify();
         Ok(())
     }
@@ -58,14 +58,14 @@ impl Device {
             return Ok(());
         }
         let is_new = self.store().is_made_with(&self.key());
-        self.note_repeated(trust, agreement, self.0.ledger.has_heard_nobody())?;
+        self.note_repeated(trust, agreement, self.0.ledger.seals().has_heard_nobody(self.store()))?;
         if self.store().is_confirmed() {
             return Ok(());
         }
         // No witness is a second word about a subtree that it has not handed back.
         let witness: Subtree =
             unvouched.iter().chain(&agreement.skipped).chain(agreement.sources()).copied().unique().collect();
-        let remembers = self.0.ledger.remembers_revocations();
+        let remembers = self.0.ledger.seals().remembers_revocations();
         let (own, (_, before)) = (self.own_chain(trust)?, self.store().catching_up());
         let own_root = self.own_root(trust)?;
         // A second copy that failed to take a revocation may not show it, so it clears no other keys.
@@ -80,14 +80,19 @@ impl Device {
         }
         // Nothing looks for overdue pending facts again once the device has caught up.
         self.0.ledger.release_overdue()?;
-        Ok(self.0.ledger.mark_caught_up(trust.view(), Some(doubted).filter(|keys| !keys.is_empty()))?)
+        Ok(self.0.ledger.seals().mark_caught_up(
+            self.store(),
+            trust.view(),
+            Some(doubted).filter(|keys| !keys.is_empty()),
+        )?)
     }
 
     /// A fresh key has forgotten nothing, but knows only what it was told. It keeps the keys that all its witnesses
     /// have had in common, for the peers that have lost their past. Only what the first repeats counts too, or a fleet
     /// that starts from one snapshot would repeat its signer for good.
     fn note_repeated(&self, trust: &Trust, agreement: &Agreement, is_first: bool) -> Result<(), Error> {
-        let so_far = if is_first { Hearsay::that_fit(agreement.sources()) } else { self.0.ledger.repeats() };
+        let so_far =
+            if is_first { Hearsay::that_fit(agreement.sources()) } else { self.0.ledger.seals().repeats() };
         // A peer that has lost its past would get its own word back as the second that it waits for.
         let has_past = agreement.hearsay.as_ref().is_none_or(|hearsay| hearsay.past == Past::Whole);
         if !so_far.is_empty() && (is_first || has_past) {
@@ -96,7 +101,7 @@ impl Device {
             exempt.extend(roots.iter().filter(|_| roots.contains(&self.key())));
             let keys =
                 shared_part(&so_far, &agreement.witness).iter().copied().filter(|key| !exempt.contains(key));
-            self.0.ledger.set_repeats(keys.collect())?;
+            self.0.ledger.seals().set_repeats(self.store(), keys.collect())?;
         }
         Ok(())
     }
@@ -114,10 +119,10 @@ impl Device {
             // The last confirmed device has no witness but those that it has caught up. If it has forgotten nothing
             // itself, they are as good as any other peer with no news.
             let is_own_word = hearsay.keys.last() == Some(&self.key());
-            return Ok(is_own_word && ledger.is_vouched_for());
+            return Ok(is_own_word && ledger.seals().is_vouched_for());
         }
         // One second copy may have missed a revocation. With two, it is as if neither device had been wiped.
-        let both_remember = hearsay.past == Past::Revocations && ledger.remembers_revocations();
+        let both_remember = hearsay.past == Past::Revocations && ledger.seals().remembers_revocations();
         if both_remember && agreement.is_exhaustive && self.store().is_caught_up() {
             self.catch_up(trust, agreement)?;
             self.store().notify();
@@ -130,8 +135,8 @@ impl Device {
         let has_every_word = |context: AnswerContext| {
             context.suspects.is_empty() && context.complete_agreement().is_ok_and(|support| support.is_ok())
         };
-        if !self.0.ledger.is_vouched_for() && self.answer_context().is_ok_and(has_every_word) {
-            self.0.ledger.mark_vouched_for();
+        if !self.0.ledger.seals().is_vouched_for() && self.answer_context().is_ok_and(has_every_word) {
+            self.0.ledger.seals().mark_vouched_for(self.store());
         }
     }
 
@@ -140,7 +145,7 @@ impl Device {
     /// A snapshot or a bundle is one witness's word. So it clears no key on its signer's chain, but the device's own
     /// and its root. Nor a root's only neighbour, since its thief can leave the other branches out.
     pub(in crate::device) fn above_suspicion(&self, trust: &Trust) -> Result<Vec<Key>, Error> {
-        let (own, signer) = (self.own_chain(trust)?, self.0.ledger.provided_by());
+        let (own, signer) = (self.own_chain(trust)?, self.0.ledger.seals().provided_by());
         let own_root = if signer.is_empty() { None } else { self.own_root(trust)? };
         let is_clear = |key: &Key| *key == self.key() || Some(*key) == own_root || !signer.contains(key);
         Ok(own.iter().copied().chain(self.only_neighbour(trust)?).filter(is_clear).collect())
@@ -181,7 +186,7 @@ impl Device {
         let is_subkeys =
             view.first_enrollment(&self.key())?.is_some_and(|link| link.enrollment().role == Role::Subkey);
         let first = match given.first() {
-            Some(top) if is_subkeys || !self.0.ledger.provided_by().is_empty() => {
+            Some(top) if is_subkeys || !self.0.ledger.seals().provided_by().is_empty() => {
                 Some([top.author()].into_iter().chain(given.iter().filter_map(Fact::subject)).collect())
             }
             _ => view.first_subtree(&self.key())?,

@@ -49,7 +49,7 @@ impl Device {
     /// thief, while the device had one of these `keys`. No fact of that time links them to the present one.
     pub fn name_keys_before_upgrade(&self, keys: &[Key]) -> Result<(), Error> {
         self.check_process()?;
-        Ok(self.0.ledger.doubt_earlier_confirmation(&[keys, &[self.key()]].concat())?)
+        Ok(self.0.ledger.seals().doubt_earlier_confirmation(self.store(), &[keys, &[self.key()]].concat())?)
     }
 
     fn plans_for_earlier_keys(&self, key: Key) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {

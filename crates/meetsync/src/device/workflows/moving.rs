@@ -55,7 +55,7 @@ impl Device {
         let (trust, key) = (self.trust()?, self.key());
         let (standing, role) = (trust.standing(&key)?, trust.best_grant(&key)?.map(|own| own.role));
         let is_admin = trust.is_known_as_admin(&key)?;
-        let has_recovered = self.store().is_confirmed() && self.0.ledger.provided_by().is_empty();
+        let has_recovered = self.store().is_confirmed() && self.0.ledger.seals().provided_by().is_empty();
         let may_have_forgotten = !(self.store().is_made_with(&key) || has_recovered);
         let used_as = match standing {
             _ if is_admin || may_have_forgotten => KeyUse::Admin,

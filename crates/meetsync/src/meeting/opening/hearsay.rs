@@ -48,12 +48,12 @@ impl Hearsay {
     /// `None` if this device has not caught up, or has had a second word on every key.
     pub(in crate::meeting) fn of(host: &Host) -> Option<Self> {
         // In this order, since the signer is noted before the store catches up.
-        let (catching_up, signer) = (host.ledger.store().catching_up(), host.ledger.provided_by());
+        let (catching_up, signer) = (host.ledger.store().catching_up(), host.ledger.seals().provided_by());
         let (past, keys) = match catching_up {
             (false, _) => return None,
             (true, None) if !signer.is_empty() => (Past::Provided, signer),
-            (true, None) => (Past::Whole, host.ledger.repeats()),
-            (true, Some(keys)) if host.ledger.remembers_revocations() => (Past::Revocations, keys),
+            (true, None) => (Past::Whole, host.ledger.seals().repeats()),
+            (true, Some(keys)) if host.ledger.seals().remembers_revocations() => (Past::Revocations, keys),
             (true, Some(keys)) => (Past::Lost, keys),
         };
         let keys = Self::that_fit(keys.iter());

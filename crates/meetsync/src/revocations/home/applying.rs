@@ -68,7 +68,7 @@ impl Ledger {
         let is_anew = state.given_to.is_none_or(|generation| !view.has_revocations_of(generation));
         let loss = &mut state.copies.label.loss;
         loss.is_alarm |= loss.is_uncopied && is_anew && !store.is_caught_up();
-        let copies = self.save_home(&mut state, false);
+        let copies = self.save_home(&mut state);
         let all = state.contents.of_kind(REVOCATIONS);
         let mut records =
             all.filter(|it| is_anew || (retry == Retry::Unjudged && it.is_unjudged())).cloned().collect_vec();
@@ -95,7 +95,7 @@ impl Ledger {
         charges.into_iter().for_each(|charges| state.contents.set_charges(charges));
         if has_lost {
             state.copies.label.loss.is_new = false;
-            self.save_home(state, false);
+            self.save_home(state);
         }
         if self.note_unapplied(failed, is_anew || has_unapplied) {
             home.review_doubts(&state.contents);

@@ -1,14 +1,14 @@
 //! The home's files as one: a start reads their union, and finds out whether that lacks anything.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use itertools::Itertools;
 
 use super::contents::Contents;
 use crate::fact::NetworkId;
-use crate::platform::Disk;
-use crate::revocations::seals::Job;
+use crate::platform::{Disk, Job};
 use crate::revocations::{HomeFile, HomeRecord, Label, NAMES, REVOCATIONS, Reading};
 use crate::store::{Result, Store, StoreError};
 
@@ -134,10 +134,18 @@ impl Copies {
         }
     }
 
-    /// For each file, the job of adding what it lacks.
-    pub fn saves<'a>(&'a mut self, all: &'a [HomeRecord]) -> Vec<Job<'a>> {
-        let label = self.label;
-        self.files.iter_mut().map(|file| Box::new(move || file.save(label, all).is_ok()) as Job).collect()
+    pub fn lack_any(&self, all: &[HomeRecord]) -> bool {
+        self.files.iter().any(|file| file.may_lack_some(all))
+    }
+
+    /// Has `round` add to each file what it lacks, and returns how many have `all`.
+    pub fn save(&mut self, all: &[HomeRecord], round: impl FnOnce(Vec<Job>, Job)) -> usize {
+        let (label, saved) = (self.label, &AtomicUsize::new(0));
+        let save = move |file: &mut HomeFile| saved.fetch_add(file.save(label, all).is_ok().into(), Relaxed);
+        let mut jobs = self.files.iter_mut().map(|file| Box::new(move || _ = save(file)) as Job);
+        let first = jobs.next().expect("the store's folder has one");
+        round(jobs.collect(), first);
+        saved.load(Relaxed)
     }
 
     /// Returns whether each that has been read has all the records and all its room.

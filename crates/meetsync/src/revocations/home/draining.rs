@@ -72,7 +72,7 @@ impl Ledger {
         let state = &mut *self.home.state.lock();
         _ = self.read_home(state);
         let is_mended = state.copies.mend(state.contents.records(), self.store());
-        self.save_home(state, false);
+        self.save_home(state);
         is_mended
     }
 
@@ -110,7 +110,7 @@ impl Ledger {
         let least = contents.room(REVOCATIONS) / EMPTIED_AT / 2;
         drop(state);
         // It waits for a commit that has brought some home, and has yet to put them in force.
-        let view = View::clone(&*store.begin_write()?);
+        let view = store.settled_view()?;
         let may_wait = !is_due && home.is_whole.load(Ordering::Acquire) && is_low;
         if may_wait && has_only_orphans(&view)? {
             return Ok(false);
@@ -136,7 +136,7 @@ impl Ledger {
             self.rewrite_home(state, [staying, later].concat())?;
             home.review_doubts(&state.contents);
         }
-        Ok(self.save_home(state, false) + state.copies.unread() == state.copies.len() && has_all)
+        Ok(self.save_home(state) + state.copies.unread() == state.copies.len() && has_all)
     }
 
     /// `None` if it is not worth a rewrite: that frees less than `least` bytes of revocations, and some names are needed.
@@ -163,7 +163,7 @@ impl Ledger {
 
     /// Leaves the home only `records`.
     pub(super) fn rewrite_home(&self, state: &mut State, records: Vec<HomeRecord>) -> Result<()> {
-        let are_whole = self.save_home(state, false) == state.copies.len();
+        let are_whole = self.save_home(state) == state.copies.len();
         state.contents.replace(records);
         let (needed, counts) = (&mut state.copies.label.needed, state.contents.counts());
         *needed = [needed[REVOCATIONS].min(counts[REVOCATIONS]), counts[NAMES]];

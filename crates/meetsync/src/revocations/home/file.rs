@@ -249,6 +249,10 @@ impl HomeFile {
         reading
     }
 
+    pub fn may_lack_some(&self, all: &[HomeRecord]) -> bool {
+        all.iter().skip(self.saved).any(|record| !self.found.contains(record))
+    }
+
     /// Adds what it lacks of `all`, with one sync.
     pub fn save(&mut self, label: Label, all: &[HomeRecord]) -> Result<()> {
         match self.save_once(label, all) {

@@ -17,21 +17,39 @@ use crate::trust::validity;
 /// A full home merges its records of names if that frees this part of its room.
 const WORTH_MERGING: u64 = 64;
 
+impl State {
+    /// Adds all of them, or none.
+    fn insert_all(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
+        let before = self.contents.counts();
+        let fits = self.contents.insert_all(new);
+        self.copies.note_added(before, &self.contents);
+        fits
+    }
+}
+
 impl Ledger {
-    /// For a commit. Returns how many durable copies there are of all of them, or `None` if they have no room.
-    pub(crate) fn bring_home(&self, new: &[(HomeRecord, Stake)], renews_seal: bool) -> Option<usize> {
+    /// For a commit that the log has. Returns how many durable copies there are of all of them, or `None` if they have no
+    /// room.
+    pub(in crate::revocations) fn bring_home(&self, new: &[(HomeRecord, Stake)]) -> Option<usize> {
         let state = &mut *self.home.state.lock();
-        let before = state.contents.counts();
         self.mend_home_soon();
-        state.contents.insert_all(new).then(|| {
-            state.copies.note_added(before, &state.contents);
-            self.save_home(state, renews_seal)
-        })
+        state.insert_all(new).then(|| self.save_home(state))
+    }
+
+    /// The same for one that it lacks, in the first round of a renewal of the seals.
+    pub(in crate::revocations) fn bring_home_first(&self, new: &[(HomeRecord, Stake)]) -> Option<usize> {
+        let state = &mut *self.home.state.lock();
+        if !state.insert_all(new) {
+            self.mend_home_soon();
+            return None;
+        }
+        Some(self.save_home_and_seal(state))
     }
 
     /// A commit has failed after the home took these.
     pub(crate) fn note_failed_commit(&self, new: Vec<(HomeRecord, Stake)>) {
         self.home.fall_ill(&mut self.home.state.lock(), new.into_iter().map(|(record, _)| record));
+        self.mend_home_soon();
     }
 
     /// Keeps the valid revocations among verified `facts` that a commit has failed to take, and returns whether all
@@ -114,7 +132,7 @@ impl Ledger {
         let state = &mut *self.home.state.lock();
         let names = stored.iter().filter_map(|(record, _)| revoked_name(&record.revocation()?)).collect_vec();
         state.copies.label.loss.is_uncopied |= self.insert_names(state, &names, &Stake::CutOff) < names.len();
-        self.save_home(state, false);
+        self.save_home(state);
     }
 
     /// Takes what an earlier release had set aside, whatever the room: `records`, the `names` of the keys whose revocations
@@ -141,7 +159,7 @@ impl Ledger {
         self.home.doubt(names.iter().copied());
         let needs_home = loss.is_alarm || !names.is_empty() || records.iter().any(HomeRecord::is_unjudged);
         self.home.fall_ill(&mut state, records);
-        let is_saved = self.save_home(&mut state, false) == state.copies.len();
+        let is_saved = self.save_home(&mut state) == state.copies.len();
         drop(state);
         self.mend_home_soon();
         self.maintain_home();
@@ -185,8 +203,8 @@ impl Ledger {
         if !placed.is_empty() || state.copies.label.loss.is_new {
             self.home.fall_ill(&mut state, placed);
         }
-        self.renew_seals();
-        let copies = self.save_home(&mut state, false);
+        let copies = self.save_home_and_seal(&mut state);
+        self.seals().finish();
         drop(state);
         _ = self.apply_home();
         self.look_up_doubts();

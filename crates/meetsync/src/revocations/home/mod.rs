@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use super::{HomeRecord, Origin};
 use crate::fact::{Fact, Key, NetworkId};
 use crate::ingest::Ledger;
-use crate::platform::Disk;
+use crate::platform::{Disk, Job, beside};
 use crate::store::{Generation, Result, StoreError, View};
 use contents::Contents;
 pub(crate) use contents::{STRANGER, Stake};
@@ -98,11 +98,22 @@ impl Ledger {
     }
 
     /// Writes both files at once, and returns how many have all the records.
-    fn save_home(&self, state: &mut State, renews_seal: bool) -> usize {
+    fn save_home(&self, state: &mut State) -> usize {
+        let may_spawn = self.options.verify_threads > 1 && state.copies.lack_any(state.contents.records());
+        self.save_home_in(state, |others, first| beside(may_spawn, others, first))
+    }
+
+    /// The same, with a `round` that runs the jobs of the other files and that of the first.
+    fn save_home_in(&self, state: &mut State, round: impl FnOnce(Vec<Job>, Job)) -> usize {
         self.home.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
-        let saved = self.in_one_round(state.copies.saves(state.contents.records()), renews_seal);
+        let saved = state.copies.save(state.contents.records(), round);
         self.home.is_whole.store(saved == state.copies.len(), Ordering::Release);
         saved
+    }
+
+    /// For records that the store lacks. The caller runs the second round.
+    fn save_home_and_seal(&self, state: &mut State) -> usize {
+        self.save_home_in(state, |others, first| self.seals().first_round(self.store(), others, first))
     }
 
     pub(super) fn had_home_in_second_folder(&self) -> bool {

@@ -7,10 +7,12 @@
 //! Where files have no time of birth, a later seal can get the birthmark of the one in the backup. So the seal beside
 //! the second copy also holds the [change time](crate::platform::File::change_time) of the store's.
 
+use std::sync::{Arc, OnceLock};
+
 use serde::{Deserialize, Serialize};
 
 use crate::platform::{Disk, File};
-use crate::store::{Result, Subtree, files};
+use crate::store::{Result, StoreError, Subtree, files};
 
 const SEAL: &str = "seal";
 
@@ -57,40 +59,17 @@ impl Seal {
         disk.open(SEAL).and_then(|file| file.change_time()).ok()?
     }
 
-    /// Writes it to a new file, so that no earlier backup holds the seal that is in place. If that fails, it
-    /// removes the old one, which takes no room.
-    pub fn renew(&self, disk: &dyn Disk) {
-        self.renew_by(disk, |file, rename| {
-            file.sync().and_then(|()| rename()).and_then(|()| disk.sync_names())
-        });
+    pub fn has_sources(&self) -> bool {
+        !(self.repeats.is_empty() && self.provided_by.is_empty())
     }
 
-    /// The same. `put_in_place` is given the new file and a call that renames it, and must make both durable.
-    pub fn renew_by(
-        &self,
-        disk: &dyn Disk,
-        put_in_place: impl FnOnce(&dyn File, &dyn Fn() -> std::io::Result<()>) -> std::io::Result<()>,
-    ) {
-        let old = disk.open(SEAL).ok().and_then(|file| Some((file.birthmark().ok()??, file)));
-        let write = || -> Result<()> {
-            let temporary = files::temporary_name(SEAL);
-            let file = disk.create(&temporary)?;
-            self.write(&*file, file.birthmark()?)?;
-            Ok(put_in_place(&*file, &|| disk.rename(&temporary, SEAL))?)
-        };
-        if let Err(error) = write() {
-            tracing::warn!(%error, "could not renew a seal");
-            if disk.remove(SEAL).and_then(|()| disk.sync_names()).is_err() {
-                return;
-            }
-            // A backup must hold some seal, or putting it back in place would leave a later one intact.
-            let _ = old.as_ref().map(|_| disk.create(SEAL));
-        }
-        // A backup that was made of hard links still holds the old file.
-        if let Some((birthmark, file)) = old {
-            let other = birthmark.iter().map(|byte| !byte).collect();
-            let _ = self.write(&*file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
-        }
+    /// Replaces the seal on `disk`, one step after another.
+    pub fn renew(self, disk: Arc<dyn Disk>) {
+        let new = Replacement::begin(self, disk);
+        new.sync_bytes();
+        new.rename();
+        new.sync_name();
+        new.retire_old();
     }
 
     fn write(&self, file: &dyn File, birthmark: Option<Vec<u8>>) -> Result<u64> {
@@ -104,5 +83,69 @@ impl Seal {
     /// Whether a backup would hold it. On a disk without birthmarks, a new one would be just the same.
     pub fn needs_renewing(disk: &dyn Disk) -> bool {
         !disk.open(SEAL).and_then(|file| file.birthmark()).is_ok_and(|birthmark| birthmark.is_none())
+    }
+}
+
+/// A seal in a new file, so that no earlier backup holds the one that is in place. After a failure, the steps up to
+/// [`Self::retire_old`] do nothing.
+pub struct Replacement {
+    pub seal: Seal,
+    disk: Arc<dyn Disk>,
+    old: Option<(Vec<u8>, Arc<dyn File>)>,
+    new: Option<Arc<dyn File>>,
+    failure: OnceLock<StoreError>,
+}
+
+impl Replacement {
+    pub fn begin(seal: Seal, disk: Arc<dyn Disk>) -> Self {
+        let old = disk.open(SEAL).ok().and_then(|file| Some((file.birthmark().ok()??, file)));
+        let write = || -> Result<_> {
+            let file = disk.create(&files::temporary_name(SEAL))?;
+            seal.write(&*file, file.birthmark()?).map(|_| file)
+        };
+        let failure = OnceLock::new();
+        let new = write().map_err(|error| failure.set(error)).ok();
+        Self { seal, disk, old, new, failure }
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.get().is_some()
+    }
+
+    pub fn sync_bytes(&self) {
+        self.step(|file| file.sync());
+    }
+
+    pub fn rename(&self) {
+        self.step(|_| self.disk.rename(&files::temporary_name(SEAL), SEAL));
+    }
+
+    pub fn sync_name(&self) {
+        self.step(|_| self.disk.sync_names());
+    }
+
+    /// If the new one is not in place, it removes the old one, which takes no room.
+    pub fn retire_old(&self) {
+        if let Some(error) = self.failure.get() {
+            tracing::warn!(%error, "could not renew a seal");
+            if self.disk.remove(SEAL).and_then(|()| self.disk.sync_names()).is_err() {
+                return;
+            }
+            // A backup must hold some seal, or putting it back in place would leave a later one intact.
+            let _ = self.old.as_ref().map(|_| self.disk.create(SEAL));
+        }
+        // A backup that was made of hard links still holds the old file.
+        if let Some((birthmark, file)) = &self.old {
+            let other = birthmark.iter().map(|byte| !byte).collect();
+            let _ = self.seal.write(&**file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
+        }
+    }
+
+    fn step(&self, step: impl FnOnce(&dyn File) -> std::io::Result<()>) {
+        if let Some(file) = self.new.as_ref().filter(|_| self.failure.get().is_none())
+            && let Err(error) = step(&**file)
+        {
+            _ = self.failure.set(error.into());
+        }
     }
 }

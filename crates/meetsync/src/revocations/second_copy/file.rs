@@ -124,6 +124,18 @@ impl CopyFile {
         Ok(())
     }
 
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Takes back what has been appended since it had that `size`.
+    pub fn cut_back(&mut self, size: u64) -> Result<()> {
+        let file = files::open(&*self.disk, &self.name)?;
+        file.truncate(size).and_then(|()| file.sync())?;
+        self.size = size;
+        Ok(())
+    }
+
     /// As [`Self::append`], but whatever the state of the file, and with a checkpoint that no store has passed.
     pub fn append_anyway(&mut self, facts: &[CopyEntry]) -> Result<()> {
         let file = match self.disk.open(&self.name) {

@@ -5,6 +5,7 @@
 //! device answers or meets. `journal/keeping.md` has the reasons.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -271,15 +272,7 @@ impl Ledger {
         let durable_end = view.durable_end();
         let start = copy.copied_up_to.fetch_max(durable_end, Ordering::AcqRel);
         let end = start.max(durable_end);
-        let attempt = |state: &mut CopyState| {
-            let new = view.revoked_keys(start..end, usize::MAX)?;
-            for (n, batch) in new.chunks(KEYS_PER_BATCH).enumerate() {
-                // A crash between two batches must leave the rest to be read.
-                let is_last = (n + 1) * KEYS_PER_BATCH >= new.len();
-                self.write(copy, state, view, batch, if is_last { state.unread_before } else { end })?;
-            }
-            Ok::<_, StoreError>(())
-        };
+        let attempt = |state: &mut CopyState| self.copy_between(copy, state, view, start..end);
         let copied = attempt(state).or_else(|_| {
             // The file may be gone. The next attempt makes a new one, and maintenance fills that.
             state.unread_before = end;
@@ -290,12 +283,28 @@ impl Ledger {
         }
     }
 
+    fn copy_between(
+        &self,
+        copy: &SecondCopy,
+        state: &mut CopyState,
+        view: &View,
+        within: Range<Position>,
+    ) -> Result<()> {
+        let new = view.revoked_keys(within.clone(), usize::MAX)?;
+        for (n, batch) in new.chunks(KEYS_PER_BATCH).enumerate() {
+            // A crash between two batches must leave the rest to be read.
+            let is_last = (n + 1) * KEYS_PER_BATCH >= new.len();
+            self.write(copy, state, view, batch, if is_last { state.unread_before } else { within.end })?;
+        }
+        Ok(())
+    }
+
     fn restore(&self, copy: &SecondCopy, state: &mut CopyState, view: &View) -> Result<()> {
         let store = self.store();
         // A repair or a compaction has replaced what could not be read.
         copy.note_failed_rewrite(state, None);
         let has_home = self.had_home_in_second_folder();
-        self.check_seals(view, || {
+        self.seals().check(store, view, || {
             let file = self.file_of(state);
             let is_filled = file.read_checkpoint()?.is_some_and(|last| last.unread_before == 0);
             Ok(is_filled && has_home && !file.was_put_back() && file.is_intact()?)
@@ -414,5 +423,6 @@ fn entry_of(view: &View, key: &Key) -> Result<Option<CopyEntry>> {
 fn keys_in(file: &CopyFile) -> Result<Vec<Key>> {
     file.salvage()?.flatten_ok().filter_map_ok(|(fact, _)| fact.revoked_key()).collect()
 }
+mod appending;
 pub(super) mod file;
 pub(super) mod skipping;

@@ -43,7 +43,7 @@ impl Store {
         let disk = &*self.disk;
         let _no_compaction = self.exclusive_job.lock();
         let mut manifest = self.manifest.lock();
-        let mut appender = self.appender.lock();
+        let (_no_commit, mut appender) = (self.commits.pause(), self.appender.lock());
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
         if what == NOT_UNDONE && manifest.damage.is_none() {

@@ -1,0 +1,103 @@
+//! The syncs of a commit, in two **rounds**. Those of a round run side by side.
+//!
+//! | the commit has | first round | second round |
+//! | --- | --- | --- |
+//! | no revocation | the log | the head |
+//! | only new revocations | both files of the home, and the store's seal. They are then in force | the second seal |
+//! | revocations and more | the log, and the store's seal | the head, the second copy, and the second seal |
+//!
+//! `journal/syncs.md` argues for each sync that is left out, and for the order of the others.
+
+use std::sync::Arc;
+
+use super::{HomeRecord, Origin, Stake};
+use crate::fact::Key;
+use crate::ingest::Ledger;
+use crate::platform::Job;
+use crate::store::{Commit, Result, StoreError, View};
+
+/// For each key that a commit is the first to revoke, the record that the home is to get.
+pub(crate) type NewRecords = Vec<(HomeRecord, Stake)>;
+
+/// Makes `commit` durable and visible. If it `needs_share`, revocations alone that have no room in the home are
+/// declined. If it fails after the home has taken them, `on_failure` gets them.
+pub(crate) fn write(
+    ledger: &Ledger,
+    commit: &mut Commit,
+    needs_share: bool,
+    on_failure: impl FnOnce(NewRecords),
+) -> Result<()> {
+    if commit.facts().all(|fact| fact.revoked_key().is_none()) {
+        return commit.finish_with(0);
+    }
+    let before = ledger.store().view()?;
+    if commit.facts().all(|fact| fact.via().is_none())
+        && let new = new_records(&before, commit)?
+        && new.len() == commit.facts().count()
+    {
+        if let Some(copies) = ledger.bring_home_first(&new) {
+            let finished = commit.finish_with(copies);
+            ledger.seals().finish();
+            finished.inspect_err(|_| on_failure(new))?;
+            _ = copies < 2 && ledger.write_log_and_second_copy();
+            // Not sooner, or its syncs would hold up the second round.
+            ledger.mend_home_soon();
+            ledger.store().notify();
+            return Ok(());
+        }
+        if needs_share {
+            return Err(StoreError::Full);
+        }
+    }
+    write_log_first(ledger, commit, &before)
+}
+
+fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Result<()> {
+    let (store, after) = (ledger.store(), Arc::clone(commit.view()));
+    let new = new_revocations(before, commit)?;
+    let appended = ledger.seals().first_round(store, Vec::new(), || commit.append());
+    // Its checkpoint must not be ahead of the log on disk, so it cannot go in the first round.
+    let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying()).flatten();
+    let copy: Option<Job> = copying.as_mut().map(|copying| copying.job(&after));
+    let confirmed = ledger.seals().second_round(Vec::from_iter(copy), || appended?.confirm());
+    if confirmed.is_ok() {
+        commit.publish();
+    }
+    let is_copied = copying.is_some_and(|copying| copying.end(confirmed.is_ok()));
+    confirmed?;
+    store.changed();
+    if !new.is_empty() && !is_copied {
+        // They are in force already, so a key that cannot be looked up must not keep them out of the home.
+        let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
+        let new: NewRecords = new.into_iter().map(with_stake).collect();
+        let copies = ledger.bring_home(&new);
+        if copies < Some(2) && !ledger.copy_now(&new) && copies.is_none() {
+            ledger.keep_names_of_stored(&new);
+        }
+        store.notify();
+    }
+    Ok(())
+}
+
+fn new_records(before: &View, commit: &Commit) -> Result<NewRecords> {
+    let with_stake = |(key, record)| Stake::of(before, &key).map(|stake| (record, stake));
+    new_revocations(before, commit)?.into_iter().map(with_stake).collect()
+}
+
+fn new_revocations(before: &View, commit: &Commit) -> Result<Vec<(Key, HomeRecord)>> {
+    let (after, durable, mut new) = (commit.view(), before.durable_end(), Vec::new());
+    for record in commit.records() {
+        if let Some((key, revocation)) = record.fact.revoked_key().zip(record.fact.revocation())
+            && !before.is_revoked(&key)?
+            && after.revocation(&key)?.as_ref() == Some(revocation)
+        {
+            let origin = match record.fact.via() {
+                Some(_) => Origin::Judged(durable),
+                None if record.pending => Origin::Quiet(durable),
+                None => Origin::Committed(durable),
+            };
+            new.push((key, HomeRecord::of(origin, revocation)));
+        }
+    }
+    Ok(new)
+}

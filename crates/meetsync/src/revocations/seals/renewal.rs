@@ -1,0 +1,79 @@
+//! Renews both seals in the two rounds of syncs that a commit makes anyway.
+//!
+//! One round would not do. If both were replaced before either old one was spoilt, a kill would leave a backup of hard
+//! links intact. If one were spoilt before its successor's name is durable, a power loss would make its folder look like a copy.
+
+use parking_lot::MutexGuard;
+
+use super::Seals;
+use super::file::Replacement;
+use crate::platform::{Job, beside};
+use crate::store::Store;
+
+/// Locked while a seal is written.
+pub(super) struct Writing {
+    /// A seal was broken at the start, and the store does not yet say that it has lost its past. Until it does, no
+    /// seal is written.
+    pub is_copy: bool,
+    /// The second seal, between the two rounds.
+    pub second: Option<Replacement>,
+}
+
+impl Seals {
+    /// Runs `main` and `jobs` beside the syncs that renew the store's seal. They may write a revocation: every backup that
+    /// lacks it holds an outdated seal by then.
+    pub(in crate::revocations) fn first_round<T>(
+        &self,
+        store: &Store,
+        jobs: Vec<Job>,
+        main: impl FnOnce() -> T,
+    ) -> T {
+        let mut writing = self.lock();
+        if writing.is_copy || !self.need_renewing() {
+            return beside(self.may_spawn, jobs, main);
+        }
+        let first = Replacement::begin(self.seal_of_store(), self.disk.clone());
+        first.rename();
+        let second = self.second_disk.clone().map(|disk| Replacement::begin(self.second_seal(store), disk));
+        let mut jobs: Vec<Job> = jobs;
+        jobs.push(Box::new(|| first.sync_name()));
+        // A power loss may leave it blank, since its mount then means nothing, and the second seal shows a copy.
+        if first.seal.has_sources() || second.as_ref().is_some_and(Replacement::has_failed) {
+            jobs.push(Box::new(|| first.sync_bytes()));
+        }
+        jobs.extend(second.as_ref().map(|second| Box::new(|| second.sync_bytes()) as Job));
+        let result = beside(self.may_spawn, jobs, main);
+        first.retire_old();
+        writing.second = second;
+        result
+    }
+
+    /// The same for the second seal. It must follow before the revocation is acknowledged.
+    pub(in crate::revocations) fn second_round<T>(&self, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
+        self.writing.lock().finish(self.may_spawn, jobs, main)
+    }
+
+    /// A second round with nothing else in it.
+    pub(in crate::revocations) fn finish(&self) {
+        drop(self.lock());
+    }
+
+    /// No lock is held between the rounds, since listeners are called there. Whoever comes first runs the second.
+    pub(super) fn lock(&self) -> MutexGuard<'_, Writing> {
+        let mut writing = self.writing.lock();
+        writing.finish(false, Vec::new(), || ());
+        writing
+    }
+}
+
+impl Writing {
+    fn finish<T>(&mut self, may_spawn: bool, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
+        let Some(second) = self.second.take() else { return beside(may_spawn, jobs, main) };
+        second.rename();
+        let mut jobs: Vec<Job> = jobs;
+        jobs.push(Box::new(|| second.sync_name()));
+        let result = beside(may_spawn, jobs, main);
+        second.retire_old();
+        result
+    }
+}

@@ -1,0 +1,257 @@
+//! **Group commit**: transactions are staged one at a time, and those that end while the disk is busy share its next syncs.
+//!
+//! A transaction that has ended joins a **group**, and gives up the commit lock. The next begins on that group's view, which
+//! no reader sees yet. Groups are written in order, each by the first of its callers to find the way free, so no thread
+//! is kept for it. If one fails, so do all that were built on it. `journal/syncs.md` has the reasons.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::Store;
+use super::appender::{Appender, Written};
+use super::error::{Result, StoreError, damaged};
+use super::log::{LogChecksum, Position, Record};
+use super::view::View;
+use crate::fact::Fact;
+
+pub(super) type CommitLock<'a> = MutexGuard<'a, ()>;
+/// What became of a group, once that is known.
+pub(super) type Outcome = Arc<OnceLock<Result<()>>>;
+
+#[derive(Default)]
+pub(super) struct Commits {
+    /// Held by whoever stages records, or replaces the current view by other means.
+    lock: Mutex<()>,
+    waiting: AtomicUsize,
+    /// Those that are not visible yet, oldest first.
+    groups: Mutex<VecDeque<Group>>,
+    changed: Condvar,
+}
+
+struct Group {
+    changes: Changes,
+    is_being_written: bool,
+    outcome: Outcome,
+}
+
+/// What one transaction adds to the log, or several in a row.
+pub(super) struct Changes {
+    /// It has their records among its staged ones.
+    pub view: Arc<View>,
+    pub start: Position,
+    pub bytes: Vec<u8>,
+    pub has_only_revocations: bool,
+}
+
+/// The last group, for a transaction to begin on.
+pub(super) struct Base {
+    pub view: Arc<View>,
+    /// Where the first record lies that is not visible yet.
+    pub visible_end: Position,
+    pub log_checksum: LogChecksum,
+    pub outcome: Outcome,
+}
+
+impl Commits {
+    pub fn lock(&self) -> CommitLock<'_> {
+        self.waiting.fetch_add(1, Ordering::Relaxed);
+        let lock = self.lock.lock();
+        self.waiting.fetch_sub(1, Ordering::Relaxed);
+        lock
+    }
+
+    /// Takes the lock, and waits until no group is left. The current view is then the caller's to replace.
+    pub fn pause(&self) -> CommitLock<'_> {
+        let lock = self.lock.lock();
+        self.wait_until_visible();
+        lock
+    }
+
+    pub fn is_contended(&self) -> bool {
+        self.waiting.load(Ordering::Relaxed) > 0
+    }
+
+    /// Waits until each group that there is now is visible, or has failed.
+    pub fn wait_until_visible(&self) {
+        let mut groups = self.groups.lock();
+        let Some(last) = groups.back().map(|group| group.outcome.clone()) else { return };
+        self.changed.wait_while(&mut groups, |groups| groups.iter().any(|group| group.is(&last)));
+    }
+
+    pub fn base(&self) -> Option<Base> {
+        let groups = self.groups.lock();
+        let (first, last) = groups.front().zip(groups.back())?;
+        Some(Base {
+            view: last.changes.view.clone(),
+            visible_end: first.changes.start,
+            log_checksum: *last.changes.bytes.last_chunk().expect("a record ends in a checksum"),
+            outcome: last.outcome.clone(),
+        })
+    }
+
+    pub fn wait_for(&self, outcome: &Outcome) -> Result<()> {
+        self.changed.wait_while(&mut self.groups.lock(), |_| outcome.get().is_none());
+        outcome.wait().clone()
+    }
+
+    /// Adds `changes` to the last group, or begins another. The caller has held the lock since it took its `base`.
+    pub fn add(&self, changes: Changes, base: Option<&Outcome>) -> Result<Outcome> {
+        let mut groups = self.groups.lock();
+        base.and_then(|base| base.get()).cloned().transpose()?;
+        // Revocations alone are in force a round sooner, so nothing else joins them.
+        let may_join = |last: &&mut Group| {
+            !last.is_being_written && (changes.has_only_revocations || !last.changes.has_only_revocations)
+        };
+        if let Some(last) = groups.back_mut().filter(may_join) {
+            last.changes.view = changes.view;
+            last.changes.bytes.extend(changes.bytes);
+            return Ok(last.outcome.clone());
+        }
+        let outcome = Outcome::default();
+        groups.push_back(Group { changes, is_being_written: false, outcome: outcome.clone() });
+        Ok(outcome)
+    }
+}
+
+impl Group {
+    fn is(&self, outcome: &Outcome) -> bool {
+        Arc::ptr_eq(&self.outcome, outcome)
+    }
+}
+
+impl Store {
+    /// Waits for a group's `outcome`. It calls `write`, unless another of the group's callers calls its own.
+    pub(super) fn complete<'a>(
+        &'a self,
+        outcome: Outcome,
+        lock: Option<CommitLock<'a>>,
+        write: impl FnOnce(&mut Commit<'a>) -> Result<()>,
+    ) -> Result<()> {
+        let mut groups = self.commits.groups.lock();
+        let mut commit = loop {
+            if let Some(outcome) = outcome.get() {
+                return outcome.clone();
+            }
+            if let Some(first) = groups.front_mut().filter(|it| it.is(&outcome) && !it.is_being_written) {
+                first.is_being_written = true;
+                let Changes { view, start, bytes, .. } = &mut first.changes;
+                // The next transaction needs only the checksum.
+                let checksum = bytes[bytes.len() - size_of::<LogChecksum>()..].to_vec();
+                let (view, start, bytes) = (view.clone(), *start, std::mem::replace(bytes, checksum));
+                break Commit { store: self, view, start, bytes, lock, outcome, result: None };
+            }
+            self.commits.changed.wait(&mut groups);
+        };
+        drop(groups);
+        let result = commit.view.check().and_then(|()| write(&mut commit));
+        commit.result.insert(result).clone()
+    }
+}
+
+/// A group whose turn has come to be made durable, and then visible.
+pub struct Commit<'a> {
+    store: &'a Store,
+    view: Arc<View>,
+    start: Position,
+    bytes: Vec<u8>,
+    /// Held by a transaction that shares its fate with no other.
+    lock: Option<CommitLock<'a>>,
+    outcome: Outcome,
+    result: Option<Result<()>>,
+}
+
+/// Records that are durable in the log, and that the head does not count yet.
+pub struct Appended<'c> {
+    commit: &'c Commit<'c>,
+    appender: parking_lot::MappedMutexGuard<'c, Appender>,
+    written: Written,
+}
+
+impl Commit<'_> {
+    /// The store as it will be.
+    pub fn view(&self) -> &Arc<View> {
+        &self.view
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Record> {
+        self.view.staged_from(self.start).iter().map(|staged| &staged.record)
+    }
+
+    pub fn facts(&self) -> impl Iterator<Item = &Fact> {
+        self.records().map(|record| &record.fact)
+    }
+
+    /// The first of the log's two syncs.
+    pub fn append(&self) -> Result<Appended<'_>> {
+        let mut appender = MutexGuard::try_map(self.store.appender.lock(), Option::as_mut)
+            .map_err(|_| damaged("the log is not open"))?;
+        self.view.check()?;
+        let written = self.with_reserve(|| appender.append_after_tail(&self.view.log, &self.bytes))?;
+        Ok(Appended { commit: self, appender, written })
+    }
+
+    /// Makes it visible, once the head counts it. The caller then calls [`Store::changed`].
+    pub fn publish(&mut self) {
+        let (commits, mut view) = (&self.store.commits, View::clone(&self.view));
+        let staged = std::mem::take(&mut view.staged).into_iter().map(|staged| staged.record);
+        view.log.cache(staged.filter(|record| record.at >= self.start).collect());
+        let mut groups = commits.groups.lock();
+        // Freeing a view takes time, so these outlive the locks.
+        let _old = (std::mem::replace(&mut *self.store.current.write(), view), groups.pop_front());
+        drop(groups);
+        commits.changed.notify_all();
+        // Unlock fairly, or a thread with more to commit could take the lock again ahead of those that wait.
+        self.lock.take().into_iter().for_each(MutexGuard::unlock_fair);
+    }
+
+    /// All the steps, if the home has so many `copies` of all its facts. With two the log is written later, and with one
+    /// it may be.
+    pub fn finish_with(&mut self, copies: usize) -> Result<()> {
+        self.view.check()?;
+        let is_written = copies < 2
+            && match self.append().and_then(Appended::confirm) {
+                Err(error) if copies == 0 => return Err(error),
+                written => written.is_ok(),
+            };
+        if !is_written {
+            self.view.log.extend_tail(self.start, &self.bytes)?;
+        }
+        self.publish();
+        self.store.changed();
+        Ok(())
+    }
+
+    fn with_reserve<T>(&self, mut write: impl FnMut() -> Result<T>) -> Result<T> {
+        let has_revocation = || self.facts().any(|fact| fact.as_revocation().is_some());
+        match write() {
+            Err(StoreError::Full) if has_revocation() && self.store.release_reserve() => write(),
+            written => written,
+        }
+    }
+}
+
+impl Appended<'_> {
+    /// The second sync, that of the head.
+    pub fn confirm(mut self) -> Result<()> {
+        self.commit.with_reserve(|| self.appender.confirm(&self.commit.view.log, self.written))
+    }
+}
+
+/// Tells the group's other callers, also after a panic.
+impl Drop for Commit<'_> {
+    fn drop(&mut self) {
+        let commits = &self.store.commits;
+        let mut groups = commits.groups.lock();
+        let is_visible = !groups.front().is_some_and(|first| first.is(&self.outcome));
+        let result = self.result.take().filter(|result| is_visible || result.is_err());
+        let result = result.unwrap_or_else(|| Err(std::io::Error::other("a commit was given up").into()));
+        if !is_visible {
+            groups.drain(..).for_each(|group| _ = group.outcome.set(result.clone()));
+        }
+        _ = self.outcome.set(result);
+        commits.changed.notify_all();
+    }
+}

@@ -1,0 +1,215 @@
+//! Commits that come while the disk is busy share its next syncs, and none is seen or acknowledged before them.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use meetsync::fact::{Fact, Role};
+use meetsync::platform::{Disk, File};
+use meetsync::{Device, Platform};
+use meetsync_testkit::network::{count_held, give, is_revoked, maintain, settings};
+use meetsync_testkit::{FaultyDisk, Member, roots};
+use parking_lot::{Condvar, Mutex};
+
+const CROWD: usize = 20;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Gate {
+    #[default]
+    Open,
+    Shut,
+    /// A sync of the log is waiting.
+    Reached,
+    FailsOnce,
+}
+
+/// A disk, or a file of the log on it, whose syncs of the log can be held up.
+#[derive(Clone, Default)]
+struct Gated<T>(T, Arc<(Mutex<Gate>, Condvar)>);
+
+impl Disk for Gated<FaultyDisk> {
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let file = self.0.open(name)?;
+        Ok(if name.starts_with("facts") { Arc::new(Gated(file, self.1.clone())) } else { file })
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.0.sync_names()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+impl File for Gated<Arc<dyn File>> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.0.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.0.truncate(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let (mut gate, moved) = (self.1.0.lock(), &self.1.1);
+        if *gate == Gate::Shut {
+            *gate = Gate::Reached;
+            moved.notify_all();
+            moved.wait_while(&mut gate, |gate| *gate == Gate::Reached);
+        }
+        if std::mem::take(&mut *gate) == Gate::FailsOnce {
+            Err(io::ErrorKind::Other.into())
+        } else {
+            self.0.sync()
+        }
+    }
+}
+
+struct Depot {
+    root: Member,
+    members: Vec<Member>,
+    disk: Gated<FaultyDisk>,
+    second: FaultyDisk,
+    device: Device,
+}
+
+impl Depot {
+    fn new() -> Self {
+        let ([root, ..], disk, second) = (roots(), Gated::<FaultyDisk>::default(), FaultyDisk::default());
+        let platform =
+            Platform { second_disk: Some(Arc::new(second.clone())), ..Platform::on(Arc::new(disk.clone())) };
+        let device = Device::found(platform, root.identity(), settings()).unwrap();
+        let members: Vec<_> = (0..CROWD).map(|n| root.enroll(&format!("m{n}"), Role::Device, "n")).collect();
+        give(&device, &members.iter().map(Member::enrollment).collect::<Vec<_>>());
+        maintain(&device);
+        Self { root, members, disk, second, device }
+    }
+
+    fn set(&self, gate: Gate) {
+        *self.disk.1.0.lock() = gate;
+        self.disk.1.1.notify_all();
+    }
+
+    /// Returns once `work` has led to a sync of the log, which is then waiting.
+    fn hold_up<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.set(Gate::Shut);
+        let started = work();
+        self.disk.1.1.wait_while(&mut self.disk.1.0.lock(), |gate| *gate == Gate::Shut);
+        started
+    }
+
+    /// Returns once the fact is staged. The thread says whether it was acknowledged.
+    fn deliver(&self, fact: &Fact) -> JoinHandle<bool> {
+        let (device, groups) = (self.device.clone(), [vec![fact.clone()]]);
+        let thread = thread::spawn(move || {
+            device.ledger().deliver(&groups, || ()).is_ok_and(|done| done[0].obstacle.is_none())
+        });
+        let store = self.device.ledger().store();
+        while store.begin_shared_write().unwrap().get(&fact.id()).unwrap().is_none() {
+            thread::yield_now();
+        }
+        thread
+    }
+
+    fn after_power_cut(&self) -> Device {
+        let platform =
+            Platform { second_disk: Some(self.second.durable()), ..Platform::on(self.disk.0.durable()) };
+        Device::open(platform, self.root.identity(), settings()).unwrap()
+    }
+
+    /// An admin's enrollment, and then facts that are valid only after that.
+    fn team(&self, name: &str) -> Vec<Fact> {
+        let admin = self.root.enroll(name, Role::Admin, name);
+        [vec![admin.enrollment()], admin.subkeys(CROWD)].concat()
+    }
+
+    fn revocations(&self) -> Vec<Fact> {
+        self.members.iter().map(|member| self.root.revoke(member)).collect()
+    }
+
+    /// Delivers each fact on its own thread, all while the first is being synced. Returns how many were acknowledged.
+    fn crowd(&self, facts: &[Fact], then: Gate) -> usize {
+        self.disk.0.reset_usage();
+        let mut threads = vec![self.hold_up(|| self.deliver(&facts[0]))];
+        threads.extend(facts[1..].iter().map(|fact| self.deliver(fact)));
+        assert_eq!(count_held(&self.device, facts), 0);
+        assert!(!threads.iter().any(JoinHandle::is_finished));
+        self.set(then);
+        threads.into_iter().map(|thread| usize::from(thread.join().unwrap())).sum()
+    }
+}
+
+#[test]
+fn a_crowd_shares_one_sync_of_the_log_and_one_of_the_head() {
+    let depot = Depot::new();
+    let facts = depot.team("a");
+    assert_eq!(depot.crowd(&facts, Gate::Open), facts.len());
+    assert_eq!(depot.disk.0.usage().syncs, 2 + 2);
+    assert_eq!(count_held(&depot.after_power_cut(), &facts), facts.len());
+}
+
+#[test]
+fn a_crowd_of_carriers_shares_one_sync_of_the_home() {
+    let depot = Depot::new();
+    let facts = [&depot.team("a")[..1], &depot.revocations()].concat();
+    assert_eq!(depot.crowd(&facts, Gate::Open), facts.len());
+    assert_eq!(depot.disk.0.usage().syncs, 2 + 1);
+    assert_eq!(count_held(&depot.after_power_cut(), &facts), facts.len());
+}
+
+#[test]
+fn a_failed_commit_takes_along_those_that_were_built_on_it_but_no_revocation() {
+    let depot = Depot::new();
+    let (failed, other) = (depot.team("a"), depot.team("b"));
+    // One caller brings the very fact that is being synced.
+    let facts = [&failed[..1], &failed, &depot.revocations()].concat();
+    assert_eq!(depot.crowd(&facts, Gate::FailsOnce), 0);
+    assert_eq!(count_held(&depot.device, &failed), 0);
+    // These get the same positions.
+    give(&depot.device, &other);
+    for device in [depot.device.clone(), depot.after_power_cut()] {
+        assert!(depot.members.iter().all(|member| is_revoked(&device, member)));
+        assert_eq!([&failed, &other].map(|facts| count_held(&device, facts)), [0, other.len()]);
+        give(&device, &failed);
+    }
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_the_homes_draining() {
+    let depot = Depot::new();
+    let (revocations, device) = (depot.revocations(), depot.device.clone());
+    device.add_facts(&revocations[..1]).unwrap();
+    let draining = depot.hold_up(|| thread::spawn(move || maintain(&device)));
+    assert!(revocations[1..].iter().all(|fact| depot.deliver(fact).join().unwrap()));
+    assert_eq!(count_held(&depot.device, &revocations), CROWD);
+    depot.set(Gate::Open);
+    draining.join().unwrap();
+    let view = depot.device.ledger().store().view().unwrap();
+    assert_eq!(view.durable_end(), view.end());
+    assert_eq!(count_held(&depot.after_power_cut(), &revocations), CROWD);
+}
