@@ -33,6 +33,8 @@ pub struct Caps {
     pub probes_per_sponsor: usize,
     /// How many facts one meeting sends out of turn, because they became accepted while it was under way.
     pub late_facts: usize,
+    /// The size of the facts that a worker unpacks and checks at a time. Further ones go into the next batch.
+    pub batch_bytes: usize,
     /// How many separate agreed spans a meeting keeps while it is under way.
     pub agreed_spans: usize,
     /// The same in a meeting that is over.
@@ -56,6 +58,7 @@ impl Default for Caps {
             left_out: 60,
             probes_per_sponsor: 256,
             late_facts: 128,
+            batch_bytes: 96 << 10,
             agreed_spans: 2048,
             kept_spans: 128,
             agreements: 64,

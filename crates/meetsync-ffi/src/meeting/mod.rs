@@ -1,13 +1,15 @@
 //! A meeting in packets.
 //!
 //! A radio hands over a packet at a time, on a thread that must not wait for a disk. So `receive` only queues,
-//! and `next_packet` does the work: it steps the library's driver, whose reads make one commit of many packets.
+//! and `next_packet` does the work: it steps the library's driver, whose workers check and commit beside it.
 
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
+use std::sync::Arc;
+use std::task::Wake;
 use std::time::Duration;
 
 use meetsync::platform::Process;
@@ -29,8 +31,7 @@ pub struct Meeting {
     packet_bytes: usize,
     /// Taken before the other locks. Empty once the meeting is finished, which lets go of the store.
     running: Mutex<Option<Running>>,
-    inbox: Mutex<Inbox>,
-    arrived: Condvar,
+    input: Arc<Input>,
     /// A copy, so that looking at it waits for no commit.
     report: Mutex<Report>,
 }
@@ -41,8 +42,24 @@ struct Running {
     why_over: Option<&'static str>,
 }
 
+/// What `next_packet` waits for.
+#[derive(Default)]
+struct Input {
+    inbox: Mutex<Inbox>,
+    arrived: Condvar,
+}
+
+impl Wake for Input {
+    fn wake(self: Arc<Self>) {
+        self.inbox.lock().is_woken = true;
+        self.arrived.notify_all();
+    }
+}
+
 #[derive(Default)]
 struct Inbox {
+    /// The driver's workers have finished something.
+    is_woken: bool,
     bytes: VecDeque<u8>,
     /// Why no more will come.
     ended: Option<&'static str>,
@@ -50,12 +67,13 @@ struct Inbox {
 
 impl Meeting {
     pub(crate) fn new(session: Session, packet_bytes: usize) -> Self {
+        let input = Arc::new(Input::default());
+        let driver = Driver::new(session, None).with_workers(input.clone().into());
         Self {
             opener: Process::current(),
             packet_bytes,
-            running: Mutex::new(Some(Running { driver: Driver::new(session, None), why_over: None })),
-            inbox: Mutex::default(),
-            arrived: Condvar::new(),
+            running: Mutex::new(Some(Running { driver, why_over: None })),
+            input,
             report: Mutex::default(),
         }
     }
@@ -64,13 +82,15 @@ impl Meeting {
         if !self.opener.is_current() {
             return;
         }
-        self.inbox.lock().ended.get_or_insert(why);
-        self.arrived.notify_all();
+        self.input.inbox.lock().ended.get_or_insert(why);
+        self.input.arrived.notify_all();
     }
 
     fn await_bytes(&self, time: Duration) {
-        let is_quiet = |inbox: &mut Inbox| inbox.bytes.is_empty() && inbox.ended.is_none();
-        self.arrived.wait_while_for(&mut self.inbox.lock(), is_quiet, time);
+        let is_quiet = |inbox: &mut Inbox| inbox.bytes.is_empty() && inbox.ended.is_none() && !inbox.is_woken;
+        let mut inbox = self.input.inbox.lock();
+        self.input.arrived.wait_while_for(&mut inbox, is_quiet, time);
+        inbox.is_woken = false;
     }
 }
 
@@ -82,7 +102,7 @@ struct Packets<'a> {
 
 impl Read for Packets<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut inbox = self.meeting.inbox.lock();
+        let mut inbox = self.meeting.input.inbox.lock();
         if inbox.bytes.is_empty() && inbox.ended.is_none() {
             return Err(ErrorKind::WouldBlock.into());
         }
@@ -110,14 +130,14 @@ impl Meeting {
         if !self.opener.is_current() {
             return;
         }
-        let mut inbox = self.inbox.lock();
+        let mut inbox = self.input.inbox.lock();
         if inbox.bytes.len() + bytes.len() > MAX_QUEUED_BYTES {
             inbox.ended.get_or_insert("too much arrived unread; keep calling next_packet");
         }
         if inbox.ended.is_none() {
             inbox.bytes.extend(bytes);
         }
-        self.arrived.notify_all();
+        self.input.arrived.notify_all();
     }
 
     /// Says that no more bytes will come, so `next_packet` does not wait for any. It returns at once.
@@ -140,7 +160,7 @@ impl Meeting {
             let step = driver.step(&mut packets);
             *self.report.lock() = driver.session().report();
             if let DriverStep::Over(why) = step {
-                *why_over = Some(self.inbox.lock().ended.unwrap_or(why));
+                *why_over = Some(self.input.inbox.lock().ended.unwrap_or(why));
             }
             drop(running);
             match (packets.written, step) {
@@ -169,13 +189,13 @@ impl Meeting {
         let mut running = self.running.lock();
         if let Some(Running { driver, why_over }) = running.take() {
             let mut session = driver.into_session();
-            let mut unread = std::mem::take(&mut self.inbox.lock().bytes);
+            let mut unread = std::mem::take(&mut self.input.inbox.lock().bytes);
             if !unread.is_empty() {
                 session.receive(unread.make_contiguous());
             }
             let mut report = session.finish();
             if report.outcome == Outcome::Cut && report.reason.is_none() {
-                report.reason = why_over.or(self.inbox.lock().ended).map(String::from);
+                report.reason = why_over.or(self.input.inbox.lock().ended).map(String::from);
                 report.fault.get_or_insert(Fault::Link);
             }
             *self.report.lock() = report;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use meetsync::device::Worker;
 use meetsync::fact::Key;
 use meetsync::meeting::wire::{Channel, Offer};
 use meetsync::{Report, Session, Side};
@@ -19,6 +20,8 @@ pub struct End {
     pub node: usize,
     pub side: Side,
     pub session: Option<Session>,
+    /// It checks and commits for the session, whenever the link lets it.
+    pub worker: Option<Rc<Worker>>,
     pub report: Report,
     /// Its store could not be read when it began, so it only listens for revocations.
     pub is_listening: bool,
@@ -72,6 +75,7 @@ impl End {
             side,
             is_listening,
             session: Some(session),
+            worker: None,
             report: Report::default(),
             arriving: VecDeque::new(),
             heard: Vec::new(),
@@ -117,7 +121,7 @@ impl End {
     pub fn drop_if_down(&mut self, nodes: &[Node]) {
         let node = &nodes[self.node];
         if node.device.is_none() || node.starts != self.at_start.starts {
-            self.session = None;
+            (self.worker, self.session) = (None, None);
         }
     }
 

@@ -31,6 +31,7 @@ impl Link {
     }
 
     pub(super) fn finish(&mut self, nodes: &mut [Node], end: usize) -> Checked {
+        self.ends[end].worker = None;
         self.drive_to_report(nodes, end, |session| ((), session.take().map(Session::finish)))?;
         let (node, report) = (&nodes[self.ends[end].node], &self.ends[end].report);
         let what = match report.outcome {
@@ -76,7 +77,7 @@ impl Link {
             node.may_keep_revocations(&[&end.traffic.announced[..], &end.traffic.handed_over].concat());
         }
         let Some(result) = node.call(|_| result)? else {
-            end.session = None;
+            (end.worker, end.session) = (None, None);
             return Ok(None);
         };
         self.encounter.called(

@@ -23,8 +23,9 @@ fn a_meeting_is_not_complete_if_the_store_fails_just_after_the_last_agreement() 
     for (fails, outcome) in [(false, Outcome::Complete), (true, Outcome::Cut)] {
         let fixture = Fixture::new();
         let (host, mut meeting) = (fixture.host(), meeting(&fixture, Side::Dialer));
-        meeting.stage =
-            Stage::Exchanging(Box::new(Exchange::new(&host, fixture.parameters(Side::Dialer)).unwrap()));
+        meeting.stage = Stage::Exchanging(Box::new(
+            Exchange::new(&host, fixture.parameters(Side::Dialer), Default::default()).unwrap(),
+        ));
         meeting.waiting.push_back(Message::Orphans(message::OrphanMessage::Same));
         meeting.handle_next(&host).unwrap();
         meeting

@@ -1,14 +1,15 @@
-//! The I/O loop that carries a meeting over a stream. It decides when to write, when to read, and how much
-//! goes into one commit.
+//! The I/O loop that carries a meeting over a stream. It decides when to write and when to read, and runs the
+//! session's worker beside that.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::task::Waker;
 use std::time::Duration;
 
+use super::threads::WorkerThreads;
 use crate::device::Session;
 use crate::meeting::{Fault, Outcome, Report};
 
-/// All the facts in one read share one commit, so the larger the read, the faster a backlog goes. An honest peer
-/// has about this much in flight at most.
+/// Without workers, all the facts in one read share one commit, so the larger the read, the faster a backlog goes.
 const MAX_READ_BYTES: u64 = 256 << 10;
 /// Reading into an empty buffer would begin with several tiny reads.
 const LEAST_READ_BYTES: usize = 4 << 10;
@@ -20,6 +21,7 @@ const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
 /// The stream must be non-blocking, and return [`ErrorKind::WouldBlock`] when it cannot go on. It should
 /// buffer little, since a revocation cannot overtake what is already queued.
 pub struct Driver {
+    workers: Option<WorkerThreads>,
     session: Session,
     deadline: Option<Duration>,
     unsent: Vec<u8>,
@@ -57,6 +59,7 @@ impl Driver {
     pub fn new(session: Session, limit: Option<Duration>) -> Self {
         Self {
             deadline: limit.map(|limit| session.now().saturating_add(limit)),
+            workers: None,
             session,
             unsent: Vec::new(),
             received: Vec::new(),
@@ -68,12 +71,25 @@ impl Driver {
         }
     }
 
+    /// Checks and commits the peer's facts on threads of its own, so that [`step`](Self::step) goes on serving the link
+    /// meanwhile. They end with the driver. Whenever they wake `waker`, stop waiting and step again.
+    ///
+    /// [`run`](Self::run) does this by itself.
+    #[must_use]
+    pub fn with_workers(mut self, waker: Waker) -> Self {
+        if !self.session.is_inherited() {
+            self.workers = None;
+            self.workers = Some(WorkerThreads::new(self.session.worker(), waker));
+        }
+        self
+    }
+
     /// Runs the meeting to its end on this thread, over a socket that is set not to block. `watch` is called
     /// after each step. To cut the meeting from another thread, shut the socket down.
     ///
     /// Closing a socket can destroy the last bytes sent, so afterwards wait a moment for the peer to close it.
     #[cfg(unix)]
-    pub fn run<S>(self, mut socket: S, watch: impl FnMut(&Session)) -> Report
+    pub fn run<S>(mut self, mut socket: S, watch: impl FnMut(&Session)) -> Report
     where
         S: Read + Write + std::os::fd::AsFd,
     {
@@ -81,13 +97,22 @@ impl Driver {
         /// Keeps a timeout within what `poll` takes on every system.
         const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
+        let bell = super::bell::Bell::new().ok().map(std::sync::Arc::new);
+        if let Some(bell) = &bell {
+            self = self.with_workers(bell.clone().into());
+        }
         self.run_with(&mut socket, watch, |socket, read, write, time| {
             let mut interest = PollFlags::empty();
             interest.set(PollFlags::IN, read);
             interest.set(PollFlags::OUT, write);
             let timeout = Timespec::try_from(time.min(LONGEST_WAIT)).expect("an hour fits");
+            let mut watched = Vec::from_iter(bell.iter().map(|bell| PollFd::new(bell, PollFlags::IN)));
+            watched.push(PollFd::new(socket, interest));
             // If it fails, the next step finds out what is wrong with the socket.
-            let _ = poll(&mut [PollFd::new(socket, interest)], Some(&timeout));
+            let _ = poll(&mut watched, Some(&timeout));
+            if let Some(bell) = bell.as_ref().filter(|_| !watched[0].revents().is_empty()) {
+                bell.silence();
+            }
         })
     }
 
@@ -106,7 +131,10 @@ impl Driver {
             let now = self.session.now();
             self.writes_until = now + now.saturating_sub(began);
         }
-        let said_all = (is_mid_frame && self.has_said_all) || self.send(stream);
+        let has_results = self.tend_workers();
+        let said_all = (is_mid_frame && self.has_said_all && !has_results) || self.send(stream);
+        // Handling a message may have queued work too.
+        let said_all = !self.tend_workers() && said_all;
         self.has_said_all = said_all;
         let (now, time_left) = (self.session.now(), self.session.time_left());
         let left = self.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_sub(now));
@@ -136,6 +164,7 @@ impl Driver {
 
     /// The meeting, to finish it. It has been given all that was read, so bytes that were not can follow.
     pub fn into_session(mut self) -> Session {
+        self.workers = None;
         if !self.received.is_empty() {
             self.session.receive(&self.received);
         }
@@ -157,6 +186,7 @@ impl Driver {
                 DriverStep::Over(why) => break why,
             }
         };
+        self.workers = None;
         let mut report = self.session.finish();
         // A meeting that has a reason of its own was not cut by the link.
         if report.outcome == Outcome::Cut && report.reason.is_none() {
@@ -164,6 +194,16 @@ impl Driver {
             report.fault.get_or_insert(Fault::Link);
         }
         report
+    }
+
+    /// Starts the workers that are needed, and takes back their results. Returns whether there were any.
+    fn tend_workers(&mut self) -> bool {
+        if self.workers.take_if(|workers| !workers.start_enough()).is_some() {
+            // The session does the work itself from now on, beginning with what is queued.
+            self.session.receive(&[]);
+            return true;
+        }
+        self.session.collect()
     }
 
     /// Writes one piece, or what is left of it. Returns whether there is nothing to write for now.

@@ -4,9 +4,12 @@
 //! `docs/bluetooth.md` says how they are used over Bluetooth LE.
 
 mod beacon;
+#[cfg(unix)]
+mod bell;
 mod driver;
 mod holdings;
 mod schedule;
+mod threads;
 #[cfg(feature = "tokio")]
 mod tokio;
 

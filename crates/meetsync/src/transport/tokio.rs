@@ -34,7 +34,8 @@ impl Driver {
         let mut polled =
             Polled { stream, waker: notifier.clone().into(), notifier, is_blocked: Blocked::default() };
         let run = move || {
-            let report = self.run_with(&mut polled, watch, |polled, read, write, time| {
+            let driver = self.with_workers(polled.waker.clone());
+            let report = driver.run_with(&mut polled, watch, |polled, read, write, time| {
                 polled.wait(read, write, time);
             });
             (report, polled.stream)

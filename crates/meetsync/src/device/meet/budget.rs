@@ -5,16 +5,18 @@
 //! admitted count as one more. A meeting works only during its **turn**, and the subtree that has had the
 //! least time goes next. When the meetings hold too much memory, the largest meeting of the largest subtree
 //! is cut.
+//!
+//! The threads that serve links and the workers have turns of their own, so that no link waits for a commit.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::{Condvar, Mutex};
 
+use super::turns::{Holder, Turns};
 use crate::device::Settings;
-use crate::meeting::{FairQueue, Flow, Meeting, Schedulable, Share, Step};
+use crate::meeting::{Meeting, Share};
 use crate::platform::{Clock, Process};
 use crate::store::Subtree;
 
@@ -33,16 +35,19 @@ pub(in crate::device) struct Budget {
 struct BudgetState {
     /// One for each running meeting. A meeting is cut by removing its account.
     accounts: BTreeMap<Id, Account>,
+    /// Meetings and workers' turns are numbered in one sequence.
     last_id: Id,
-    max_turns: usize,
-    /// The meetings that have a turn, each with whom to charge and since when. A turn that nobody else wanted
-    /// is not charged.
-    turns: HashMap<Id, Option<(Flow, Duration)>>,
-    waiting: FairQueue<TurnRequest>,
-    last_request: u64,
+    /// For each [`Kind`].
+    turns: [Turns; 2],
 }
 
 type Id = u64;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Link,
+    Worker,
+}
 
 struct Account {
     /// Empty unless the peer is admitted.
@@ -50,15 +55,6 @@ struct Account {
     bytes: usize,
     meeting: Weak<Mutex<Meeting>>,
     wake: Arc<Condvar>,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct TurnRequest(u64, Id);
-
-impl Schedulable for TurnRequest {
-    fn is_urgent(&self) -> bool {
-        false
-    }
 }
 
 /// One meeting, with its account in the budget.
@@ -70,31 +66,59 @@ pub(in crate::device) struct BudgetedMeeting {
 }
 
 /// Ends a turn, also if the work panics.
-struct Turn<'a>(&'a BudgetedMeeting);
+struct Turn<'a> {
+    budget: &'a Budget,
+    meeting: Id,
+    kind: Kind,
+    holder: Holder,
+}
+
+/// Where the workers of one meeting get their turns.
+pub(super) struct WorkerTurns {
+    budget: Arc<Budget>,
+    meeting: Id,
+}
+
+/// A worker's share. It counts no memory: what it holds is allowed for in each turn.
+pub(super) struct WorkerShare<'a>(Option<Turn<'a>>);
 
 impl Budget {
     pub fn new(settings: &Settings, clock: Arc<dyn Clock>) -> Self {
         let max_bytes = settings.meeting_memory_bytes;
         let max_turns = settings.verify_threads.min(max_bytes / BYTES_PER_TURN).max(MIN_TURNS);
-        Self { opener: Process::current(), max_bytes, clock, state: Mutex::new(BudgetState::new(max_turns)) }
+        // A commit mostly waits for the disk, so it should keep no core from checking.
+        let turns = [max_turns, max_turns + 1].map(Turns::new);
+        let state = BudgetState { accounts: BTreeMap::new(), last_id: 0, turns };
+        Self { opener: Process::current(), max_bytes, clock, state: Mutex::new(state) }
     }
 
     pub fn register(self: &Arc<Self>, meeting: Meeting) -> BudgetedMeeting {
         let (meeting, mut state) = (Arc::new(Mutex::new(meeting)), self.state.lock());
-        state.last_id += 1;
-        let (id, subtree) = (state.last_id, Subtree::default());
+        let (id, subtree) = (state.next_id(), Subtree::default());
         let account = Account { subtree, bytes: 0, meeting: Arc::downgrade(&meeting), wake: Arc::default() };
         state.accounts.insert(id, account);
         BudgetedMeeting { budget: self.clone(), id, meeting }
+    }
+
+    /// Gives up the turn that `holder` has, if any, and waits for the next. False if the meeting is cut meanwhile.
+    fn take_turn(&self, meeting: Id, kind: Kind, holder: Holder) -> bool {
+        let (now, mut state) = (self.clock.uptime(), self.state.lock());
+        let BudgetState { accounts, turns, .. } = &mut *state;
+        let Some(Account { subtree, wake, .. }) = accounts.get(&meeting) else { return false };
+        turns[kind as usize].ask(holder, subtree, wake, now);
+        let is_running = |state: &BudgetState| state.accounts.contains_key(&meeting);
+        wake.clone()
+            .wait_while(&mut state, |state| is_running(state) && !state.turns(kind).is_held_by(holder));
+        is_running(&state)
     }
 }
 
 impl BudgetedMeeting {
     /// Does `work` in this meeting's turn, unless it has been cut. `input_bytes` are held meanwhile.
     pub fn work<T>(&self, input_bytes: usize, work: impl FnOnce(&mut Meeting) -> T) -> Option<T> {
-        let (mut meeting, turn) = (self.meeting.lock(), Turn(self));
+        let (mut meeting, turn) = (self.meeting.lock(), self.turn());
         // The app's bytes, and a decrypted copy.
-        let may_start = self.reserve(2 * input_bytes) && self.take_turn();
+        let may_start = self.reserve(2 * input_bytes) && turn.take();
         let result = may_start.then(|| work(&mut meeting));
         drop(turn);
         if !self.hold(meeting.subtree(), meeting.memory_bytes()) {
@@ -103,16 +127,52 @@ impl BudgetedMeeting {
         result
     }
 
-    /// Gives up the turn that it has, if any, and waits for the next. False if it is cut meanwhile.
-    fn take_turn(&self) -> bool {
-        let (now, mut state) = (self.budget.clock.uptime(), self.budget.state.lock());
-        let Some(wake) = state.accounts.get(&self.id).map(|account| account.wake.clone()) else {
-            return false;
-        };
-        state.queue_again(self.id, now);
-        let is_running = |state: &BudgetState| state.accounts.contains_key(&self.id);
-        wake.wait_while(&mut state, |state| is_running(state) && !state.turns.contains_key(&self.id));
-        is_running(&state)
+    pub(super) fn worker_turns(&self) -> WorkerTurns {
+        WorkerTurns { budget: self.budget.clone(), meeting: self.id }
+    }
+
+    fn turn(&self) -> Turn<'_> {
+        Turn { budget: &self.budget, meeting: self.id, kind: Kind::Link, holder: self.id }
+    }
+}
+
+impl WorkerTurns {
+    pub fn most_at_once(&self) -> usize {
+        self.budget.state.lock().turns(Kind::Worker).most()
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.budget.state.lock().accounts.get(&self.meeting).is_some_and(|own| !own.subtree.is_empty())
+    }
+
+    /// Waits for a turn. `None` if the meeting is cut meanwhile.
+    pub fn take(&self) -> Option<WorkerShare<'_>> {
+        let holder = self.budget.state.lock().next_id();
+        let turn = Turn { budget: &self.budget, meeting: self.meeting, kind: Kind::Worker, holder };
+        turn.take().then_some(WorkerShare(Some(turn)))
+    }
+
+    /// For work that waits for no turn.
+    pub fn outside(&self) -> WorkerShare<'_> {
+        WorkerShare(None)
+    }
+}
+
+impl Share for WorkerShare<'_> {
+    fn hold(&self, _: Subtree, _: usize) -> bool {
+        true
+    }
+
+    fn reserve(&self, _: usize) -> bool {
+        true
+    }
+
+    fn yield_turn(&self) -> bool {
+        self.0.as_ref().is_none_or(Turn::take)
+    }
+
+    fn is_contended(&self) -> bool {
+        self.0.as_ref().is_some_and(|turn| turn.budget.state.lock().turns(Kind::Worker).is_awaited())
     }
 }
 
@@ -148,55 +208,22 @@ impl Share for BudgetedMeeting {
     }
 
     fn yield_turn(&self) -> bool {
-        self.take_turn()
+        self.budget.take_turn(self.id, Kind::Link, self.id)
     }
 
     fn is_contended(&self) -> bool {
-        let state = self.budget.state.lock();
-        state.turns.len() >= state.max_turns
+        self.budget.state.lock().turns(Kind::Link).are_all_held()
     }
 }
 
 impl BudgetState {
-    fn new(max_turns: usize) -> Self {
-        // Ties only decide the order of two turns, so they need no secret.
-        let waiting = FairQueue::new(&[0; 32]);
-        Self {
-            accounts: BTreeMap::new(),
-            last_id: 0,
-            max_turns,
-            turns: HashMap::new(),
-            waiting,
-            last_request: 0,
-        }
+    fn next_id(&mut self) -> Id {
+        self.last_id += 1;
+        self.last_id
     }
 
-    /// Queues `id` before charging it, since the queue forgets what an idle subtree has used.
-    fn queue_again(&mut self, id: Id, now: Duration) {
-        if self.waiting.len() == 0 && (self.turns.len() < self.max_turns || self.turns.contains_key(&id)) {
-            self.turns.insert(id, None);
-            return;
-        }
-        if let Some(account) = self.accounts.get(&id) {
-            self.last_request += 1;
-            self.waiting.push(Step::Rest, &account.subtree, TurnRequest(self.last_request, id));
-        }
-        self.pass_on_turn(id, now);
-    }
-
-    /// Charges `id` for its turn, if it has one, and hands out those that are free.
-    fn pass_on_turn(&mut self, id: Id, now: Duration) {
-        if let Some((flow, since)) = self.turns.remove(&id).flatten() {
-            self.waiting.charge(&flow, 1 + now.saturating_sub(since).as_micros() as u64);
-        }
-        while self.turns.len() < self.max_turns
-            && let Some((flow, TurnRequest(_, next))) = self.waiting.pop(|_| true)
-        {
-            if let Some(account) = self.accounts.get(&next) {
-                self.turns.insert(next, Some((flow, now)));
-                account.wake.notify_one();
-            }
-        }
+    fn turns(&mut self, kind: Kind) -> &mut Turns {
+        &mut self.turns[kind as usize]
     }
 
     /// The meeting that holds the most, in the subtree that holds the most at each level.
@@ -214,11 +241,16 @@ impl BudgetState {
     }
 }
 
+impl Turn<'_> {
+    fn take(&self) -> bool {
+        self.budget.take_turn(self.meeting, self.kind, self.holder)
+    }
+}
+
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let BudgetedMeeting { budget, id, .. } = self.0;
-        let now = budget.clock.uptime();
-        budget.state.lock().pass_on_turn(*id, now);
+        let now = self.budget.clock.uptime();
+        self.budget.state.lock().turns(self.kind).leave(self.holder, now);
     }
 }
 
@@ -227,39 +259,5 @@ impl Drop for BudgetedMeeting {
         if self.budget.opener.is_current() {
             self.budget.state.lock().accounts.remove(&self.id);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::fact::Key;
-
-    const HONEST: Id = 64;
-
-    /// 64 meetings with keys under one admin, and one with a key under another. All want to work for ever.
-    #[test]
-    fn many_keys_get_the_time_of_one_however_long_their_turns_are() {
-        let subtree = |id: Id| -> Subtree {
-            [0, if id == HONEST { 2 } else { 4 }, 10 + 2 * id as u8]
-                .map(|byte| Key([byte; 32]))
-                .into_iter()
-                .collect()
-        };
-        let account =
-            |id| Account { subtree: subtree(id), bytes: 0, meeting: Weak::new(), wake: Arc::default() };
-        let mut state = BudgetState::new(1);
-        state.accounts = (0..=HONEST).map(|id| (id, account(id))).collect();
-        let (mut now, mut honest) = (Duration::ZERO, Duration::ZERO);
-        (0..=HONEST).for_each(|id| state.queue_again(id, now));
-
-        while now < Duration::from_secs(10) {
-            let id = *state.turns.keys().exactly_one().unwrap();
-            let took = Duration::from_millis(if id == HONEST { 1 } else { 20 });
-            honest += if id == HONEST { took } else { Duration::ZERO };
-            now += took;
-            state.queue_again(id, now);
-        }
-        assert!((0.49..0.51).contains(&honest.div_duration_f64(now)), "{honest:?} of {now:?}");
     }
 }

@@ -7,3 +7,5 @@ pub(super) mod reach;
 mod recording;
 pub(super) mod secret_request;
 pub(super) mod session;
+mod turns;
+pub(super) mod worker;

@@ -7,10 +7,11 @@ use parking_lot::Mutex;
 
 use super::budget::BudgetedMeeting;
 use super::secret_request::{ANSWER_BYTES, Prelude};
+use super::worker::Worker;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
 use crate::meeting::{Agreement, Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
-use crate::store::StoreError;
+use crate::store::{Generation, StoreError};
 
 /// One side of a meeting, over any reliable byte stream.
 ///
@@ -71,6 +72,10 @@ impl Device {
     }
 
     fn host<'a>(&'a self, share: &'a dyn Share) -> Host<'a> {
+        self.host_in(None, share)
+    }
+
+    pub(super) fn host_in<'a>(&'a self, generation: Option<Generation>, share: &'a dyn Share) -> Host<'a> {
         let inner = &*self.0;
         Host {
             share,
@@ -80,7 +85,7 @@ impl Device {
             link_key: &inner.link_key,
             idle_timeout: inner.settings.idle_timeout,
             now: inner.platform.clock.uptime(),
-            generation: None,
+            generation,
         }
     }
 }
@@ -113,6 +118,25 @@ impl Session {
             return prelude;
         }
         self.work(0, Meeting::transmit).flatten()
+    }
+
+    /// From now on the session only queues the facts that it receives, and the worker does the rest.
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn worker(&mut self) -> Worker {
+        Worker::new(
+            self.device.clone(),
+            self.budgeted.meeting.lock().pipeline().clone(),
+            self.budgeted.worker_turns(),
+        )
+    }
+
+    /// Takes back what its worker has finished, and returns whether there was anything.
+    pub(crate) fn collect(&mut self) -> bool {
+        let has_results = self.budgeted.meeting.lock().pipeline().has_results();
+        if has_results {
+            self.work(0, Meeting::collect);
+        }
+        has_results
     }
 
     /// Fewer bytes than this would be of no use yet.
@@ -240,7 +264,7 @@ impl Session {
                 if self.prelude.is_giver_unknown {
                     meeting.be_wary();
                 }
-                *self.budgeted.meeting.lock() = meeting;
+                self.budgeted.meeting.lock().replace(meeting);
             }
             Err(error) => {
                 tracing::warn!(%error, "could not begin the meeting after the request for the secret")
@@ -254,7 +278,7 @@ impl Session {
 
     fn work<T>(&self, input_bytes: usize, step: impl FnOnce(&mut Meeting, &Host) -> T) -> Option<T> {
         self.budgeted.work(input_bytes, |meeting| {
-            let host = Host { generation: Some(meeting.generation()), ..self.host() };
+            let host = self.device.host_in(Some(meeting.generation()), &self.budgeted);
             let result = step(meeting, &host);
             meeting.end_call(self.now());
             self.act_on(meeting);

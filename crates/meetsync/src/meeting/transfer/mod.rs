@@ -12,6 +12,8 @@ mod inbox;
 pub(super) mod late;
 mod outbox;
 mod packing;
+mod pipeline;
+mod reader;
 mod samples;
 pub(super) mod shown;
 mod unpacking;
@@ -25,6 +27,7 @@ pub use attempt::ItemRef;
 pub use inbox::Inbox;
 pub use outbox::Outbox;
 pub use packing::{Member, Members, Packed, Packer, Prefix, Revoker, Style, prefix};
+pub use pipeline::{Job, Pipeline};
 pub use unpacking::{Groups, Unpacker};
 pub use window::Throughput;
 

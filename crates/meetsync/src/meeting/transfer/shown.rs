@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
-use crate::fact::Fact;
+use crate::fact::FactId;
 use crate::store::{Position, Result, View};
 
 /// Other meetings' commits lie between this one's. Leaving a fact out only makes its key wait for the next meeting.
@@ -29,16 +29,23 @@ impl Shown {
         Self { parts: (log_end > 0).then_some(0..log_end).into_iter().collect(), ..Self::default() }
     }
 
-    /// Adds a fact that the peer has sent, if it is held. Any fact is added, so that the parts join up.
-    pub fn add(&mut self, view: &View, fact: &Fact) -> Result<()> {
-        if let Some(record) = view.get(&fact.id())?
-            && !self.parts.contains(&record.at)
-            && (self.parts.len() < MAX_PARTS || self.parts.contains(&record.at.saturating_sub(1)))
-        {
-            self.parts.insert(record.at..record.end());
-            self.changes += u64::from(fact.as_enrollment().is_some());
+    /// Adds an enrollment that the peer has sent, if it is held.
+    pub fn add_enrollment(&mut self, view: &View, id: &FactId) -> Result<()> {
+        if let Some(record) = view.get(id)? {
+            self.add(record.at..record.end(), true);
         }
         Ok(())
+    }
+
+    /// Adds the records of facts that the peer has sent. Any fact is added, so that the parts join up.
+    pub fn add(&mut self, records: Range<Position>, has_enrollment: bool) {
+        if !records.is_empty()
+            && !self.parts.contains(&records.start)
+            && (self.parts.len() < MAX_PARTS || self.parts.contains(&records.start.saturating_sub(1)))
+        {
+            self.parts.insert(records);
+            self.changes += u64::from(has_enrollment);
+        }
     }
 
     pub fn add_acknowledged(&mut self) {

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use meetsync::fact::Role;
+use meetsync::platform::work;
 use meetsync::transport::{Driver, Hint, Next};
 use meetsync::{Device, Fault, Outcome, Report, Side};
 use meetsync_testkit::Member;
@@ -45,6 +46,17 @@ fn a_meeting_runs_over_a_socket() {
     let report = listener.run(far, |session| seen = session.report().facts_received);
     assert_eq!((summary(&report), seen), ((Outcome::Complete, FACTS), FACTS as u64));
     assert_eq!(dialer.join().unwrap().outcome, Outcome::Complete);
+}
+
+#[test]
+fn the_thread_that_serves_the_link_checks_none_of_the_facts() {
+    let ((ahead, behind), [near, far]) = (pair(), sockets());
+    let (dialer, listener) = (driver(&ahead, Side::Dialer), driver(&behind, Side::Listener));
+    let dialer = thread::spawn(move || dialer.run(near, |_| {}));
+    let before = work::so_far().signatures;
+    assert_eq!(summary(&listener.run(far, |_| {})), (Outcome::Complete, FACTS));
+    assert_eq!(work::so_far().signatures, before);
+    dialer.join().unwrap();
 }
 
 #[test]

@@ -5,3 +5,4 @@ pub mod no_room;
 pub mod reports;
 pub mod slots;
 pub mod syncing;
+pub mod workers;

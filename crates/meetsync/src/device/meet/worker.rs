@@ -1,0 +1,72 @@
+//! Does a session's slow work beside the thread that serves its link.
+
+use std::sync::Arc;
+
+use super::budget::WorkerTurns;
+use crate::device::Device;
+use crate::meeting::{Job, Pipeline};
+
+/// Unpacks, checks and commits the facts that one [`Session`](super::session::Session) receives, on whichever threads
+/// call it. Once it is dropped, the session does that itself again.
+pub struct Worker {
+    device: Device,
+    pipeline: Arc<Pipeline>,
+    turns: WorkerTurns,
+}
+
+impl Worker {
+    pub(super) fn new(device: Device, pipeline: Arc<Pipeline>, turns: WorkerTurns) -> Self {
+        pipeline.set_has_workers(true);
+        Self { device, pipeline, turns }
+    }
+
+    #[cfg(feature = "internals")]
+    pub fn has_job(&self) -> bool {
+        self.pipeline.needs_worker()
+    }
+
+    /// Does one job of this kind, and returns whether there was one. The session may then have more to transmit.
+    pub fn work_on(&self, job: Job) -> bool {
+        let turn = self.turns.outside();
+        self.pipeline.work_on(&self.device.host_in(self.pipeline.generation(), &turn), job)
+    }
+
+    /// How many threads should [`serve`](Self::serve) now.
+    pub(crate) fn threads_wanted(&self) -> usize {
+        // One more than there are cores, since a commit mostly waits for the disk.
+        let most = self.turns.most_at_once().min(self.device.0.settings.verify_threads + 1);
+        self.pipeline.workers_wanted(self.device.store().caps().batch_bytes).min(most)
+    }
+
+    /// Works until it is [stopped](Self::stop), and calls `on_result` whenever the session may have more to transmit.
+    pub(crate) fn serve(&self, on_result: impl Fn()) {
+        while self.pipeline.await_job() {
+            // An announcement is a few signatures, once. If it waited for a turn, only so many could share a sync.
+            if !self.turns.is_admitted() && self.work_on(Job::CommitPushed) {
+                on_result();
+            } else if let Some(turn) = self.turns.take() {
+                self.pipeline.work(&self.device.host_in(self.pipeline.generation(), &turn), &on_result);
+            } else {
+                self.pipeline.give_up_memory();
+                on_result();
+            }
+        }
+    }
+
+    pub(crate) fn stop(&self) {
+        self.pipeline.set_has_workers(false);
+    }
+
+    /// Whether this is a forked copy, which has none of the threads and must take none of the locks.
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.device.check_process().is_err()
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        if !self.is_inherited() {
+            self.stop();
+        }
+    }
+}

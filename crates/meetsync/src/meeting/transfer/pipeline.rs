@@ -1,0 +1,440 @@
+//! The slow work on a peer's facts, as jobs that any thread may do: unpacking, checking and committing.
+//! `journal/receiving-pipeline.md` has the reasons.
+//!
+//! The meeting queues messages and takes back results, in the same order. Between the two, batches are unpacked one
+//! after another, checked side by side, and committed together: whatever is checked while one commit runs goes into
+//! the next. Revocations that the peer has pushed unasked are committed ahead of them all.
+//!
+//! It starts no thread. If the session has no workers, the meeting does the jobs itself, as soon as it has queued them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde_bytes::ByteBuf;
+
+use super::reader::{BatchPlan, GroupNumber, Reader, Unpacked};
+use crate::fact::{Fact, Key};
+use crate::ingest::{Batch, Delivery};
+use crate::meeting::limits::MAX_COMMIT_BYTES;
+use crate::meeting::opening::eager;
+use crate::meeting::{Failure, Fault, Host, Result};
+use crate::store::{Generation, StoreError};
+
+/// A commit waits for the batches behind it until it has so many full ones.
+const BATCHES_PER_COMMIT: usize = 3;
+
+#[derive(Default)]
+pub struct Pipeline {
+    state: Mutex<State>,
+    has_job: Condvar,
+    has_finished_job: Condvar,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Job {
+    CommitPushed,
+    Commit,
+    Check,
+    Unpack,
+}
+
+impl Job {
+    /// The most urgent first.
+    pub const ALL: [Self; 4] = [Self::CommitPushed, Self::Commit, Self::Check, Self::Unpack];
+}
+
+#[derive(Default)]
+struct State {
+    has_workers: bool,
+    /// The meeting's. Nothing is committed in another.
+    generation: Option<Generation>,
+    running: usize,
+    is_committing: bool,
+    is_abandoned: bool,
+    failure: Option<Failure>,
+    pushed: Pushed,
+    unread: VecDeque<ByteBuf>,
+    /// It is lent to the job that unpacks.
+    reader: Reader,
+    is_unpacking: bool,
+    /// The batches, by their numbers. One that is being worked on is in neither list.
+    unchecked: VecDeque<(u64, Unpacked)>,
+    checked: BTreeMap<u64, Result<(Unpacked, Batch)>>,
+    next_batch: u64,
+    first_uncommitted: u64,
+    first_unacknowledged: GroupNumber,
+    /// Of all batches from the first uncommitted one.
+    unpacked_bytes: usize,
+    revoked: Vec<Key>,
+    committed: Vec<Committed>,
+}
+
+#[derive(Default)]
+struct Pushed {
+    queued: Vec<Fact>,
+    /// Of all whose results the meeting has yet to take.
+    bytes: usize,
+    is_committing: bool,
+    taken: Vec<(Key, Delivery)>,
+    failure: Option<Failure>,
+}
+
+/// A batch, with a delivery for each of its groups.
+pub struct Committed {
+    pub batch: Unpacked,
+    pub deliveries: Vec<Delivery>,
+}
+
+/// The meeting's end of it.
+impl Pipeline {
+    /// Queues the groups of some `Facts` messages. None may be empty.
+    pub(super) fn queue_facts(&self, host: &Host, messages: Vec<ByteBuf>) {
+        self.queue(host, |state| state.unread.extend(messages));
+    }
+
+    /// Queues revocations that were not asked for, and are not acknowledged.
+    pub(in crate::meeting) fn queue_pushed(&self, host: &Host, mut facts: Vec<Fact>) {
+        facts.retain(|fact| fact.as_revocation().is_some());
+        self.queue(host, |State { pushed, .. }| {
+            pushed.bytes += facts.iter().map(|fact| fact.bytes().len()).sum::<usize>();
+            pushed.queued.extend(facts);
+        });
+    }
+
+    /// The size of the pushed revocations whose results have not been taken.
+    pub(in crate::meeting) fn pushed_bytes(&self) -> usize {
+        self.state.lock().pushed.bytes
+    }
+
+    /// What became of the pushed revocations, once none is left to commit.
+    pub(in crate::meeting) fn take_pushed(&self) -> Result<Vec<(Key, Delivery)>> {
+        let mut state = self.state.lock();
+        if state.pushed.bytes == 0 || state.pushed.is_busy() {
+            return Ok(Vec::new());
+        }
+        let Pushed { taken, failure, .. } = std::mem::take(&mut state.pushed);
+        failure.map_or(Ok(taken), Err)
+    }
+
+    /// The keys of the revocations that have passed their checks. Each is here before any view shows its commit.
+    pub(super) fn take_revoked(&self) -> Vec<Key> {
+        std::mem::take(&mut self.state.lock().revoked)
+    }
+
+    /// In order, and up to the first batch that failed.
+    pub(super) fn take_committed(&self) -> Vec<Committed> {
+        std::mem::take(&mut self.state.lock().committed)
+    }
+
+    pub(super) fn note_acknowledged(&self, up_to: GroupNumber) {
+        self.state.lock().first_unacknowledged = up_to;
+    }
+
+    /// Fails if a job has.
+    pub(in crate::meeting) fn check(&self) -> Result<()> {
+        self.state.lock().failure.take().map_or(Ok(()), Err)
+    }
+
+    /// Does all jobs on this thread, and waits for those that workers have begun.
+    pub(in crate::meeting) fn settle(&self, host: &Host) -> Result<()> {
+        let (mut state, mut has_worked) = (self.state.lock(), false);
+        loop {
+            match Job::ALL.into_iter().find(|job| state.can_do(*job)) {
+                Some(Job::Unpack) if std::mem::take(&mut has_worked) => {
+                    MutexGuard::unlocked(&mut state, || host.yield_turn())?
+                }
+                Some(job) => {
+                    self.run(&mut state, host, job, Pace::Alone);
+                    has_worked = true;
+                }
+                None if state.running > 0 => self.has_finished_job.wait(&mut state),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Drops all that waits. Nothing more is committed.
+    pub(crate) fn give_up_memory(&self) {
+        self.state.lock().abandon(Failure::NO_MEMORY);
+    }
+
+    /// Whether the meeting has something to take back.
+    pub(crate) fn has_results(&self) -> bool {
+        self.state.lock().has_results()
+    }
+
+    /// The inbox counts the messages, and the batches that are under way belong to the workers' turns.
+    pub(in crate::meeting) fn memory_bytes(&self) -> usize {
+        // A fact is held both as bytes and decoded.
+        3 * self.pushed_bytes()
+    }
+
+    fn queue(&self, host: &Host, add: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        state.generation = host.generation;
+        add(&mut state);
+        self.call_worker(&state);
+    }
+}
+
+/// How a thread sizes and checks its batches.
+#[derive(Clone, Copy)]
+enum Pace {
+    /// It has no workers beside it, so a batch is a whole commit, and is checked on several threads.
+    Alone,
+    Worker,
+}
+
+/// The workers' end of it.
+impl Pipeline {
+    pub(crate) fn has_workers(&self) -> bool {
+        self.state.lock().has_workers
+    }
+
+    pub(crate) fn set_has_workers(&self, has_workers: bool) {
+        self.state.lock().has_workers = has_workers;
+        self.has_job.notify_all();
+    }
+
+    pub(crate) fn generation(&self) -> Option<Generation> {
+        self.state.lock().generation
+    }
+
+    /// How many workers it could keep busy now, with batches of this size.
+    pub(crate) fn workers_wanted(&self, batch_bytes: usize) -> usize {
+        let state = self.state.lock();
+        // A fact is about twice its packed size.
+        let unread: usize = state.unread.iter().map(|message| 2 * message.len()).sum();
+        state.running + usize::from(!state.pushed.queued.is_empty()) + unread.div_ceil(batch_bytes)
+    }
+
+    pub fn needs_worker(&self) -> bool {
+        self.state.lock().needs_worker()
+    }
+
+    /// Waits until there may be a job. False once the workers are to stop.
+    pub(crate) fn await_job(&self) -> bool {
+        let mut state = self.state.lock();
+        self.has_job.wait_while(&mut state, |state| state.has_workers && !state.needs_worker());
+        state.has_workers
+    }
+
+    /// Works for one turn, and calls `on_result` whenever the meeting has something to take back.
+    ///
+    /// Once other meetings wait it unpacks no more, but sees through what has been unpacked. So unpacked facts
+    /// are held only during a turn.
+    pub(crate) fn work(&self, host: &Host, on_result: impl Fn()) {
+        let (mut state, mut may_begin) = (self.state.lock(), true);
+        let commit_bytes = BATCHES_PER_COMMIT * host.ledger.store().caps().batch_bytes;
+        while let Some(job) = state.next_job(may_begin, commit_bytes) {
+            self.run(&mut state, host, job, Pace::Worker);
+            let has_results = state.has_results();
+            may_begin = MutexGuard::unlocked(&mut state, || {
+                if has_results && job != Job::Check {
+                    on_result();
+                }
+                !host.share.is_contended()
+            }) && state.has_workers;
+        }
+    }
+
+    /// Does one job of this kind, if there is one.
+    pub(crate) fn work_on(&self, host: &Host, job: Job) -> bool {
+        let mut state = self.state.lock();
+        state.can_do(job).then(|| self.run(&mut state, host, job, Pace::Worker)).is_some()
+    }
+
+    fn call_worker(&self, state: &State) {
+        if state.needs_worker() {
+            self.has_job.notify_one();
+        }
+    }
+
+    fn run(&self, state: &mut MutexGuard<State>, host: &Host, job: Job, pace: Pace) {
+        match job {
+            Job::CommitPushed => self.commit_pushed(state, host),
+            Job::Commit => self.commit(state, host),
+            Job::Check => self.check_batch(state, host, pace),
+            Job::Unpack => self.unpack(state, host, pace),
+        }
+    }
+
+    /// Does the slow part of a job, without the lock.
+    fn unlocked<T>(&self, state: &mut MutexGuard<State>, work: impl FnOnce() -> T) -> T {
+        state.running += 1;
+        self.call_worker(state);
+        let done =
+            MutexGuard::unlocked(state, || std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)));
+        state.running -= 1;
+        self.has_finished_job.notify_all();
+        done.unwrap_or_else(|panic| {
+            // Or the meeting would wait for this job for ever.
+            state.abandon(Failure::GaveUp(
+                Fault::Limit,
+                "a thread that worked on the peer's facts has panicked",
+            ));
+            std::panic::resume_unwind(panic)
+        })
+    }
+
+    fn unpack(&self, state: &mut MutexGuard<State>, host: &Host, pace: Pace) {
+        let plan = BatchPlan {
+            number: state.next_batch,
+            first_uncommitted: state.first_uncommitted,
+            first_unacknowledged: state.first_unacknowledged,
+            most_bytes: match pace {
+                Pace::Alone => MAX_COMMIT_BYTES,
+                Pace::Worker => host.ledger.store().caps().batch_bytes,
+            },
+        };
+        // A message that comes later may have been sent in answer to a later acknowledgement.
+        let messages = std::iter::from_fn(|| self.state.lock().unread.pop_front()).take(state.unread.len());
+        let mut reader = std::mem::take(&mut state.reader);
+        (state.is_unpacking, state.next_batch) = (true, plan.number + 1);
+        let batch = self.unlocked(state, || reader.read(host, &plan, messages));
+        match batch {
+            Ok(batch) => {
+                (state.reader, state.is_unpacking) = (reader, false);
+                state.unpacked_bytes += batch.bytes;
+                state.unchecked.push_back((plan.number, batch));
+            }
+            // The reader is not given back, so nothing behind this is read. The batches before it are still committed.
+            Err(failure) => drop(state.checked.insert(plan.number, Err(failure))),
+        }
+    }
+
+    fn check_batch(&self, state: &mut MutexGuard<State>, host: &Host, pace: Pace) {
+        let Some((number, mut batch)) = state.unchecked.pop_front() else { return };
+        let groups = std::mem::take(&mut batch.facts);
+        let checked = self.unlocked(state, || match pace {
+            Pace::Alone => host.ledger.check_in_parallel(groups.into_iter()),
+            Pace::Worker => host.ledger.check_groups(groups),
+        });
+        if let Ok(checked) = &checked {
+            // One that was rebuilt wrongly may name another key.
+            let sound = (0..)
+                .zip(&batch.groups)
+                .filter(|(place, group)| group.number.is_some() && checked.refusal(*place).is_none());
+            state
+                .revoked
+                .extend(sound.flat_map(|(_, group)| &group.revocations).filter_map(Fact::revoked_key));
+        }
+        state.checked.insert(number, checked.map(|checked| (batch, checked)).map_err(Failure::from));
+    }
+
+    fn commit(&self, state: &mut MutexGuard<State>, host: &Host) {
+        let (mut batches, mut checked, mut failure) = (Vec::new(), Vec::new(), None);
+        for number in state.first_uncommitted.. {
+            match state.checked.remove(&number) {
+                Some(Ok((batch, its_checks))) => {
+                    batches.push(batch);
+                    checked.push(its_checks);
+                    continue;
+                }
+                Some(Err(error)) => failure = Some(error),
+                None => {}
+            }
+            break;
+        }
+        state.is_committing = true;
+        let deliveries = self.unlocked(state, || match host.view() {
+            // After any other failure the commit must be tried, since it keeps the revocations.
+            Err(StoreError::Rewritten) => Err(StoreError::Rewritten),
+            _ => host.ledger.commit(checked, host.pause()),
+        });
+        state.is_committing = false;
+        match deliveries {
+            Ok(deliveries) => state.note_committed(batches, deliveries),
+            Err(error) => failure = Some(error.into()),
+        }
+        if let Some(failure) = failure {
+            state.abandon(failure);
+        }
+    }
+
+    fn commit_pushed(&self, state: &mut MutexGuard<State>, host: &Host) {
+        let facts = std::mem::take(&mut state.pushed.queued);
+        state.pushed.is_committing = true;
+        let taken = self.unlocked(state, || eager::take_revocations(host, facts));
+        state.pushed.is_committing = false;
+        match taken {
+            Ok(taken) => state.pushed.taken.extend(taken),
+            Err(failure) => state.pushed.failure = Some(failure),
+        }
+    }
+}
+
+impl Pushed {
+    fn is_busy(&self) -> bool {
+        self.is_committing || !self.queued.is_empty()
+    }
+}
+
+impl State {
+    fn can_do(&self, job: Job) -> bool {
+        !self.is_abandoned
+            && match job {
+                Job::CommitPushed => !self.pushed.is_committing && !self.pushed.queued.is_empty(),
+                Job::Commit => {
+                    !self.is_committing
+                        && !self.pushed.is_busy()
+                        && self.checked.contains_key(&self.first_uncommitted)
+                }
+                Job::Check => !self.unchecked.is_empty(),
+                Job::Unpack => {
+                    !self.is_unpacking
+                        && (self.reader.is_mid_message() || !self.unread.is_empty())
+                        && self.unpacked_bytes < MAX_COMMIT_BYTES
+                }
+            }
+    }
+
+    /// A commit is left to the workers that are busy, which know best whether it should wait.
+    fn needs_worker(&self) -> bool {
+        Job::ALL.into_iter().any(|job| self.can_do(job) && (job != Job::Commit || self.running == 0))
+    }
+
+    fn next_job(&self, may_begin: bool, commit_bytes: usize) -> Option<Job> {
+        let is_due = |job: &Job| match job {
+            Job::CommitPushed => may_begin || self.unpacked_bytes > 0,
+            Job::Commit => {
+                let is_more_coming =
+                    self.running > 0 || self.can_do(Job::Check) || (may_begin && self.can_do(Job::Unpack));
+                let ready =
+                    (self.first_uncommitted..).map_while(|number| self.checked.get(&number)?.as_ref().ok());
+                !is_more_coming || ready.map(|(batch, _)| batch.bytes).sum::<usize>() >= commit_bytes
+            }
+            Job::Check => true,
+            Job::Unpack => may_begin,
+        };
+        Job::ALL.into_iter().filter(|job| self.can_do(*job)).find(is_due)
+    }
+
+    fn has_results(&self) -> bool {
+        !self.committed.is_empty()
+            || self.failure.is_some()
+            || (self.pushed.bytes > 0 && !self.pushed.is_busy())
+    }
+
+    fn note_committed(&mut self, batches: Vec<Unpacked>, deliveries: Vec<Delivery>) {
+        let mut deliveries = deliveries.into_iter();
+        for batch in batches {
+            self.first_uncommitted += 1;
+            self.unpacked_bytes -= batch.bytes;
+            self.committed.push(Committed {
+                deliveries: deliveries.by_ref().take(batch.groups.len()).collect(),
+                batch,
+            });
+        }
+        if self.first_uncommitted == self.next_batch {
+            self.reader.rest();
+        }
+    }
+
+    fn abandon(&mut self, why: Failure) {
+        if !std::mem::replace(&mut self.is_abandoned, true) {
+            self.failure = Some(why);
+        }
+        (self.pushed.queued, self.unread, self.reader, self.unchecked, self.checked) = Default::default();
+    }
+}

@@ -1,0 +1,132 @@
+//! A session whose facts are checked and committed by a worker, which here runs only when the test says so.
+
+use meetsync::device::Worker;
+use meetsync::fact::{Fact, Role};
+use meetsync::meeting::Job;
+use meetsync::{Caps, Device, Outcome, Report, Session, Settings};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::sessions;
+use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+
+/// The taker listens, and has the worker.
+struct Link {
+    giver: Session,
+    taker: Session,
+    worker: Worker,
+}
+
+impl Link {
+    fn new(giver: &Device, taker: &Device) -> Self {
+        let [giver, mut taker] = sessions([giver, taker]);
+        Self { giver, worker: taker.worker(), taker }
+    }
+
+    /// Until neither side has more to say.
+    fn talk(&mut self) {
+        let pass = |from: &mut Session, to: &mut Session| {
+            std::iter::from_fn(|| from.transmit()).map(|bytes| to.receive(&bytes)).count()
+        };
+        while pass(&mut self.giver, &mut self.taker) + pass(&mut self.taker, &mut self.giver) > 0 {}
+    }
+
+    /// Does all jobs of one kind, and counts them.
+    fn work_off(&self, job: Job) -> usize {
+        std::iter::repeat(job).take_while(|job| self.worker.work_on(*job)).count()
+    }
+
+    /// Nothing is committed until all that has arrived is unpacked.
+    fn run_to_end(mut self) -> [Report; 2] {
+        self.talk();
+        while Job::ALL.into_iter().rev().map(|job| self.work_off(job)).sum::<usize>() > 0 {
+            self.talk();
+        }
+        [self.giver, self.taker].map(Session::finish)
+    }
+}
+
+fn in_batches_of(batch_bytes: usize) -> Settings {
+    let mut settings = settings();
+    settings.caps = Caps { batch_bytes, ..Caps::default() };
+    settings
+}
+
+#[test]
+fn nothing_is_agreed_before_its_commit_and_all_that_has_waited_shares_one() {
+    let net = Network::new();
+    let facts = net.filler(40);
+    let (giver, taker) =
+        (net.device(&net.teams[0][3], &facts), net.device_with(&net.teams[1][3], &[], in_batches_of(1)));
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    assert!(link.work_off(Job::Unpack) > 10 && link.work_off(Job::Check) > 10);
+    link.talk();
+    assert_eq!(count_held(&taker, &facts), 0);
+    assert_eq!([link.giver.report().outcome, link.taker.report().outcome], [Outcome::Cut; 2]);
+
+    assert_eq!(link.work_off(Job::Commit), 1);
+    assert_eq!(count_held(&taker, &facts), count_held(&giver, &facts));
+    assert_eq!(link.run_to_end().map(|report| report.outcome), [Outcome::Complete; 2]);
+}
+
+#[test]
+fn what_has_crossed_is_kept_if_the_link_goes_or_breaks_before_the_worker_has_run() {
+    for last_bytes in [&[][..], &[0, 0, 0, 7].repeat(20_000)] {
+        let net = Network::new();
+        let (facts, (giver, taker)) = (net.filler(40), net.pair(&[]));
+        give(&giver, &facts);
+        let mut link = Link::new(&giver, &taker);
+        link.talk();
+        link.taker.receive(last_bytes);
+        let (report, sent) = (link.taker.finish(), count_held(&giver, &facts));
+        assert_eq!((report.facts_received as usize, count_held(&taker, &facts)), (sent, sent));
+    }
+}
+
+#[test]
+fn the_handshake_does_not_wait_for_an_announced_revocation_but_every_agreement_does() {
+    let net = Network::new();
+    let ((giver, taker), stolen) = (net.pair(&[]), &net.teams[7][3]);
+    give(&giver, &[net.revoke(&net.teams[7][0], stolen)]);
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    assert!(link.giver.is_admitted() && link.taker.is_admitted());
+    assert!(!is_revoked(&taker, stolen) && !link.taker.report().witnessed);
+
+    assert_eq!(link.work_off(Job::CommitPushed), 1);
+    assert!(is_revoked(&taker, stolen));
+    let [_, report] = link.run_to_end();
+    assert_eq!((report.outcome, report.facts_received, report.facts_sent), (Outcome::Complete, 1, 0));
+}
+
+#[test]
+fn a_peer_that_is_revoked_while_its_facts_wait_is_refused_and_heard_no_further() {
+    let net = Network::new();
+    let (facts, thief) = (net.filler_in(10..20, 1000), &net.teams[0][3]);
+    let (giver, taker) = (net.device(thief, &facts), net.device(&net.teams[1][3], &[]));
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    let sent_before = link.giver.report().facts_sent;
+    give(&taker, &[net.revoke(&net.teams[0][0], thief)]);
+    let [_, report] = link.run_to_end();
+    assert_eq!((report.outcome, report.facts_sent), (Outcome::Refused, 0));
+    let is_taken =
+        |fact: &&Fact| fact.as_revocation().is_none() && count_held(&taker, &[(*fact).clone()]) == 1;
+    assert!(sent_before < 500 && facts.iter().filter(is_taken).count() as u64 <= sent_before);
+}
+
+#[test]
+fn facts_that_refer_to_an_uncommitted_batch_are_not_sent_again() {
+    let bytes_sent = |batch_bytes| {
+        let net = Network::new();
+        let admin = net.admin(&net.root, "elsewhere");
+        let members = Vec::from_iter((0..8).map(|_| net.enroll(&admin, Role::Device)));
+        let mut facts = vec![admin.enrollment()];
+        facts.extend(members.iter().map(|member| member.enrollment()));
+        facts.extend((1..8).map(|version| net.roster(&admin, version, &members)));
+        let taker = net.device_with(&net.teams[1][3], &[], in_batches_of(batch_bytes));
+        let [sent, taken] = Link::new(&net.device(&net.teams[0][3], &facts), &taker).run_to_end();
+        assert_eq!((taken.outcome, taken.facts_received as usize), (Outcome::Complete, facts.len()));
+        sent.bytes_sent
+    };
+    assert_eq!(bytes_sent(1), bytes_sent(1 << 20));
+}
