@@ -2,10 +2,12 @@
 
 use std::collections::HashSet;
 
+use itertools::Itertools;
+
 use crate::meeting::codec::{ShortId, in_only_one, short};
 use crate::store::address::{self, Span};
 use crate::store::sums::{Sketch, Sum};
-use crate::store::{Item, Result, View};
+use crate::store::{Item, Named, Result, Subtree, View};
 
 #[derive(Default)]
 pub struct Difference {
@@ -22,22 +24,61 @@ impl Difference {
     /// `None` if `theirs` has too few cells. `guess` lists the items that seem to differ, so the sketch only
     /// has to correct it. With no cells, the guess is taken as it is.
     pub fn from_sketch(view: &View, span: &Span, theirs: &Sketch, guess: &[ShortId]) -> Result<Option<Self>> {
-        let (mut difference, mut corrections) = (Self::default(), Vec::new());
+        Self::default().corrected(view, span, theirs, guess)
+    }
+
+    /// The same, for a guess that has these hints too, besides those that turned out to be this side's.
+    pub fn corrected(
+        &self,
+        view: &View,
+        span: &Span,
+        theirs: &Sketch,
+        guess: &[ShortId],
+    ) -> Result<Option<Self>> {
+        let hints = || self.missing.iter().chain(&self.cut_off);
+        let mut differing = hints().chain(guess).copied().unique().collect_vec();
         if theirs.cells() > 0 {
             let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
             sketch.subtract(theirs);
-            guess.iter().for_each(|short| sketch.toggle(u64::from_be_bytes(*short)));
-            let Some(shorts) = sketch.decode() else { return Ok(None) };
-            corrections.extend(shorts.into_iter().map(u64::to_be_bytes));
+            differing.iter().for_each(|short| sketch.toggle(u64::from_be_bytes(*short)));
+            let Some(corrections) = sketch.decode() else { return Ok(None) };
+            differing = in_only_one(&differing, &corrections.into_iter().map(u64::to_be_bytes).collect_vec());
         }
-        for short in in_only_one(guess, &corrections) {
-            match held(view, span, &short)?.pop() {
-                None => difference.missing.push(short),
-                Some(item) if is_live(view, &item)? => difference.mine.push(item),
-                Some(_) => difference.cut_off.push(short),
-            }
+        let hinted: HashSet<&ShortId> = hints().collect();
+        let (right, others): (Vec<_>, Vec<_>) =
+            differing.into_iter().partition(|short| hinted.contains(short));
+        let (mut difference, cut_off) =
+            (Self::of(view, span, &others)?, HashSet::<_>::from_iter(&self.cut_off));
+        for short in right {
+            if cut_off.contains(&short) { &mut difference.cut_off } else { &mut difference.missing }
+                .push(short);
         }
         Ok(Some(difference))
+    }
+
+    /// Sorts `shorts` by what this side holds of them.
+    pub fn of(view: &View, span: &Span, shorts: &[ShortId]) -> Result<Self> {
+        let Named { mut items, others, is_exhaustive } = view.newest_named(span, shorts)?;
+        let (mut difference, mut live_chain) = (Self::default(), Subtree::default());
+        for short in others {
+            match if is_exhaustive { None } else { held(view, span, &short)?.pop() } {
+                Some(item) => items.push(item),
+                None => difference.missing.push(short),
+            }
+        }
+        // Neighbours share most of their chains.
+        items.sort_by(|a, b| a.address.cmp(&b.address));
+        for item in items {
+            let chain = address::chain_at(&item.address);
+            let shared = chain.iter().zip(live_chain.iter()).take_while(|(a, b)| a == b).count();
+            if view.first_revoked(&chain[shared..])?.is_some() {
+                difference.cut_off.push(short(&item.id));
+            } else {
+                live_chain = chain;
+                difference.mine.push(item);
+            }
+        }
+        Ok(difference)
     }
 
     /// `mine` are this side's first items. If it has that many, they must exceed `theirs` by more than
@@ -55,14 +96,16 @@ impl Difference {
         if mine.len() > most {
             return Ok(None);
         }
-        let mut difference = Self { mine, ..Self::default() };
-        for short in itertools::Itertools::unique(theirs.iter()).filter(|short| !ours.contains(*short)) {
-            match held(view, span, short)?.is_empty() {
-                true => difference.missing.push(*short),
-                false => difference.cut_off.push(*short),
-            }
-        }
-        Ok(Some(difference))
+        let unknown = theirs.iter().copied().unique().filter(|short| !ours.contains(short)).collect_vec();
+        let Self { mine: unlisted, missing, mut cut_off, colliding } = Self::of(view, span, &unknown)?;
+        cut_off.extend(unlisted.iter().map(|item| short(&item.id)));
+        Ok(Some(Self { mine, missing, cut_off, colliding }))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let addresses: usize = self.mine.iter().map(|item| item.address.capacity()).sum();
+        let shorts = self.missing.capacity() + self.cut_off.capacity() + self.colliding.capacity();
+        self.mine.capacity() * size_of::<Item>() + addresses + shorts * size_of::<ShortId>()
     }
 
     pub fn len(&self) -> usize {
@@ -73,13 +116,4 @@ impl Difference {
 /// The items of `span` with this short id, live or not.
 pub fn held(view: &View, span: &Span, short: &ShortId) -> Result<Vec<Item>> {
     Ok(view.items_named(short)?.into_iter().filter(|item| span.contains(&item.address)).collect())
-}
-
-/// Whether a live item of `span` has this short id.
-pub fn is_item(view: &View, span: &Span, short: &ShortId) -> Result<bool> {
-    held(view, span, short)?.last().map_or(Ok(false), |item| is_live(view, item))
-}
-
-fn is_live(view: &View, item: &Item) -> Result<bool> {
-    Ok(view.first_revoked(&address::chain_at(&item.address))?.is_none())
 }

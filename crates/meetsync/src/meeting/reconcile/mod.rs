@@ -24,7 +24,6 @@ use itertools::Itertools;
 pub use leader::CutSearches;
 use leader::Leader;
 
-use super::codec::ShortId;
 use super::limits::{MAX_PARTS, USUAL_PARTS};
 use super::message::{Message, SpanId, Step};
 use super::parameters::Parameters;
@@ -34,7 +33,7 @@ use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
 use crate::store::address::{self, Address, Span, Tier};
 use crate::store::sums::Digest;
-use crate::store::{self, Item, Subtree, View};
+use crate::store::{self, Item, Named, Subtree, View};
 
 pub enum Reconciler {
     Leader(Box<Leader>),
@@ -67,11 +66,11 @@ pub enum Action {
         step: Step,
         items: Vec<Item>,
     },
-    /// Queue the items that the peer has asked for by name.
+    /// Queue the items that the peer has asked for by name, and look up those that have not been found yet.
     Serve {
         id: SpanId,
         step: Step,
-        names: Vec<ShortId>,
+        named: Named,
     },
     /// Drop what is still queued of a span.
     Cancel(SpanId),

@@ -17,7 +17,7 @@ use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
 use crate::store::address::{Span, is_own};
 use crate::store::sums::{Counts, Digest, Sketch, Sum};
-use crate::store::{Item, Position, View};
+use crate::store::{Named, Position, View};
 
 pub struct OpenSpan {
     pub task: Task,
@@ -26,6 +26,8 @@ pub struct OpenSpan {
     pub state: SpanState,
     /// What the follower will send unless it is told otherwise.
     hints: Vec<ShortId>,
+    /// Those of them that are no items here, until the difference is known.
+    hinted: Difference,
     /// Until the difference is known.
     pub concurrent_changes: Option<ConcurrentChanges>,
 }
@@ -95,6 +97,7 @@ impl OpenSpan {
             task,
             state: SpanState::Asked,
             hints: Vec::new(),
+            hinted: Difference::default(),
             concurrent_changes: None,
         }
     }
@@ -102,14 +105,8 @@ impl OpenSpan {
     pub fn memory_bytes(&self) -> usize {
         let state = match &self.state {
             SpanState::Asked | SpanState::Deferred => 0,
-            SpanState::NeedsCells(contents) => {
-                Sketch::MAX_CELLS * Sketch::CELL_BYTES + size_of_val(&contents.hints.0[..])
-            }
-            SpanState::Found(Difference { mine, missing, cut_off, colliding }, _) => {
-                let addresses: usize = mine.iter().map(|item| item.address.capacity()).sum();
-                let shorts = missing.capacity() + cut_off.capacity() + colliding.capacity();
-                mine.capacity() * size_of::<Item>() + addresses + shorts * size_of::<ShortId>()
-            }
+            SpanState::NeedsCells(_) => Sketch::MAX_CELLS * Sketch::CELL_BYTES + self.hinted.memory_bytes(),
+            SpanState::Found(difference, _) => difference.memory_bytes(),
             SpanState::Moving(moving) => moving.awaited.capacity() * size_of::<ShortId>(),
         };
         state
@@ -124,15 +121,12 @@ impl OpenSpan {
     pub fn on_contents(&mut self, context: &ExchangeContext, mut contents: Contents) -> Result<AfterAnswer> {
         let view = context.view()?;
         self.hints = std::mem::take(&mut contents.hints.0);
-        for hint in self.hints.iter().unique() {
-            if !difference::is_item(&view, &self.task.span, hint)? {
-                contents.hints.0.push(*hint);
-            }
-        }
+        let hints = self.hints.iter().copied().unique().collect_vec();
+        self.hinted = Difference { mine: Vec::new(), ..Difference::of(&view, &self.task.span, &hints)? };
         self.decode(context, contents)
     }
 
-    /// Tries to decode the difference. `contents` holds only the hints that were right.
+    /// Tries to decode the difference.
     fn decode(&mut self, context: &ExchangeContext, contents: Contents) -> Result<AfterAnswer> {
         let (view, span) = (context.view()?, &self.task.span);
         let difference = match &contents.items {
@@ -149,10 +143,12 @@ impl OpenSpan {
                     .transpose()?;
                 let own = match changes.filter(|changes| !changes.is_empty()) {
                     Some(changes) => changes,
-                    None => own_guess(&view, span, &contents, &theirs)?,
+                    None => {
+                        let hinted = self.hinted.missing.len() + self.hinted.cut_off.len();
+                        own_guess(&view, span, contents.count.saturating_sub(hinted as u64), &theirs)?
+                    }
                 };
-                let guess = contents.hints.0.iter().copied().chain(own).unique().collect_vec();
-                Difference::from_sketch(&view, span, &theirs, &guess)?
+                self.hinted.corrected(&view, span, &theirs, &own)?
             }
         };
         let was_listed = matches!(contents.items, Items::Listed(_));
@@ -175,6 +171,7 @@ impl OpenSpan {
                 }
                 (self.expected_bytes, self.concurrent_changes) =
                     (difference.len() as u64 * BYTES_PER_ITEM, None);
+                self.hinted = Difference::default();
                 self.state = SpanState::Found(
                     difference,
                     DigestCheck {
@@ -249,14 +246,7 @@ impl OpenSpan {
     pub fn conclude(&mut self, id: SpanId, view: &View, context: &ExchangeContext) -> Result<Option<End>> {
         let SpanState::Moving(moving) = &mut self.state else { return Ok(None) };
         if moving.looked_at.replace(view.end()) != Some(view.end()) {
-            while let Some(short) = moving.awaited.last() {
-                let arrived = difference::held(view, &self.task.span, short)?;
-                if arrived.is_empty() {
-                    break;
-                }
-                arrived.iter().for_each(|item| moving.check.digest.insert(&item.id));
-                moving.awaited.pop();
-            }
+            moving.add_arrivals(view, &self.task.span)?;
         }
         let DigestCheck { digest, theirs, peer_vouches, vouches, was_listed } = &moving.check;
         let is_last_resort = *was_listed && self.task.must_divide();
@@ -280,12 +270,32 @@ impl OpenSpan {
     }
 }
 
+impl Moving {
+    /// Adds the awaited items that have come to the digest, up to one that has not.
+    fn add_arrivals(&mut self, view: &View, span: &Span) -> Result<()> {
+        let mut has_scanned = false;
+        while let Some(short) = self.awaited.last() {
+            let mut arrived = difference::held(view, span, short)?;
+            if arrived.is_empty() {
+                break;
+            }
+            self.awaited.pop();
+            if !std::mem::replace(&mut has_scanned, true) {
+                let Named { items, others, .. } = view.newest_named(span, &self.awaited)?;
+                self.awaited = others;
+                arrived.extend(items);
+            }
+            arrived.iter().for_each(|item| self.check.digest.insert(&item.id));
+        }
+        Ok(())
+    }
+}
+
 /// A guess that the follower lacks this side's latest facts, made if this side has more extra items than the
-/// sketch could hold.
-fn own_guess(view: &View, span: &Span, contents: &Contents, sketch: &Sketch) -> Result<Vec<ShortId>> {
-    let theirs = contents.count.saturating_sub(contents.hints.0.len() as u64);
+/// sketch could hold. `theirs` counts the follower's items, but for its hints.
+fn own_guess(view: &View, span: &Span, theirs: u64, sketch: &Sketch) -> Result<Vec<ShortId>> {
     let surplus = view.sum(span, &Counts::default())?.count.saturating_sub(theirs) as usize;
-    if sketch.cells() == 0 || !(sketch.cells()..=Sketch::MAX_CELLS).contains(&surplus) {
+    if sketch.cells() == 0 || !(sketch.cells()..=MAX_LIST).contains(&surplus) {
         return Ok(Vec::new());
     }
     Ok(view.latest_facts(span, surplus)?.iter().map(short).collect())
@@ -298,6 +308,7 @@ mod tests {
     use crate::meeting::fixture::Fixture;
     use crate::meeting::message::Step;
     use crate::meeting::reconcile::lookahead::Lookahead;
+    use crate::store::Item;
     use crate::store::address::Tier;
 
     fn found(difference: Difference) -> OpenSpan {
@@ -322,7 +333,7 @@ mod tests {
         assert_eq!(open.memory_bytes(), 8 * (20 + 30));
 
         let contents = Contents::new(0, 0, [0; 16], true, Items::Sketched(Default::default()));
-        open.state = SpanState::NeedsCells(Contents { hints: List(shorts(50)), ..contents });
+        (open.state, open.hinted.missing) = (SpanState::NeedsCells(contents), shorts(50));
         assert_eq!(open.memory_bytes(), Sketch::empty(Sketch::MAX_CELLS).to_bytes().len() + 8 * 50);
     }
 

@@ -18,8 +18,10 @@ mod sorted_table;
 mod tests;
 mod tree;
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use strum::IntoEnumIterator;
 
 use super::address::Span;
@@ -111,27 +113,51 @@ impl Index {
         self.tables.iter().try_for_each(|table| table.add_to(sum, &start, &end, empty))
     }
 
-    /// The entries of `span` in the memtable and the newest tables. It stops once there are `enough`, or
-    /// before there would be more than `most`.
+    /// At least the `enough` entries of `span` with the highest positions, from the memtable and the newest tables. It
+    /// stops before it would have read more than `most`.
     pub fn newest_postings(&self, span: &Span, enough: usize, most: usize) -> Result<Vec<Posting>> {
         let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
         let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
         let mut postings: Vec<_> = memtable.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
         for table in self.tables.iter().rev() {
-            if postings.len() >= enough {
-                break;
-            }
+            let Some(lacking @ 1..) = enough.checked_sub(postings.len()) else { break };
             work::note_read();
             let mut counts = Counts::default();
             table.add_to(&mut counts, &start, &end, &Counts::default())?;
             if postings.len() as u64 + counts.entries > most as u64 {
                 break;
             }
-            for posting in table.postings(&start, &end)? {
-                postings.push(posting?);
-            }
+            let all = table.postings(&start, &end)?;
+            postings.extend(all.process_results(|all| all.k_largest_relaxed_by_key(lacking, |it| it.at))?);
         }
         Ok(postings)
+    }
+
+    /// Shows `visit` the entries of `span` with their addresses: those of the memtable, and then of each table from the
+    /// newest on. Returns whether it has seen them all.
+    pub fn visit_newest(
+        &self,
+        span: &Span,
+        mut visit: impl FnMut(&[u8], Posting) -> ControlFlow<()>,
+    ) -> Result<bool> {
+        work::note_read();
+        let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
+        let mut stops_at = |entry: &[u8]| {
+            Posting::parse(entry).is_some_and(|(address, posting)| visit(address, posting).is_break())
+        };
+        if self.memtable.starting_at(&start).take_while(|entry| **entry < *end).any(&mut stops_at) {
+            return Ok(false);
+        }
+        for table in self.tables.iter().rev() {
+            let Some(mut cursor) = table.seek(None, &start)? else { continue };
+            while let Some(entry) = cursor.key().filter(|entry| **entry < *end) {
+                if stops_at(entry) {
+                    return Ok(false);
+                }
+                cursor.advance()?;
+            }
+        }
+        Ok(true)
     }
 
     pub fn entries_in_memory(&self) -> usize {

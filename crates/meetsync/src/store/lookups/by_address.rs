@@ -1,6 +1,8 @@
 //! The queries that reconciliation needs: summing, listing and dividing the items of a span.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::ops::ControlFlow;
 
 use itertools::Itertools;
 
@@ -20,6 +22,8 @@ use crate::store::view::View;
 const MAX_CHILDREN: usize = 256;
 /// Skipping this many cut-off subtrees one by one costs about as much as dividing a span.
 const MAX_PASSED: usize = 256;
+/// Reading this many entries in order costs a fraction of one lookup by id.
+const STEPS_PER_ITEM: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Item {
@@ -28,6 +32,16 @@ pub struct Item {
     /// The position of the fact. For a mark, that of an enrollment in its slot; for a root's mark, that of
     /// its revocation or notice.
     pub at: Position,
+}
+
+/// What [`View::newest_named`] has found.
+#[derive(Default)]
+pub struct Named {
+    pub items: Vec<Item>,
+    /// The short ids for which it found nothing, in the order given.
+    pub others: Vec<[u8; 8]>,
+    /// It has read the whole span, so the others are not there.
+    pub is_exhaustive: bool,
 }
 
 impl Item {
@@ -108,15 +122,16 @@ impl View {
     }
 
     /// The facts of `span` that probably arrived last, newest first. It may miss some, and include some that
-    /// are cut off. It takes no longer than a sketch of the span.
+    /// are cut off. It takes no longer than a sketch of the span, or than looking `most` of them up.
     pub fn latest_facts(&self, span: &Span, most: usize) -> Result<Vec<FactId>> {
-        let mut postings = Vec::new();
+        let (mut postings, steps) =
+            (Vec::new(), most.saturating_mul(STEPS_PER_ITEM).max(Sketch::STRIDE as usize));
         // A mark's position is that of its enrollment, and says nothing of when the key was revoked.
         for part in [Tier::Members, Tier::Rest]
             .iter()
             .filter_map(|tier| overlap(&address::trimmed(span), &tier.span()))
         {
-            postings.extend(self.index.newest_postings(&part, most, Sketch::STRIDE as usize)?);
+            postings.extend(self.index.newest_postings(&part, most, steps)?);
         }
         postings.sort_unstable_by_key(|posting| (Reverse(posting.at), posting.state as u8));
         postings.dedup_by_key(|posting| posting.at);
@@ -205,6 +220,36 @@ impl View {
             }
         }
         Ok(items)
+    }
+
+    /// One item of `span` for each of `shorts` that is among its newest entries, even if it has been cut off since.
+    ///
+    /// What two devices differ in is mostly what came last. Those entries lie together in the newest tables, whereas
+    /// [`Self::items_named`] searches every table and reads the log for each. It gives up once that would be cheaper.
+    pub fn newest_named(&self, span: &Span, shorts: &[[u8; 8]]) -> Result<Named> {
+        // The seeks alone cost as much as a few lookups.
+        if shorts.len() <= self.index.tables.len() {
+            return Ok(Named { others: shorts.to_vec(), ..Named::default() });
+        }
+        let mut sought: HashSet<u64> = shorts.iter().copied().map(u64::from_be_bytes).collect();
+        let (mut items, mut steps) = (Vec::new(), 0);
+        let is_exhaustive =
+            self.index.visit_newest(&address::trimmed(span), |address, Posting { id, at, .. }| {
+                if sought.remove(&id.short()) {
+                    items.push(Item { id, address: address.to_vec(), at });
+                    steps -= STEPS_PER_ITEM.min(steps);
+                } else {
+                    steps += 1;
+                }
+                if steps < sought.len() * STEPS_PER_ITEM {
+                    ControlFlow::Continue(())
+                } else {
+                    ControlFlow::Break(())
+                }
+            })?;
+        let others =
+            shorts.iter().copied().filter(|short| sought.contains(&u64::from_be_bytes(*short))).collect();
+        Ok(Named { items, others, is_exhaustive })
     }
 
     /// The mark that an enrollment gets once its key is revoked. Given a revocation, the mark that its key
