@@ -7,10 +7,12 @@ use super::ExchangeContext;
 use super::open::{OpenSpan, SpanState};
 use super::task::Task;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, LOOKAHEAD_WINDOWS, MIN_LOOKAHEAD_BYTES, SLICE_DIFFERENCE, WINDOW_HORIZON,
+    BYTES_PER_ITEM, GUESSED_SLICE_DIFFERENCE, LOOKAHEAD_WINDOWS, MAX_LOOKAHEAD_BYTES, MIN_LOOKAHEAD_BYTES,
+    SLICE_DIFFERENCE, WINDOW_HORIZON,
 };
 use crate::meeting::message::SpanId;
 use crate::meeting::transfer::Throughput;
+use crate::store::address::Tier;
 
 #[derive(Default)]
 pub struct Lookahead {
@@ -19,6 +21,7 @@ pub struct Lookahead {
     /// In both directions.
     throughput: Throughput,
     is_lopsided: bool,
+    has_guessed_wrong: bool,
 }
 
 impl Lookahead {
@@ -48,9 +51,16 @@ impl Lookahead {
         context.outbox.window_bytes().max(self.throughput.bytes() as u64)
     }
 
-    /// How many differing items make one slice on this link.
-    pub fn slice(&self, context: &ExchangeContext) -> u64 {
-        (self.window(context) / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), *SLICE_DIFFERENCE.end())
+    /// A slice has had to be divided, and so may any other that no sketch can show.
+    pub fn stop_guessing(&mut self) {
+        self.has_guessed_wrong = true;
+    }
+
+    /// How many differing items of `tier` make one slice on this link.
+    pub fn slice(&self, context: &ExchangeContext, tier: Tier) -> u64 {
+        let may_guess = tier == Tier::Rest && !self.has_guessed_wrong;
+        let most = if may_guess { GUESSED_SLICE_DIFFERENCE } else { *SLICE_DIFFERENCE.end() };
+        (self.window(context) / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), most)
     }
 
     /// Returns a test of whether a task fits beside those that are `open`. A flood comes in full slices from
@@ -62,8 +72,8 @@ impl Lookahead {
     ) -> impl Fn(&Task) -> bool + use<> {
         let ahead: Vec<_> = open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect();
         let windows = if self.is_lopsided { LOOKAHEAD_WINDOWS / 2 } else { LOOKAHEAD_WINDOWS };
-        let (lookahead, slice) =
-            (MIN_LOOKAHEAD_BYTES.max(windows * self.window(context)), self.slice(context));
+        let lookahead = (windows * self.window(context)).clamp(MIN_LOOKAHEAD_BYTES, MAX_LOOKAHEAD_BYTES);
+        let slice = self.slice(context, Tier::RevokedMembers);
         move |task| {
             let own = if task.size.is_large { usize::MAX } else { task.depth() };
             let bytes: u64 = ahead.iter().filter(|(depth, _)| *depth <= own).map(|(_, bytes)| bytes).sum();
@@ -82,7 +92,6 @@ mod tests {
     use crate::meeting::limits::FIRST_WINDOW_BYTES;
     use crate::meeting::message::Step;
     use crate::meeting::reconcile::task::SpanSize;
-    use crate::store::address::Tier;
 
     fn task(tier: Tier, depth: usize, difference: u64) -> Task {
         let size =
@@ -120,12 +129,12 @@ mod tests {
             fixture.inbox.packed_bytes += bytes;
             fixture.with_context(|context| {
                 lookahead.account(context, &mut BTreeMap::new());
-                lookahead.slice(context)
+                [Tier::Rest, Tier::RevokedSubkeys].map(|tier| lookahead.slice(context, tier))
             })
         };
         assert_eq!(
             [0, 300, 100, 9000].map(|items| slice_after(items * BYTES_PER_ITEM)),
-            [256, 300, 400, 640]
+            [[256; 2], [300; 2], [400; 2], [2048, 640]]
         );
     }
 }

@@ -11,7 +11,7 @@ use super::difference::{self, Difference};
 use super::task::Task;
 use super::{Action, ExchangeContext};
 use crate::meeting::codec::{List, ShortId, in_only_one, short};
-use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
+use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST, MAX_SKETCHED_DIFFERENCE};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
@@ -87,6 +87,8 @@ pub enum End {
     Failed,
     /// Only its parts can succeed, or succeed soon.
     MustDivide,
+    /// The follower has no more cells.
+    Undecoded,
     GivenUp,
 }
 
@@ -199,7 +201,7 @@ impl OpenSpan {
         };
         match &mut contents.items {
             Items::Sketched(cells) if !more.is_empty() => cells.extend(more),
-            _ => return Ok(AfterAnswer::End(End::MustDivide)),
+            _ => return Ok(AfterAnswer::End(End::Undecoded)),
         }
         self.decode(context, contents)
     }
@@ -295,7 +297,8 @@ impl Moving {
 /// sketch could hold. `theirs` counts the follower's items, but for its hints.
 fn own_guess(view: &View, span: &Span, theirs: u64, sketch: &Sketch) -> Result<Vec<ShortId>> {
     let surplus = view.sum(span, &Counts::default())?.count.saturating_sub(theirs) as usize;
-    if sketch.cells() == 0 || !(sketch.cells()..=MAX_LIST).contains(&surplus) {
+    let least = sketch.cells().min(MAX_SKETCHED_DIFFERENCE as usize);
+    if sketch.cells() == 0 || !(least..=MAX_LIST).contains(&surplus) {
         return Ok(Vec::new());
     }
     Ok(view.latest_facts(span, surplus)?.iter().map(short).collect())

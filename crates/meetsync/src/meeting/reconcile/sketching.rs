@@ -10,7 +10,9 @@ use itertools::Itertools;
 use super::estimator::Estimator;
 use crate::meeting::Result;
 use crate::meeting::codec::{ShortId, short};
-use crate::meeting::limits::{GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_SPARE_DIFFERENCE, STREAMED_CELLS};
+use crate::meeting::limits::{
+    GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_HINTS, MAX_SPARE_DIFFERENCE, STREAMED_CELLS,
+};
 use crate::store::View;
 use crate::store::address::{Span, Tier};
 use crate::store::sums::{Counts, Sketch, Sum};
@@ -82,7 +84,7 @@ pub fn hints(view: &View, span: &Span, theirs: &Estimator, mine: &mut Counts) ->
     if own < LEAST_GUESSED || theirs.counters() < Estimator::FINE {
         return Ok(Vec::new());
     }
-    let mut latest = view.latest_facts(span, own as usize)?;
+    let mut latest = view.latest_facts(span, MAX_HINTS.min(own as usize))?;
     latest.truncate(theirs.lacks_first(mine, &latest));
     latest.iter().for_each(|id| mine.remove(id));
     Ok(latest.iter().map(short).collect())

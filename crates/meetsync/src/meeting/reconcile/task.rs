@@ -130,13 +130,18 @@ impl Task {
 
     /// The tasks for the parts of this one. Neighbours are joined for as long as `fits` accepts their joint
     /// size and their number.
-    pub fn divide(&self, parts: Vec<(Span, SpanSize)>, fits: impl Fn(SpanSize, usize) -> bool) -> Vec<Self> {
+    pub fn divide(
+        &self,
+        parts: Vec<(Span, SpanSize)>,
+        slice: u64,
+        fits: impl Fn(SpanSize, usize) -> bool,
+    ) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
         let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
         for (span, size) in parts {
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
-                && !(size.stands_alone() || (*count == 1 && last.size.stands_alone()))
+                && !(size.stands_alone(slice) || (*count == 1 && last.size.stands_alone(slice)))
                 // Else a subtree's part would be served from its sponsor's share.
                 && subtree_around(&last.span) == subtree_around(&span)
                 && fits(last.size.and(size), *count + 1)
@@ -147,8 +152,10 @@ impl Task {
                 let stands_out = size.difference > all / 4;
                 // Answers about others would wait for it, and members seldom differ so much but by a flood.
                 let is_of_members = Tier::of(&span.start) <= Tier::Members && !is_own(&span);
-                let size =
-                    SpanSize { is_large: size.is_large || (is_of_members && size.stands_alone()), ..size };
+                let size = SpanSize {
+                    is_large: size.is_large || (is_of_members && size.stands_alone(slice)),
+                    ..size
+                };
                 tasks.push((Self { span, size, failures, stands_out, ..self.clone() }, 1));
             }
         }
@@ -166,8 +173,8 @@ impl Task {
 
 impl SpanSize {
     /// Most of a slice in one part may be a flood, for which the parts beside it should not wait.
-    fn stands_alone(self) -> bool {
-        self.is_large || self.difference > SLICE_DIFFERENCE.end() / 4
+    fn stands_alone(self, slice: u64) -> bool {
+        self.is_large || self.difference > slice.max(*SLICE_DIFFERENCE.end()) / 4
     }
 
     fn and(self, other: Self) -> Self {
@@ -237,7 +244,7 @@ mod tests {
     fn divided(differences: &[u64], fits: impl Fn(SpanSize, usize) -> bool) -> Vec<Task> {
         let bound = |number: u8| [Tier::Rest.subtree(&chain(&[1])).start, vec![0, number]].concat();
         let parts = (0..).zip(differences).map(|(n, difference)| (bound(n)..bound(n + 1), size(*difference)));
-        task(Tier::Rest, &[1], 0).divide(parts.collect(), fits)
+        task(Tier::Rest, &[1], 0).divide(parts.collect(), 640, fits)
     }
 
     fn differences(tasks: Vec<Task>) -> Vec<u64> {
@@ -263,7 +270,7 @@ mod tests {
         let whole = Task::new(crate::store::address::everything(), Step::Rest);
         let subtrees = [1, 2].map(|key| Tier::Rest.subtree(&chain(&[key])));
         for spans in [subtrees, [Tier::RevokedSubkeys.span(), Tier::Rest.span()]] {
-            assert_eq!(whole.divide(spans.map(|span| (span, size(1))).into(), |_, _| true).len(), 2);
+            assert_eq!(whole.divide(spans.map(|span| (span, size(1))).into(), 640, |_, _| true).len(), 2);
         }
     }
 
@@ -289,7 +296,7 @@ mod tests {
         let whole = task(Tier::Rest, &[1], 0);
         let child = |(key, difference)| (Tier::Rest.subtree(&chain(&[1, key])), size(difference));
         let at_once = |differences: [u64; 5]| {
-            let tasks = whole.divide((0..).zip(differences).map(child).collect(), |_, _| false);
+            let tasks = whole.divide((0..).zip(differences).map(child).collect(), 640, |_, _| false);
             tasks.iter().filter(|task| task.is_small()).count()
         };
         assert_eq!((at_once([9000; 5]), at_once([1000, 1000, 9000, 1000, 1000])), (0, 1));
@@ -308,7 +315,7 @@ mod tests {
     fn the_parts_of_a_span_that_had_to_be_divided_get_one_more_try_and_others_two() {
         let part = vec![(Tier::Rest.subtree(&chain(&[1, 2])), size(1))];
         let of_part = |failures| {
-            Task { failures, ..task(Tier::Rest, &[1], 0) }.divide(part.clone(), |_, _| true)[0].failures
+            Task { failures, ..task(Tier::Rest, &[1], 0) }.divide(part.clone(), 640, |_, _| true)[0].failures
         };
         assert_eq!([0, 1, 2].map(of_part), [0, 0, 1]);
     }
@@ -316,7 +323,7 @@ mod tests {
     #[test]
     fn a_heavy_part_is_divided_further_if_it_is_of_members() {
         let is_large = |tier: Tier| {
-            task(tier, &[1], 0).divide(vec![(tier.subtree(&chain(&[1, 2])), size(200))], |_, _| true)[0]
+            task(tier, &[1], 0).divide(vec![(tier.subtree(&chain(&[1, 2])), size(200))], 640, |_, _| true)[0]
                 .size
                 .is_large
         };

@@ -35,7 +35,7 @@ impl Leader {
         if task.level == 0 {
             self.peer.items = theirs.iter().map(Estimator::count).fold(self.peer.items, u64::saturating_add);
         }
-        let (view, slice) = (context.view()?, self.lookahead.slice(context));
+        let (view, slice) = (context.view()?, self.lookahead.slice(context, task.tier()));
         // The follower lacks that revocation, and the parts would only be widened to this span again, for ever.
         if cut_off_around(&view, &task)?.is_some_and(|span| span == task.span) {
             return Ok(());
@@ -72,8 +72,10 @@ impl Leader {
         task.level =
             task.level.saturating_add(1).max(if is_suspect { Task::FIRST_LEVEL_OF_PARTS } else { 0 });
         // Dividing leaves empty stretches around each subtree, and those need no digest.
-        let (mut empty, tasks): (Vec<Task>, Vec<Task>) =
-            task.divide(parts, fits).into_iter().partition(|task| task.size.mine + task.size.theirs == 0);
+        let (mut empty, tasks): (Vec<Task>, Vec<Task>) = task
+            .divide(parts, slice, fits)
+            .into_iter()
+            .partition(|task| task.size.mine + task.size.theirs == 0);
         if task.level == 1 && tasks.iter().any(|part| part.stands_out && part.size.is_large) {
             self.lookahead.shorten();
         }
@@ -89,7 +91,7 @@ impl Leader {
     /// Divides a span whose items are nearly all on this side, without asking. The follower could not divide
     /// it, since it does not know those children.
     pub(super) fn divide_alone(&mut self, context: &ExchangeContext, task: &Task) -> Result<bool> {
-        let (theirs, slice) = (task.size.theirs, self.lookahead.slice(context));
+        let (theirs, slice) = (task.size.theirs, self.lookahead.slice(context, task.tier()));
         if !task.is_divided_alone() {
             return Ok(false);
         }
@@ -107,7 +109,7 @@ impl Leader {
             let difference = mine - mine.min(mine.saturating_mul(theirs) / task.size.mine);
             parts.push((span, SpanSize { mine, theirs, difference, is_large: difference > slice }));
         }
-        self.push_parts(task.divide(parts, |size, _| size.difference <= slice));
+        self.push_parts(task.divide(parts, slice, |size, _| size.difference <= slice));
         Ok(true)
     }
 

@@ -18,8 +18,8 @@ use super::task::{SpanSize, Task};
 use super::{Action, ExchangeContext, PeerState};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, NEGLIGIBLE_DIFFERENCE,
-    OWN_TEAMS_FIRST_FROM, URGENT_ASKS, WHOLE_TIER_DIFFERENCE,
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, MAX_SKETCHED_DIFFERENCE,
+    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Schedulable};
@@ -279,7 +279,7 @@ impl Leader {
             } else if task.size.is_large && !task.is_small() {
                 // Its slices will be charged later. Defer its line, so that they move before the next span
                 // beside it is divided.
-                self.queue.defer(&flow, self.lookahead.slice(context) * BYTES_PER_ITEM);
+                self.queue.defer(&flow, self.lookahead.slice(context, task.tier()) * BYTES_PER_ITEM);
                 let bytes = task.answer_bytes();
                 self.ask(context, task)?;
                 bytes
@@ -316,12 +316,12 @@ impl Leader {
         let is_first = task.level == 0;
         let is_fine = task.size.difference > 0 || (is_first && task.tier() > Tier::Members);
         let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
+        let slice = self.lookahead.slice(context, task.tier());
         let most = match (is_first, task.size.is_large) {
-            (true, _) if task.tier() > Tier::Members => WHOLE_TIER_DIFFERENCE,
-            (true, _) => self.lookahead.slice(context),
-            (_, true) => self.lookahead.slice(context),
+            (true, _) if task.tier() > Tier::Members => MAX_SKETCHED_DIFFERENCE,
+            (true, _) | (_, true) => slice,
             // The estimates of its parts were rough.
-            (_, false) => 2 * self.lookahead.slice(context),
+            (_, false) => 2 * slice,
         };
         self.say(Message::Ask(Ask {
             id,
@@ -367,6 +367,11 @@ impl Leader {
             End::Failed if context.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
             End::Failed => task.failures.saturating_add(1),
             End::MustDivide => Task::FAILURES_TO_DIVIDE,
+            End::Undecoded if task.size.difference > *SLICE_DIFFERENCE.end() && task.tier() == Tier::Rest => {
+                self.lookahead.stop_guessing();
+                task.failures
+            }
+            End::Undecoded => Task::FAILURES_TO_DIVIDE,
         };
         self.push(Task { failures, level: task.level.saturating_add(1), size: SpanSize::default(), ..task });
         Ok(())
