@@ -5,8 +5,7 @@
 //! it is simply a subtree that is still queued when the link goes down.
 
 use std::cell::OnceCell;
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::limits::URGENT_CREDIT_BYTES;
 use super::message::Step;
@@ -49,6 +48,8 @@ struct FairQueueNode<T> {
     clock: u64,
     /// Boxed, because a B-tree node has room for eleven entries and most nodes here have one child.
     children: BTreeMap<u64, Box<FairQueueNode<T>>>,
+    /// The children that have work, by their turns and ids. The last is next.
+    turns: Vec<(u64, u64)>,
     /// Only in a leaf.
     work: BTreeSet<T>,
     /// Cached until something below changes, since it is asked for at every packet.
@@ -96,7 +97,7 @@ impl<T: Schedulable> FairQueue<T> {
     }
 
     fn pop_by(&mut self, take: &impl Fn(&mut BTreeSet<T>) -> Option<T>) -> Option<(Flow, T)> {
-        let mut flow = Vec::new();
+        let mut flow = Vec::with_capacity(8);
         let work = self.root.pop(take, &mut flow)?;
         flow.reverse();
         Some((Flow(flow), work))
@@ -109,8 +110,9 @@ impl<T: Schedulable> FairQueue<T> {
     /// Lets a key's other lines and its children go first for so many bytes. The key's own share is
     /// unchanged.
     pub fn defer(&mut self, Flow(flow): &Flow, bytes: u64) {
-        let line = flow.iter().try_fold(&mut self.root, |node, id| Some(&mut **node.children.get_mut(id)?));
-        line.into_iter().for_each(|line| line.served += bytes);
+        let Some((line, above)) = flow.split_last() else { return };
+        let key = above.iter().try_fold(&mut self.root, |node, id| Some(&mut **node.children.get_mut(id)?));
+        key.and_then(|key| key.change_child(*line, |line| line.served += bytes));
     }
 
     /// Drops the last work of the subtree that has the most.
@@ -152,6 +154,7 @@ impl<T: Schedulable> FairQueueNode<T> {
             served: 0,
             clock: 0,
             children: BTreeMap::new(),
+            turns: Vec::new(),
             work: BTreeSet::new(),
             memory_bytes: OnceCell::new(),
         }
@@ -167,7 +170,7 @@ impl<T: Schedulable> FairQueueNode<T> {
                 if child.len == 0 {
                     child.served = child.served.max(self.clock);
                 }
-                child.push(below, work)
+                self.change_child(*id, |child| child.push(below, work)) == Some(true)
             }
         };
         self.len += usize::from(is_new);
@@ -180,12 +183,10 @@ impl<T: Schedulable> FairQueueNode<T> {
         if first.is_some() {
             return first.inspect(|work| self.forget(work));
         }
-        let busy = || self.children.iter().filter(|(_, child)| child.len > 0);
-        let least = busy().map(|(_, child)| child.served).min()?;
-        let mut turns: BinaryHeap<_> = busy().map(|(id, child)| Reverse((child.turn(), *id))).collect();
-        while let Some(Reverse((_, id))) = turns.pop() {
-            let child = self.children.get_mut(&id).expect("each turn is a child's");
-            if let Some(work) = child.pop(take, flow) {
+        let least = self.least_served()?;
+        for place in (0..self.turns.len()).rev() {
+            let (_, id) = self.turns[place];
+            if let Some(work) = self.change_child(id, |child| child.pop(take, flow)).flatten() {
                 self.clock = self.clock.max(least);
                 self.forget(&work);
                 flow.push(id);
@@ -193,6 +194,30 @@ impl<T: Schedulable> FairQueueNode<T> {
             }
         }
         None
+    }
+
+    /// Among the children that have work.
+    fn least_served(&self) -> Option<u64> {
+        match self.urgent {
+            0 => self.turns.last().map(|(turn, _)| turn - URGENT_CREDIT_BYTES),
+            _ => self.children.values().filter(|child| child.len > 0).map(|child| child.served).min(),
+        }
+    }
+
+    /// Changes a child, if it is still there, and keeps `turns` in step.
+    fn change_child<R>(&mut self, id: u64, change: impl FnOnce(&mut Self) -> R) -> Option<R> {
+        let child = self.children.get_mut(&id)?;
+        let (before, result, after) = (child.turn(), change(child), child.turn());
+        if before != after {
+            let place = |turns: &[(u64, u64)], turn| turns.partition_point(|other| *other > (turn, id));
+            if let Some(turn) = before {
+                self.turns.remove(place(&self.turns, turn));
+            }
+            if let Some(turn) = after {
+                self.turns.insert(place(&self.turns, turn), (turn, id));
+            }
+        }
+        Some(result)
     }
 
     fn memory_bytes(&self) -> usize {
@@ -204,13 +229,15 @@ impl<T: Schedulable> FairQueueNode<T> {
         let places = |len: usize| if len == 0 { 0 } else { 12.max(2 * len) };
         let own = size_of::<Self>()
             + places(self.children.len()) * size_of::<(u64, Box<Self>)>()
+            + places(self.turns.len()) * size_of::<(u64, u64)>() / 2
             + places(self.work.len()) * size_of::<T>();
         let children: usize = self.children.values().map(|child| child.memory_bytes()).sum();
         own + children + self.work.iter().map(T::heap_bytes).sum::<usize>()
     }
 
-    fn turn(&self) -> u64 {
-        self.served + if self.urgent > 0 { 0 } else { URGENT_CREDIT_BYTES }
+    /// `None` if it has no work.
+    fn turn(&self) -> Option<u64> {
+        (self.len > 0).then(|| self.served + if self.urgent > 0 { 0 } else { URGENT_CREDIT_BYTES })
     }
 
     fn charge(&mut self, flow: &[u64], bytes: u64) {
@@ -218,19 +245,18 @@ impl<T: Schedulable> FairQueueNode<T> {
         const IDLE_KEPT: usize = 32;
         self.served += bytes;
         self.memory_bytes.take();
-        if let Some((id, below)) = flow.split_first()
-            && let Some(child) = self.children.get_mut(id)
-        {
-            child.charge(below, bytes);
+        if let Some((id, below)) = flow.split_first() {
+            self.change_child(*id, |child| child.charge(below, bytes));
         }
         if self.len == 0 || self.children.len() > 2 * self.len + IDLE_KEPT {
             self.children.retain(|_, child| child.len > 0);
+            self.turns.shrink_to_fit();
         }
     }
 
     fn evict(&mut self) -> Option<T> {
-        let evicted = match self.children.values_mut().max_by_key(|child| child.len) {
-            Some(child) => child.evict(),
+        let evicted = match self.children.iter().max_by_key(|(_, child)| child.len) {
+            Some((&id, _)) => self.change_child(id, Self::evict).flatten(),
             None => self.work.pop_last(),
         };
         self.children.retain(|_, child| child.len > 0);
@@ -369,8 +395,9 @@ mod tests {
         };
         assert_eq!(memory_bytes(1, 100, 50) - memory_bytes(1, 100, 0), 100 * 50);
         assert_eq!(memory_bytes(1, 200, 0) - memory_bytes(1, 100, 0), 100 * 2 * size_of::<Item>());
-        // A key's node and its leaf, each with the first block of a map, and two places in its sponsor's.
-        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 12 * size_of::<Item>() + 14 * 16;
+        // A key's node and its leaf, each with the first block of a map, and two places in its sponsor's. Its
+        // turns take half as much again.
+        let each_key = 2 * size_of::<FairQueueNode<Item>>() + 12 * size_of::<Item>() + 14 * 24;
         assert_eq!(memory_bytes(200, 1, 0) - memory_bytes(100, 1, 0), 100 * each_key);
     }
 
