@@ -2,6 +2,7 @@
 //! further, since a cut meeting wastes the search for what did not cross.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::ExchangeContext;
 use super::open::{OpenSpan, SpanState};
@@ -20,6 +21,7 @@ pub struct Lookahead {
     bytes_accounted: u64,
     /// In both directions.
     throughput: Throughput,
+    began: Option<Duration>,
     is_lopsided: bool,
     has_guessed_wrong: bool,
 }
@@ -35,8 +37,9 @@ impl Lookahead {
     pub fn account(&mut self, context: &ExchangeContext, open: &mut BTreeMap<SpanId, OpenSpan>) {
         let total = context.bytes_on_link();
         let mut crossed = total - std::mem::replace(&mut self.bytes_accounted, total);
+        let (began, now) = (*self.began.get_or_insert(context.host.now), context.host.now);
         if crossed > 0 {
-            self.throughput.add(crossed as usize, context.host.now, WINDOW_HORIZON);
+            self.throughput.add(crossed as usize, began..now, WINDOW_HORIZON);
         }
         for open in open.values_mut().filter(|open| matches!(open.state, SpanState::Moving(_))) {
             let part = crossed.min(open.expected_bytes);
