@@ -40,7 +40,7 @@ impl Difference {
         if theirs.cells() > 0 {
             let mut sketch = view.sum(span, &Sketch::empty(theirs.cells()))?;
             sketch.subtract(theirs);
-            differing.iter().for_each(|short| sketch.toggle(u64::from_be_bytes(*short)));
+            sketch.toggle_all(differing.iter().copied().map(u64::from_be_bytes));
             let Some(corrections) = sketch.decode() else { return Ok(None) };
             differing = in_only_one(&differing, &corrections.into_iter().map(u64::to_be_bytes).collect_vec());
         }

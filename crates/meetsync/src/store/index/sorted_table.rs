@@ -227,7 +227,7 @@ impl SortedTable {
     }
 
     fn insert_range(&self, sum: &mut impl Sum, start: &[u8], end: &[u8]) -> Result<()> {
-        self.postings(start, end)?.try_for_each(|posting| posting.map(|posting| sum.post(&posting)))
+        itertools::process_results(self.postings(start, end)?, |postings| sum.post_all(postings))
     }
 
     pub fn postings<'a>(

@@ -42,6 +42,10 @@ pub trait Sum: Clone {
         self.count_entry(posting);
     }
 
+    fn post_all(&mut self, postings: impl Iterator<Item = Posting>) {
+        postings.for_each(|posting| self.post(&posting));
+    }
+
     /// Whether some set can have this sum.
     fn is_possible(&self) -> bool {
         true

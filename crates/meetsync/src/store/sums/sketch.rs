@@ -6,7 +6,7 @@
 
 use itertools::Itertools;
 
-use super::{Sum, Totals};
+use super::{ItemState, Posting, Sum, Totals};
 use crate::fact::FactId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +60,29 @@ impl Sketch {
     pub fn toggle(&mut self, short: u64) {
         let cell = Cell::of(short);
         cells_of(short, self.cells()).for_each(|index| self.0[index].toggle(cell));
+    }
+
+    /// The same for many. Each step of an id through the cells waits for the one before, and nothing predicts which is
+    /// its last. So the ids of a batch take turns, without a branch, which is over twice as fast.
+    pub fn toggle_all(&mut self, shorts: impl Iterator<Item = u64>) {
+        const BATCH: usize = 64;
+        let (mut shorts, mut walks) = (shorts.fuse(), Vec::new());
+        while self.cells() > 0 {
+            let room = BATCH - walks.len();
+            walks.extend(shorts.by_ref().take(room).map(|short| (Cell::of(short), Walk::of(short))));
+            let mut going_on = 0;
+            for turn in 0..walks.len() {
+                let (cell, walk) = walks[turn];
+                self.0[walk.index()].toggle(cell);
+                let next = walk.step();
+                walks[going_on] = (cell, next);
+                going_on += usize::from(next.index() < self.cells());
+            }
+            if walks.is_empty() {
+                break;
+            }
+            walks.truncate(going_on);
+        }
     }
 
     /// The short ids in this sketch, if it has enough cells.
@@ -125,6 +148,11 @@ impl Sum for Sketch {
         self.insert(id);
     }
 
+    fn post_all(&mut self, postings: impl Iterator<Item = Posting>) {
+        let counted = postings.filter(|posting| posting.state != ItemState::CutOff);
+        self.toggle_all(counted.map(|posting| posting.id.short()));
+    }
+
     /// `other` may be longer.
     fn add(&mut self, other: &Self) {
         self.0.iter_mut().zip(&other.0).for_each(|(cell, other)| cell.toggle(*other));
@@ -157,17 +185,35 @@ impl Sum for Sketch {
     }
 }
 
-/// The cells below `len` that an id falls in: the first, and cell `i` with a chance of about 2 / (i + 2).
-/// Only operations that IEEE 754 defines exactly are used, so every device gets the same.
+/// The cells below `len` that an id falls in.
 fn cells_of(short: u64, len: usize) -> impl Iterator<Item = usize> {
-    let mut state = short;
-    let next = move |&index: &usize| {
-        state = state.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let walks = std::iter::successors(Some(Walk::of(short)), |walk| Some(walk.step()));
+    walks.map(Walk::index).take_while(move |index| *index < len)
+}
+
+/// An id's way through the cells: the first, and cell `i` with a chance of about 2 / (i + 2).
+#[derive(Clone, Copy)]
+struct Walk {
+    state: u64,
+    index: u32,
+}
+
+impl Walk {
+    fn of(short: u64) -> Self {
+        Self { state: short, index: 0 }
+    }
+
+    fn index(self) -> usize {
+        self.index as usize
+    }
+
+    /// Only operations that IEEE 754 defines exactly are used, so every device gets the same.
+    fn step(self) -> Self {
+        let state = self.state.wrapping_add(0x9e37_79b9_7f4a_7c15);
         let uniform = ((mix(state) >> 32) + 1) as f64 / (1u64 << 32) as f64;
-        let gap = (index as f64 + 1.5) * (1.0 / uniform.sqrt() - 1.0);
-        Some(index + gap as usize + 1)
-    };
-    std::iter::successors(Some(0), next).take_while(move |index| *index < len)
+        let gap = (f64::from(self.index) + 1.5) * (1.0 / uniform.sqrt() - 1.0);
+        Self { state, index: (self.index + 1).saturating_add(gap as u32) }
+    }
 }
 
 /// SplitMix64's finalizer.
@@ -205,6 +251,15 @@ mod tests {
             sketch(44, trial * 100..trial * 100 + 25).decode().is_some_and(|found| found.len() == 25)
         };
         assert!((0..1000).filter(decodes).count() >= 950);
+    }
+
+    #[test]
+    fn a_batch_gives_the_cells_that_its_ids_give_one_by_one() {
+        for (cells, count) in itertools::iproduct!([0, 1, 44, 2048], [0, 1, 64, 1000]) {
+            let mut batch = Sketch::empty(cells);
+            batch.toggle_all((0..count).map(|n: u64| FactId::of(&n.to_le_bytes()).short()));
+            assert_eq!(batch, sketch(cells, 0..count));
+        }
     }
 
     #[test]
