@@ -1,13 +1,16 @@
-//! Caches for searches that a thief has made long.
+//! Caches for the rosters in force, and for searches that a thief has made long.
 //!
-//! They are in memory only, and each entry is brought up to date from the log before it is used. `search.rs`
+//! They are in memory only, and each search is brought up to date from the log before it is used. `search.rs`
 //! and `negative_cache.rs` do that, and say why it is sound.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use super::InForce;
 use crate::fact::Scope;
 use crate::store::{Generation, Position, View};
 
@@ -18,7 +21,23 @@ const MAX_LOG_BYTES: u64 = 3 << 20;
 /// A flood that is spread over more teams than this is small in each.
 const MAX_TEAMS: usize = 128;
 
+/// Enough for 2,500 teams of 16.
+const IN_FORCE_BYTES: u64 = 2 << 20;
+
+type CachedRoster = (LogPoint, Option<Arc<InForce>>);
+
+#[derive(Clone)]
+pub(super) struct ByMembers;
+
+impl Weighter<Scope, CachedRoster> for ByMembers {
+    fn weight(&self, team: &Scope, (_, roster): &CachedRoster) -> u64 {
+        let members = roster.as_ref().map_or(0, |roster| size_of_val(&roster.members[..]));
+        (size_of::<(Scope, CachedRoster, InForce)>() + team.as_str().len() + members) as u64
+    }
+}
+
 pub struct Memos {
+    pub(super) in_force: Cache<Scope, CachedRoster, ByMembers>,
     pub rosters: Cache<Scope, Box<Search>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
     /// The same for the unsettled conflicts.
@@ -27,7 +46,18 @@ pub struct Memos {
 
 impl Default for Memos {
     fn default() -> Self {
-        Self { rosters: Cache::new(MAX_TEAMS), conflict_free: Mutex::default(), undisputed: Mutex::default() }
+        Self {
+            in_force: Cache::with_weighter(1, IN_FORCE_BYTES, ByMembers),
+            rosters: Cache::new(MAX_TEAMS),
+            conflict_free: Mutex::default(),
+            undisputed: Mutex::default(),
+        }
+    }
+}
+
+impl Memos {
+    pub fn release_memory(&self) {
+        self.in_force.clear();
     }
 }
 

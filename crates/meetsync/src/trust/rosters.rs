@@ -1,12 +1,15 @@
 //! Which roster is in force, and which versions are in conflict.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::Trust;
+use super::memo::LogPoint;
 use super::negative_cache::Visit;
 use super::window::{MAX_WINDOW, below};
 use crate::fact::{FactId, Key, Scope};
-use crate::store::{Listing, Result};
+use crate::store::{Listing, Result, Topic};
 
 /// The roster that decides who may act for a team: its highest live version that is not in conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,27 @@ impl Conflict {
 impl Trust<'_> {
     /// The highest live version that is not in conflict.
     pub fn apparent_roster(&self, team: &Scope) -> Result<Option<InForce>> {
+        if let Some(known) = self.cached_roster(team) {
+            return Ok(known.as_deref().cloned());
+        }
+        let roster = self.read_roster(team)?;
+        if let Some(end) = self.view.cache_point() {
+            let point = LogPoint { generation: self.view.generation(), end };
+            self.memos.in_force.insert(team.clone(), (point, roster.clone().map(Arc::new)));
+        }
+        Ok(roster)
+    }
+
+    /// What [`Self::apparent_roster`] gives, if that takes no read.
+    pub(crate) fn cached_roster(&self, team: &Scope) -> Option<Option<Arc<InForce>>> {
+        let (point, roster) = self.memos.in_force.get(team)?;
+        let topics = [Topic::Rosters(team), Topic::RevokedAdmins];
+        let stands = point.generation == self.view.generation()
+            && topics.into_iter().all(|topic| self.view.has_same(topic, point.end));
+        stands.then_some(roster)
+    }
+
+    fn read_roster(&self, team: &Scope) -> Result<Option<InForce>> {
         let Some((version, at)) = self.find_in_force(team)? else { return Ok(None) };
         let (roster, fact) = self.view.roster_at(at)?;
         Ok(Some(InForce { version, members: roster.members, id: fact.id(), signer: fact.author() }))

@@ -137,13 +137,13 @@ impl Ledger {
     /// One that came unjudged needs an enrollment of its key.
     pub(super) fn lacking_in(&self, view: &View, record: &HomeRecord) -> Result<Vec<Fact>> {
         let mut lacking = Vec::new();
-        for fact in (self.options.unpack)(view, record)?.into_iter().filter(|fact| self.is_proved(fact)) {
+        for fact in (self.options.unpack)(view, record)? {
             let is_held = match fact.revoked_key() {
                 Some(key) if record.is_unjudged() && view.first_subtree(&key)?.is_none() => continue,
                 Some(key) if !record.is_exact() => view.is_revoked(&key)?,
                 _ => view.get(&fact.id())?.is_some(),
             };
-            lacking.extend((!is_held).then_some(fact));
+            lacking.extend((!is_held && self.is_proved(&fact)).then_some(fact));
         }
         // The others were verified before they were kept.
         if record.is_packed() && !lacking.is_empty() {

@@ -4,6 +4,8 @@
 //! missing. So whenever the store may have lost anything, the copy's revocations are restored before the
 //! device answers or meets. `journal/keeping.md` has the reasons.
 
+mod checking;
+
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
+use self::checking::Check;
 use super::home::Stake;
 use super::{CopyEntry, CopyFile, HomeRecord, Origin};
 use crate::fact::{Fact, Key, NetworkId};
@@ -23,8 +26,6 @@ use crate::store::{Generation, Position, Result, StoreError, View};
 
 /// How many revocations are copied at once. It bounds the memory, and what a start reads.
 const KEYS_PER_BATCH: usize = 512;
-/// A start reads only the end of the file. Maintenance reads all of it soon after, and again this often.
-const CHECK_EVERY: Duration = Duration::from_secs(60 * 60);
 /// After a rewrite has failed to read the store, commits do not wake maintenance to retry for this long.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 const NEVER: u64 = u64::MAX;
@@ -46,6 +47,7 @@ pub(crate) struct SecondCopy {
 
 struct CopyState {
     file: CopyFile,
+    check: Check,
     /// What the log holds before this position is left to maintenance.
     unread_before: Position,
     /// The file does not end in a checkpoint of this store, so nothing can be appended.
@@ -57,7 +59,7 @@ struct CopyState {
 }
 
 impl SecondCopy {
-    pub fn on(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
+    pub fn on(disk: Arc<dyn Disk>, network: NetworkId, random: u64) -> Self {
         Self {
             restored: NEVER.into(),
             copied_up_to: 0.into(),
@@ -67,6 +69,7 @@ impl SecondCopy {
             retry_at: 0.into(),
             state: CopyState {
                 file: CopyFile::on(disk, network),
+                check: Check::Sample { random },
                 unread_before: 0,
                 needs_rewrite: true,
                 rewrite_has_failed: false,
@@ -203,20 +206,35 @@ impl Ledger {
         &mut state.file
     }
 
-    /// Has maintenance check the copy now.
+    /// Has maintenance check all of the copy now.
     pub fn check_second_copy_soon(&self) {
-        self.second_copy.iter().for_each(|copy| copy.check_at.store(0, Ordering::Relaxed));
+        if let Some(copy) = &self.second_copy {
+            let mut state = copy.state.lock();
+            state.check = Check::FromEnd;
+            copy.check_at.store(0, Ordering::Relaxed);
+        }
         self.store().notify();
     }
 
     /// If any of the file is damaged, it is written afresh.
     fn check_copy(&self, copy: &SecondCopy, state: &mut CopyState) -> Result<()> {
-        if !state.needs_rewrite && !self.file_of(state).is_intact()? {
+        let (file, store) = (self.file_of(state).clone(), self.store());
+        let checked = match state.needs_rewrite {
+            true => state.check.skip(),
+            false => state.check.step(
+                &file,
+                store.lineage().store,
+                store.view()?.caps().copy_check_bytes as u64,
+            )?,
+        };
+        if checked.is_damaged {
             tracing::warn!("the second copy of the revocations is damaged, and is written again");
             (state.needs_rewrite, state.unread_before) = (true, copy.copied_up_to.load(Ordering::Acquire));
         }
-        self.mend_home_soon();
-        copy.check_at.store((self.options.clock.uptime() + CHECK_EVERY).as_secs(), Ordering::Relaxed);
+        if !checked.next_in.is_zero() {
+            self.mend_home_soon();
+        }
+        copy.check_at.store((self.options.clock.uptime() + checked.next_in).as_secs(), Ordering::Relaxed);
         Ok(())
     }
 
@@ -306,8 +324,12 @@ impl Ledger {
         let has_home = self.had_home_in_second_folder();
         self.seals().check(store, view, || {
             let file = self.file_of(state);
-            let is_filled = file.read_checkpoint()?.is_some_and(|last| last.unread_before == 0);
-            Ok(is_filled && has_home && !file.was_put_back() && file.is_intact()?)
+            let Some(last) = file.read_checkpoint()? else { return Ok(false) };
+            // Damage has cost nothing while the store holds all that the copy ever did.
+            Ok(last.unread_before == 0
+                && has_home
+                && !file.was_put_back()
+                && (store.has_passed(view, &last)? || file.is_intact()?))
         })?;
         match self.file_of(state).read_checkpoint()? {
             Some(checkpoint) if store.has_passed(view, &checkpoint)? => {
@@ -393,6 +415,7 @@ impl Ledger {
             state.file.append(&facts, &self.store().checkpoint(view, end, unread_before)?)?;
         } else {
             state.rewritten = HashSet::new();
+            state.check.forget_place();
             state.file.check_room()?;
             let keys = keys_in(self.file_of(state))?.into_iter().chain(new).unique().collect_vec();
             let checkpoint = self.store().checkpoint(view, end, unread_before)?;

@@ -1,5 +1,6 @@
 //! Looks up admins by their scope.
 
+use super::by_team::team_at;
 use crate::fact::Scope;
 use crate::store::error::{Result, damaged};
 use crate::store::index::entry::successor;
@@ -19,6 +20,20 @@ impl View {
     /// Whether the key of `subtree`, or one below it, is enrolled there as an admin of exactly `scope`.
     pub fn has_admin_in(&self, subtree: &Subtree, scope: &Scope) -> Result<bool> {
         Ok(self.index.scan(&schema::admins().with(scope).within(subtree))?.entry().is_some())
+    }
+
+    /// For each enrollment of an admin, live or not: its subtree, and the number of segments in its scope.
+    pub(crate) fn all_admins(&self) -> Result<impl Iterator<Item = Result<(Subtree, usize)>> + use<'_>> {
+        let mut scan = self.index.scan(&schema::admins())?;
+        Ok(std::iter::from_fn(move || {
+            let (fields, _) = scan.rest()?;
+            let admin = team_at(fields).and_then(|scope| {
+                Some((own_chain(fields.get(scope.as_str().len() + 1..)?)?.0, scope.segments()))
+            });
+            let admin =
+                self.context.health.watch(admin.ok_or_else(|| damaged("an index entry is malformed")));
+            Some(scan.advance().and(admin))
+        }))
     }
 
     /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.

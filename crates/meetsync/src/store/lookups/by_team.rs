@@ -146,7 +146,7 @@ fn teams_of(mut scan: Scan<'_>) -> impl Iterator<Item = Result<Scope>> {
 }
 
 /// The team with which an entry's fields begin.
-fn team_at(fields: &[u8]) -> Option<Scope> {
+pub(super) fn team_at(fields: &[u8]) -> Option<Scope> {
     str::from_utf8(fields.split(|byte| *byte == 0).next()?).ok()?.parse().ok()
 }
 

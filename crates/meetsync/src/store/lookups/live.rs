@@ -36,6 +36,10 @@ pub struct EnrollmentFilter<'a> {
 impl EnrollmentFilter<'_> {
     pub const ANY: EnrollmentFilter<'static> =
         EnrollmentFilter { name: [0; 32], test: &|_| true, highest: Role::Admin };
+
+    pub fn matches(&self, link: &EnrollmentLink) -> bool {
+        link.enrollment().role as usize >= self.highest as usize && (self.test)(link)
+    }
 }
 
 /// How far the long searches have come, by key and by the filter's name.

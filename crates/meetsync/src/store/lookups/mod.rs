@@ -11,4 +11,5 @@ pub(super) mod live;
 pub(super) mod pending;
 pub(super) mod recently_revoked;
 pub(super) mod revoked;
+pub(super) mod sole_enrollment;
 pub(super) mod trusted_keys;

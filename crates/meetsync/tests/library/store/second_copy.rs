@@ -531,3 +531,40 @@ fn maintenance_rests_while_the_copy_cannot_be_written() {
     assert!(calls.len() < 100, "it spins");
     assert!(calls.iter().any(Result::is_err), "the copy no longer fails");
 }
+
+#[test]
+fn a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any() {
+    let fixture = Fixture::new();
+    let (store, copy) = (tamper::disk_with(fixture.store.clone()), tamper::disk_with(fixture.copy.clone()));
+    for number in 0..100 {
+        let lost = roots()[0].enroll(&format!("lost {number}"), Role::Device, "n");
+        fixture.open(store.clone(), copy.clone()).holding(&[lost.enrollment(), roots()[0].revoke(&lost)]);
+    }
+    fixture.open(store.clone(), copy.clone()).tidy();
+    let image = tamper::contents(&*copy);
+    let (name, bytes) = image.iter().find(|(name, _)| name.starts_with("revocations-")).unwrap();
+    let mut in_pieces = settings();
+    in_pieces.caps.copy_check_bytes = bytes.len() / 8;
+
+    let [whole, piece] = [settings(), in_pieces.clone()].map(|settings| {
+        let copy = Arc::new(FaultyDisk::holding(image.clone()));
+        let phone = Phone::with_copy(tamper::copy_of(&*store), copy.clone(), &fixture.owner, settings);
+        copy.reads_during(|| _ = phone.tidy())
+    });
+    assert!(piece * 4 < whole, "{piece} reads, and {whole} for the whole file");
+
+    for at in (0..bytes.len()).step_by(bytes.len() / 20) {
+        let (store, copy) = (tamper::copy_of(&*store), tamper::disk_with(image.clone()));
+        tamper::spoil_byte(&*copy, name, at);
+        let damaged = tamper::contents(&*copy).remove(name).unwrap();
+        let is_mended = (0..300).any(|_| {
+            Phone::with_copy(store.clone(), copy.clone(), &fixture.owner, in_pieces.clone()).tidy();
+            !tamper::contents(&*copy)[name].starts_with(&damaged)
+        });
+        assert!(is_mended, "byte {at}");
+        let revoked = |store| {
+            fixture.open(store, tamper::without_home(&*copy)).trust().unwrap().view().revoked_digest()
+        };
+        assert_eq!(revoked(empty()), revoked(store));
+    }
+}

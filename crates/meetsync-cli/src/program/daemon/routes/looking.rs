@@ -10,7 +10,7 @@ use meetsync_cli::api::{
 };
 
 use super::Shared;
-use super::plumbing::{Query, Reply, answer, bad_request, respond};
+use super::plumbing::{Query, Reply, answer, answer_about, bad_request, respond};
 use crate::daemon::maintenance;
 
 const CONFLICTS_IN_STATUS: usize = 10;
@@ -19,10 +19,9 @@ const CONFLICTS_IN_PAGE: usize = 100;
 /// Is this key trusted? Refused when stale.
 #[utoipa::path(get, path = "/v1/trusted", params(KeyQuery), responses((status = OK, body = Verdict)))]
 pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
-    answer(node, move |node| {
-        let found = node.device.verdict(&key, None)?;
+    answer_about(node, key, None, |found| {
         let answer = if found.value { Answer::Trusted } else { Answer::Untrusted };
-        Ok(Verdict { answer, agreed: Agreed::from(&found) })
+        Verdict { answer, agreed: Agreed::from(&found) }
     })
     .await
 }
@@ -30,10 +29,9 @@ pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuer
 /// May this key act for this team? Refused when stale.
 #[utoipa::path(get, path = "/v1/allowed", params(AllowedQuery), responses((status = OK, body = Verdict)))]
 pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Query<AllowedQuery>) -> Reply {
-    answer(node, move |node| {
-        let found = node.device.verdict(&key, Some(&team))?;
+    answer_about(node, key, Some(team), |found| {
         let answer = if found.value { Answer::Allowed } else { Answer::Denied };
-        Ok(Verdict { answer, agreed: Agreed::from(&found) })
+        Verdict { answer, agreed: Agreed::from(&found) }
     })
     .await
 }

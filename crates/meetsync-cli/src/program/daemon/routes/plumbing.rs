@@ -7,6 +7,7 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, request::Parts};
 use axum::response::{IntoResponse, Response};
+use meetsync::fact::{Key, Scope};
 use meetsync_cli::api::{self, ApiError, ErrorBody, ErrorCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -61,6 +62,19 @@ pub async fn answer<T: Serialize>(
     work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
 ) -> Reply {
     blocking(node, |node| Ok(respond(&work(node)?))).await?
+}
+
+/// As [`answer`], for the verdict on `key`. Passing one that is at hand to another thread costs several times as much
+/// as giving it.
+pub async fn answer_about<T: Serialize>(
+    node: Arc<Node>,
+    key: Key,
+    team: Option<Scope>,
+    present: impl FnOnce(meetsync::Answer<bool>) -> T + Send + 'static,
+) -> Reply {
+    let is_at_hand = node.device.has_verdict_at_hand(&key, team.as_ref());
+    let work = move |node: &Node| Ok(present(node.device.verdict(&key, team.as_ref())?));
+    if is_at_hand { respond(&work(&node)?) } else { answer(node, work).await }
 }
 
 pub fn respond(value: &impl Serialize) -> Reply {

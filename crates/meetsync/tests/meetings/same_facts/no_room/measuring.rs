@@ -81,3 +81,25 @@ fn a_promotion_counts_at_once_within_a_commit() {
     assert_eq!(together, singly);
     assert!(together.contains(&false) && together.ends_with(&vec![true; after.len()]));
 }
+
+#[test]
+fn a_question_that_was_asked_lately_takes_no_read_after_facts_about_others() {
+    let net = Network::new();
+    let history: Vec<_> =
+        net.teams[..8].iter().flat_map(|team| junk(&net, &team[0], TEAM_BYTES / 40)).collect();
+    let busy: Vec<_> = net.coordinators.iter().flat_map(|admin| junk(&net, admin, 2 * TEAM_BYTES)).collect();
+    let (disk, history) = (Arc::<FaultyDisk>::default(), [history, busy].concat());
+    let device = device(&net, &disk, &history);
+    device.release_memory().unwrap();
+    meetsync_testkit::link::meet(
+        &device,
+        &net.device_on(Arc::new(FaultyDisk::default()), &net.teams[9][1], &history),
+    );
+    let member = &net.teams[2][3];
+    let ask = || device.is_allowed(&member.key(), &member.scope).unwrap();
+    let answer = ask();
+    give(&device, &small_facts(&net, &net.teams[5][2], 10));
+    assert_eq!(disk.reads_during(|| assert_eq!(ask(), answer)), 0);
+    give(&device, &[net.revoke(&net.teams[2][0], &net.teams[2][0])]);
+    assert!(answer && !ask());
+}
