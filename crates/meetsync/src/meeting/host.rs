@@ -55,7 +55,7 @@ impl Host<'_> {
     }
 
     pub(super) fn offered_orphans(&self) -> store::Result<Arc<OrphanOffer>> {
-        self.ledger.offered_orphans(&self.pause())
+        self.ledger.orphan_list.offer(self.ledger.store(), &self.pause())
     }
 
     pub(super) fn dead_keys(&self, least: usize) -> store::Result<Arc<DeadKeys>> {

@@ -5,46 +5,64 @@
 //! least as late as the start of the wait, and does not wait for what arrives later: a thief can keep that up for ever.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use parking_lot::Mutex;
 
 use super::list::{Orphan, Orphans, WHOLE_PIECE};
 use super::{OrphanOffer, digest_of, offer};
 use crate::fact::Key;
-use crate::ingest::Ledger;
-use crate::store::{Position, Result, View};
+use crate::store::{Generation, Position, Result, Store, View};
 
 /// An offer from up to so many orphans is made in a few milliseconds.
 const QUICKLY_OFFERED: usize = 1024;
 /// So many new revocations are not worth waking maintenance for, unless they may call for a long offer.
 const FEW_REVOCATIONS: usize = 16;
 
-impl Ledger {
+#[derive(Default)]
+pub(crate) struct OrphanList {
+    listed: Mutex<Option<Orphans>>,
+    /// It has missed a change. The commit that made it may hold its lock.
+    is_outdated: AtomicBool,
+    /// A whole piece of work on it has left more to do.
+    is_far_behind: AtomicBool,
+    /// Maintenance holds it while it works on the list. It has the store as it was when that last failed.
+    upkeep: Mutex<Option<(Generation, Position)>>,
+    at_start: Option<(Generation, Position)>,
+}
+
+impl OrphanList {
+    pub fn new(store: &Store) -> Self {
+        Self { at_start: store.view().ok().map(|view| (view.generation(), view.end())), ..Self::default() }
+    }
+
     /// A digest of the keys of the orphans. `None` if they cannot be listed in about so many `reads`.
-    pub(crate) fn orphans_digest(&self, reads: u64) -> Result<Option<[u8; 32]>> {
-        self.if_soon_listed(reads, |orphans| {
+    pub fn digest(&self, store: &Store, reads: u64) -> Result<Option<[u8; 32]>> {
+        self.if_soon_listed(store, reads, |orphans| {
             *orphans
                 .digest
                 .get_or_insert_with(|| digest_of(offer::offered(&orphans.by_key).map(|(key, _)| key)))
         })
     }
 
-    /// Whether [`Self::offered_orphans`] would return at once, after about so many `reads`.
-    pub(crate) fn can_offer_orphans(&self, reads: u64) -> Result<bool> {
-        Ok(self.if_soon_listed(reads, |orphans| !lacks_slow_offer(orphans))? == Some(true))
+    /// Whether [`Self::offer`] would return at once, after about so many `reads`.
+    pub fn can_offer(&self, store: &Store, reads: u64) -> Result<bool> {
+        Ok(self.if_soon_listed(store, reads, |orphans| !lacks_slow_offer(orphans))? == Some(true))
     }
 
     /// Does one piece of the work, and returns whether one pass has ended since the first call with this `wanted`.
-    pub(crate) fn finish_orphans_pass(&self, wanted: &mut Option<Position>) -> Result<bool> {
+    pub fn finish_pass(&self, store: &Store, wanted: &mut Option<Position>) -> Result<bool> {
         let wanted = |view: &View, orphans: &Orphans| {
             view.end().min(*wanted.get_or_insert_with(|| orphans.next_end(view)))
         };
-        Ok(self.after_piece(wanted, WHOLE_PIECE, |_, _| Ok(()))?.is_some())
+        Ok(self.after_piece(store, wanted, WHOLE_PIECE, |_, _| Ok(()))?.is_some())
     }
 
     /// An offer from at least the orphans that are held now. It calls `pause` between the pieces of the work.
-    pub(crate) fn offered_orphans(&self, pause: &dyn Fn()) -> Result<Arc<OrphanOffer>> {
-        let at_start = self.store().view()?;
-        let (view, edition, mut by_key, offer) = self.with_orphans(pause, |view, orphans| {
+    pub fn offer(&self, store: &Store, pause: &dyn Fn()) -> Result<Arc<OrphanOffer>> {
+        let at_start = store.view()?;
+        let (view, edition, mut by_key, offer) = self.with(store, pause, |view, orphans| {
             Ok((view.clone(), orphans.edition, orphans.by_key.clone(), orphans.offer.clone()))
         })?;
         let mut missing = enrolled_since(&at_start, &view)?;
@@ -58,34 +76,34 @@ impl Ledger {
         }
         let offer = Arc::new(offer::choose(&view, &by_key)?);
         let is_same = |kept: &&mut Orphans| (kept.generation, kept.edition) == (view.generation(), edition);
-        if let Some(kept) = self.orphans.orphans.lock().as_mut().filter(is_same) {
+        if let Some(kept) = self.listed.lock().as_mut().filter(is_same) {
             kept.offer = Some(offer.clone());
         }
         Ok(offer)
     }
 
     /// For a change that revokes no key anew and enrolls none, which is all that the list looks for.
-    pub(in crate::ingest) fn list_orphans_anew(&self) {
-        self.orphans.is_outdated.store(true, Release);
+    pub(in crate::ingest) fn start_again(&self) {
+        self.is_outdated.store(true, Release);
     }
 
-    pub(crate) fn orphans_need_maintenance(&self) -> bool {
-        let (Some(failed_at), Ok(view)) = (self.orphans.upkeep.try_lock(), self.store().view()) else {
+    pub fn needs_maintenance(&self, store: &Store) -> bool {
+        let (Some(failed_at), Ok(view)) = (self.upkeep.try_lock(), store.view()) else {
             return false;
         };
         *failed_at != Some((view.generation(), view.end())) && self.is_upkeep_due(&view)
     }
 
     /// Does one piece, and returns whether another may be due. A long offer is one piece, so that waits until `is_idle`.
-    pub(crate) fn maintain_orphans(&self, is_idle: bool) -> bool {
-        let (Some(mut failed_at), Ok(view)) = (self.orphans.upkeep.try_lock(), self.store().view()) else {
+    pub fn maintain(&self, store: &Store, is_idle: bool) -> bool {
+        let (Some(mut failed_at), Ok(view)) = (self.upkeep.try_lock(), store.view()) else {
             return false;
         };
         let now = Some((view.generation(), view.end()));
         if *failed_at == now || !self.is_upkeep_due(&view) {
             return false;
         }
-        self.keep_up(is_idle).unwrap_or_else(|error| {
+        self.keep_up(store, is_idle).unwrap_or_else(|error| {
             tracing::warn!(%error, "could not list the revocations of keys that have no live enrollment");
             *failed_at = now;
             // It may have found damage.
@@ -95,8 +113,8 @@ impl Ledger {
 
     fn is_upkeep_due(&self, view: &View) -> bool {
         // A meeting that has the lock wakes maintenance when it ends.
-        let Some(kept) = self.orphans.orphans.try_lock() else {
-            return self.orphans.is_far_behind.load(Relaxed);
+        let Some(kept) = self.listed.try_lock() else {
+            return self.is_far_behind.load(Relaxed);
         };
         match kept.as_ref().filter(|kept| kept.generation == view.generation()) {
             Some(orphans) => {
@@ -104,33 +122,34 @@ impl Ledger {
                 lacks_slow_offer(orphans) || orphans.is_behind(view, few).unwrap_or(true)
             }
             // A start alone reads no revocation. The first new fact begins the list, or a meeting does.
-            None => self.orphans.at_start != Some((view.generation(), view.end())),
+            None => self.at_start != Some((view.generation(), view.end())),
         }
     }
 
-    fn keep_up(&self, is_idle: bool) -> Result<bool> {
+    fn keep_up(&self, store: &Store, is_idle: bool) -> Result<bool> {
         let Some(lacks_offer) =
-            self.after_piece(latest, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
+            self.after_piece(store, latest, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
         else {
             return Ok(true);
         };
         if lacks_offer && is_idle {
-            self.offered_orphans(&|| {})?;
+            self.offer(store, &|| {})?;
         }
         Ok(lacks_offer)
     }
 
     /// Calls `work` with the list as it is now or later, which takes two passes at most. It calls `pause` between the
     /// pieces, with no lock held.
-    pub(super) fn with_orphans<T>(
+    pub(super) fn with<T>(
         &self,
+        store: &Store,
         pause: &dyn Fn(),
         mut work: impl FnMut(&View, &mut Orphans) -> Result<T>,
     ) -> Result<T> {
-        let at_start = self.store().view()?;
+        let at_start = store.view()?;
         loop {
             if let Some(result) =
-                self.after_piece(|view, _| end_in(&at_start, view), WHOLE_PIECE, &mut work)?
+                self.after_piece(store, |view, _| end_in(&at_start, view), WHOLE_PIECE, &mut work)?
             {
                 return Ok(result);
             }
@@ -138,32 +157,38 @@ impl Ledger {
         }
     }
 
-    fn if_soon_listed<T>(&self, reads: u64, work: impl FnOnce(&mut Orphans) -> T) -> Result<Option<T>> {
+    fn if_soon_listed<T>(
+        &self,
+        store: &Store,
+        reads: u64,
+        work: impl FnOnce(&mut Orphans) -> T,
+    ) -> Result<Option<T>> {
         // Otherwise it would wait for the lock behind one piece after another.
-        if self.orphans.is_far_behind.load(Relaxed) {
+        if self.is_far_behind.load(Relaxed) {
             return Ok(None);
         }
-        self.after_piece(latest, reads.min(WHOLE_PIECE), |_, orphans| Ok(work(orphans)))
+        self.after_piece(store, latest, reads.min(WHOLE_PIECE), |_, orphans| Ok(work(orphans)))
     }
 
     /// Works on the list for about so many `reads`, and calls `work` if that has made it as late as `wanted`. Both are
     /// given the latest view.
     fn after_piece<T>(
         &self,
+        store: &Store,
         wanted: impl FnOnce(&View, &Orphans) -> Position,
         reads: u64,
         work: impl FnOnce(&View, &mut Orphans) -> Result<T>,
     ) -> Result<Option<T>> {
-        let mut kept = self.orphans.orphans.lock();
+        let mut kept = self.listed.lock();
         // Before the view is taken, so that it has the change.
-        if self.orphans.is_outdated.swap(false, Acquire) {
+        if self.is_outdated.swap(false, Acquire) {
             kept.iter_mut().for_each(Orphans::start_again);
         }
-        let view = self.store().view()?;
+        let view = store.view()?;
         kept.take_if(|kept| kept.generation != view.generation());
         let orphans = kept.get_or_insert_with(|| Orphans::new(&view));
         let is_listed = orphans.catch_up(&view, wanted(&view, orphans), reads);
-        self.orphans.is_far_behind.store(reads == WHOLE_PIECE && matches!(is_listed, Ok(false)), Relaxed);
+        self.is_far_behind.store(reads == WHOLE_PIECE && matches!(is_listed, Ok(false)), Relaxed);
         is_listed?.then(|| work(&view, orphans)).transpose()
     }
 }

@@ -137,7 +137,8 @@ fn the_wait_for_the_orphans_ends_however_many_sponsors_fall_meanwhile() {
     for pieces_by_maintenance in [0, 0, 1, 2] {
         // Whatever work is under way when the wait begins knows nothing of the last orphan.
         scene.add_fall(&hub);
-        (0..pieces_by_maintenance).for_each(|_| _ = scene.fixture.ledger.maintain_orphans(true));
+        (0..pieces_by_maintenance)
+            .for_each(|_| _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true));
         lost.push(scene.add_orphan());
         scene.add_fall(&hub);
         let turns = Cell::new(0);
@@ -156,7 +157,7 @@ fn so_does_the_work_that_a_meeting_does_in_pieces() {
     let (hub, mut wanted) = (scene.add_hub(), None);
     let pieces = (1..50).find(|_| {
         scene.add_fall(&hub);
-        scene.fixture.ledger.finish_orphans_pass(&mut wanted).unwrap()
+        scene.fixture.ledger.orphan_list.finish_pass(scene.fixture.ledger.store(), &mut wanted).unwrap()
     });
     assert!(pieces.is_some_and(|pieces| pieces > 1), "{pieces:?}");
 }
@@ -164,7 +165,10 @@ fn so_does_the_work_that_a_meeting_does_in_pieces() {
 #[test]
 fn an_orphan_that_is_enrolled_during_the_wait_is_still_offered() {
     let scene = Scene::new();
-    assert!(scene.fixture.ledger.orphans_digest(16).unwrap().is_none(), "no work is under way");
+    assert!(
+        scene.fixture.ledger.orphan_list.digest(scene.fixture.ledger.store(), 16).unwrap().is_none(),
+        "no work is under way"
+    );
     let lost = scene.add_orphan();
     assert!(lost.is_in(&scene.offer_while(|| scene.add([lost.enrollment()]))));
     assert!(!lost.is_in(&scene.offer_while(|| {})));
@@ -183,7 +187,7 @@ fn a_wait_for_the_orphans_takes_one_search_at_most() {
     };
     let [_, one_search] = [turns_after_a_fall(), turns_after_a_fall()];
     scene.add_fall(&hub);
-    _ = scene.fixture.ledger.maintain_orphans(true);
+    _ = scene.fixture.ledger.orphan_list.maintain(scene.fixture.ledger.store(), true);
     assert!(turns_after_a_fall() <= one_search, "the thief has prolonged the wait");
 }
 

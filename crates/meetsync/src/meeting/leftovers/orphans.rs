@@ -182,7 +182,8 @@ impl OrphanSwap {
     pub fn review(&mut self, host: &Host, is_due: bool, new_facts: u64) -> Result<()> {
         self.new_facts = new_facts;
         if !self.is_needless && self.rounds == 0 && (self.held.is_some() || is_due) {
-            let digest = self.list_a_little(|reads| host.ledger.orphans_digest(reads))?;
+            let digest =
+                self.list_a_little(|reads| host.ledger.orphan_list.digest(host.ledger.store(), reads))?;
             self.held = Some(digest.map_or_else(|| self.unlisted(), |digest| self.salted(&digest)));
         }
         Ok(())
@@ -206,9 +207,9 @@ impl OrphanSwap {
     /// piece of the listing, so that the meeting can end with its link.
     fn may_begin(&mut self, host: &Host, is_quiet: bool) -> Result<bool> {
         Ok(if is_quiet {
-            host.ledger.finish_orphans_pass(&mut self.listing_to)?
+            host.ledger.orphan_list.finish_pass(host.ledger.store(), &mut self.listing_to)?
         } else {
-            self.list_a_little(|reads| host.ledger.can_offer_orphans(reads))?
+            self.list_a_little(|reads| host.ledger.orphan_list.can_offer(host.ledger.store(), reads))?
         })
     }
 

@@ -201,7 +201,8 @@ impl Hearing {
         }
         // A thief's dead keys must not delay trusted ones, even if yet to be named. A few keep the turns going.
         let most = if self.cut_off.is_empty()
-            || !(self.trusted.is_empty() || host.ledger.can_offer_orphans(LISTING_READS)?)
+            || !(self.trusted.is_empty()
+                || host.ledger.orphan_list.can_offer(host.ledger.store(), LISTING_READS)?)
         {
             0
         } else {
