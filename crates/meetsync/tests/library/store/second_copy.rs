@@ -549,7 +549,7 @@ fn a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any() {
     let [whole, piece] = [settings(), in_pieces.clone()].map(|settings| {
         let copy = Arc::new(FaultyDisk::holding(image.clone()));
         let phone = Phone::with_copy(tamper::copy_of(&*store), copy.clone(), &fixture.owner, settings);
-        copy.reads_during(|| _ = phone.tidy())
+        copy.reads_during(|| phone.tidy())
     });
     assert!(piece * 4 < whole, "{piece} reads, and {whole} for the whole file");
 
