@@ -60,7 +60,7 @@ impl Default for Caps {
             left_out: 60,
             probes_per_sponsor: 256,
             late_facts: 128,
-            batch_bytes: 96 << 10,
+            batch_bytes: 192 << 10,
             agreed_spans: 2048,
             kept_spans: 128,
             agreements: 64,

@@ -68,7 +68,6 @@ pub(in crate::device) struct BudgetedMeeting {
 /// Ends a turn, also if the work panics.
 struct Turn<'a> {
     budget: &'a Budget,
-    meeting: Id,
     kind: Kind,
     holder: Holder,
 }
@@ -86,8 +85,8 @@ impl Budget {
     pub fn new(settings: &Settings, clock: Arc<dyn Clock>) -> Self {
         let max_bytes = settings.meeting_memory_bytes;
         let max_turns = settings.verify_threads.min(max_bytes / BYTES_PER_TURN).max(MIN_TURNS);
-        // A commit mostly waits for the disk, so it should keep no core from checking.
-        let turns = [max_turns, max_turns + 1].map(Turns::new);
+        // A commit mostly waits for the disk, so it should keep no core from checking. One more is for a newcomer.
+        let turns = [max_turns, max_turns + 2].map(Turns::new);
         let state = BudgetState { accounts: BTreeMap::new(), last_id: 0, turns };
         Self { opener: Process::current(), max_bytes, clock, state: Mutex::new(state) }
     }
@@ -101,7 +100,7 @@ impl Budget {
     }
 
     /// Gives up the turn that `holder` has, if any, and waits for the next. False if the meeting is cut meanwhile.
-    fn take_turn(&self, meeting: Id, kind: Kind, holder: Holder) -> bool {
+    fn take_turn(&self, kind: Kind, holder @ (meeting, _): Holder) -> bool {
         let (now, mut state) = (self.clock.uptime(), self.state.lock());
         let BudgetState { accounts, turns, .. } = &mut *state;
         let Some(Account { subtree, wake, .. }) = accounts.get(&meeting) else { return false };
@@ -132,13 +131,14 @@ impl BudgetedMeeting {
     }
 
     fn turn(&self) -> Turn<'_> {
-        Turn { budget: &self.budget, meeting: self.id, kind: Kind::Link, holder: self.id }
+        Turn { budget: &self.budget, kind: Kind::Link, holder: (self.id, 0) }
     }
 }
 
 impl WorkerTurns {
+    /// No meeting takes them all.
     pub fn most_at_once(&self) -> usize {
-        self.budget.state.lock().turns(Kind::Worker).most()
+        self.budget.state.lock().turns(Kind::Worker).most() - 1
     }
 
     pub fn is_admitted(&self) -> bool {
@@ -147,14 +147,23 @@ impl WorkerTurns {
 
     /// Waits for a turn. `None` if the meeting is cut meanwhile.
     pub fn take(&self) -> Option<WorkerShare<'_>> {
-        let holder = self.budget.state.lock().next_id();
-        let turn = Turn { budget: &self.budget, meeting: self.meeting, kind: Kind::Worker, holder };
+        let holder = (self.meeting, self.budget.state.lock().next_id());
+        let turn = Turn { budget: &self.budget, kind: Kind::Worker, holder };
         turn.take().then_some(WorkerShare(Some(turn)))
     }
 
     /// For work that waits for no turn.
     pub fn outside(&self) -> WorkerShare<'_> {
         WorkerShare(None)
+    }
+}
+
+impl WorkerShare<'_> {
+    /// Whether no other meeting's workers have a turn.
+    pub fn is_alone(&self) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|turn| turn.budget.state.lock().turns(Kind::Worker).are_held_only_in(turn.holder.0))
     }
 }
 
@@ -208,7 +217,7 @@ impl Share for BudgetedMeeting {
     }
 
     fn yield_turn(&self) -> bool {
-        self.budget.take_turn(self.id, Kind::Link, self.id)
+        self.budget.take_turn(Kind::Link, (self.id, 0))
     }
 
     fn is_contended(&self) -> bool {
@@ -243,7 +252,7 @@ impl BudgetState {
 
 impl Turn<'_> {
     fn take(&self) -> bool {
-        self.budget.take_turn(self.meeting, self.kind, self.holder)
+        self.budget.take_turn(self.kind, self.holder)
     }
 }
 

@@ -132,7 +132,7 @@ impl Session {
 
     /// Takes back what its worker has finished, and returns whether there was anything.
     pub(crate) fn collect(&mut self) -> bool {
-        let has_results = self.budgeted.meeting.lock().pipeline().has_results();
+        let has_results = self.budgeted.meeting.lock().has_results();
         if has_results {
             self.work(0, Meeting::collect);
         }

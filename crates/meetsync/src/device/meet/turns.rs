@@ -9,8 +9,8 @@ use parking_lot::Condvar;
 use crate::meeting::{FairQueue, Flow, Schedulable, Step};
 use crate::store::Subtree;
 
-/// Names whoever holds or awaits a turn.
-pub(super) type Holder = u64;
+/// Whoever holds or awaits a turn: the number of a meeting, and one that tells its threads apart.
+pub(super) type Holder = (u64, u64);
 
 pub(super) struct Turns {
     most: usize,
@@ -49,6 +49,10 @@ impl Turns {
 
     pub fn is_held_by(&self, holder: Holder) -> bool {
         self.held.contains_key(&holder)
+    }
+
+    pub fn are_held_only_in(&self, meeting: u64) -> bool {
+        self.held.keys().all(|(of, _)| *of == meeting)
     }
 
     pub fn are_all_held(&self) -> bool {
@@ -101,12 +105,12 @@ mod tests {
     use super::*;
     use crate::fact::Key;
 
-    const HONEST: Holder = 64;
+    const HONEST: u64 = 64;
 
     /// 64 meetings with keys under one admin, and one with a key under another. All want to work for ever.
     #[test]
     fn many_keys_get_the_time_of_one_however_long_their_turns_are() {
-        let subtree = |id: Holder| -> Subtree {
+        let subtree = |id: u64| -> Subtree {
             [0, if id == HONEST { 2 } else { 4 }, 10 + 2 * id as u8]
                 .map(|byte| Key([byte; 32]))
                 .into_iter()
@@ -114,14 +118,14 @@ mod tests {
         };
         let (mut turns, wake) = (Turns::new(1), Arc::default());
         let (mut now, mut honest) = (Duration::ZERO, Duration::ZERO);
-        (0..=HONEST).for_each(|id| turns.ask(id, &subtree(id), &wake, now));
+        (0..=HONEST).for_each(|id| turns.ask((id, 0), &subtree(id), &wake, now));
 
         while now < Duration::from_secs(10) {
-            let id = *turns.held.keys().exactly_one().unwrap();
+            let (id, _) = *turns.held.keys().exactly_one().unwrap();
             let took = Duration::from_millis(if id == HONEST { 1 } else { 20 });
             honest += if id == HONEST { took } else { Duration::ZERO };
             now += took;
-            turns.ask(id, &subtree(id), &wake, now);
+            turns.ask((id, 0), &subtree(id), &wake, now);
         }
         assert!((0.49..0.51).contains(&honest.div_duration_f64(now)), "{honest:?} of {now:?}");
     }

@@ -45,7 +45,8 @@ impl Worker {
             if !self.turns.is_admitted() && self.work_on(Job::CommitPushed) {
                 on_result();
             } else if let Some(turn) = self.turns.take() {
-                self.pipeline.work(&self.device.host_in(self.pipeline.generation(), &turn), &on_result);
+                let host = self.device.host_in(self.pipeline.generation(), &turn);
+                self.pipeline.work(&host, || turn.is_alone(), &on_result);
             } else {
                 self.pipeline.give_up_memory();
                 on_result();

@@ -74,6 +74,16 @@ fn a_cut_meeting_says_why() {
 }
 
 #[test]
+fn a_meeting_that_is_cut_for_its_memory_ends_though_the_link_stays_up() {
+    let net = meetsync_testkit::Network::new();
+    let mut settings = meetsync_testkit::network::settings();
+    settings.meeting_memory_bytes = 1;
+    let (device, [near, _far]) = (net.device_with(&net.teams[0][3], &[], settings), sockets());
+    // The device's clock stands still, so nothing else would end it.
+    assert_eq!(driver(&device, Side::Dialer).run(near, |_| {}).fault, Some(Fault::Limit));
+}
+
+#[test]
 fn a_full_disk_is_not_blamed_on_the_link() {
     let (net, disk) =
         (meetsync_testkit::Network::new(), std::sync::Arc::<meetsync_testkit::FaultyDisk>::default());
