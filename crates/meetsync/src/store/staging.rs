@@ -30,17 +30,15 @@ impl View {
         (std::mem::take(&mut self.staged).into_iter().map(|staged| staged.record).collect(), bytes)
     }
 
-    fn card_of(&self, key: &Key) -> Result<Option<Position>> {
-        if let Some(card) = self.log.cards.get(key) {
-            return Ok(Some(card));
+    pub(super) fn cards_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>> {
+        let mut cards = self.log.cards.of(keys);
+        for (key, unknown) in keys.iter().zip(&mut cards).filter(|(_, card)| card.is_none()) {
+            if let Some(Form::Signer(card)) = self.first_as_member(key)?.map(|record| record.form) {
+                *unknown = Some(card);
+                self.log.cards.extend(self.is_written(card).then_some((*key, card)));
+            }
         }
-        let Some(Form::Signer(card)) = self.first_as_member(key)?.map(|record| record.form) else {
-            return Ok(None);
-        };
-        if self.is_written(card) {
-            self.log.cards.insert(*key, card);
-        }
-        Ok(Some(card))
+        Ok(cards)
     }
 
     /// Whether a position is already in the log. Nothing else may be cached, since a transaction can still
@@ -64,7 +62,7 @@ impl EarlierRecords for CardsBefore<'_> {
         Ok(link.filter(|link| link.at < self.end).map(|link| link.record()))
     }
 
-    fn card_of(&self, key: &Key) -> Result<Option<Position>> {
-        Ok(self.view.card_of(key)?.filter(|card| *card < self.end))
+    fn cards_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>> {
+        Ok(self.view.cards_of(keys)?.into_iter().map(|card| card.filter(|card| *card < self.end)).collect())
     }
 }

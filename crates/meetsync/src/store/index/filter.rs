@@ -37,6 +37,7 @@ impl Hash {
     }
 }
 
+#[derive(Clone)]
 pub struct Filter(pub Vec<u8>);
 
 impl Filter {

@@ -1,53 +1,123 @@
 //! The memtable: the index entries that have not been flushed to a sorted table yet.
+//!
+//! It is a few **layers**, which its clones share. Only the newest changes. A writer copies that one if it is small,
+//! and otherwise begins another. So a large commit copies nothing, and a flush drops whole layers.
 
-use std::cmp::Ordering;
+use std::borrow::Borrow;
+use std::collections::{BTreeSet, btree_set};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use equivalent::{Comparable, Equivalent};
+use strum::EnumCount;
 
-/// A persistent sorted set, so a clone shares its nodes with the original.
+use super::filter::{Filter, Hash};
+use super::schema::Keyspace;
+use crate::store::log::Position;
+
+/// A layer is copied while it has fewer entries than this, or than a quarter of all, so that layers stay few.
+const SMALL_LAYER: usize = 64;
+/// Enough for the largest commit.
+const FILTER_BYTES: usize = 16 << 10;
+
 #[derive(Clone, Default)]
-pub struct Memtable(imbl::OrdSet<PrefixedEntry>);
+pub struct Memtable(Vec<Arc<Layer>>);
 
-/// An entry with its first eight bytes inline, so that most comparisons follow no pointer.
+#[derive(Clone)]
+struct Layer {
+    /// The same in every copy of this layer.
+    identity: Arc<()>,
+    keyspaces: [BTreeSet<Entry>; Keyspace::COUNT],
+    filter: Filter,
+    len: usize,
+    /// No entry has a later one, so a new record's entries are not here.
+    last_position: Position,
+}
+
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct PrefixedEntry(u64, Arc<[u8]>);
+struct Entry {
+    /// Its first eight bytes, so that most comparisons follow no pointer.
+    head: u64,
+    bytes: Arc<[u8]>,
+}
 
-struct SearchKey<'a>(u64, &'a [u8]);
+impl Borrow<[u8]> for Entry {
+    fn borrow(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
-pub struct MemtableIter<'a>(
-    Box<imbl::ordset::RangedIter<'a, PrefixedEntry, imbl::shared_ptr::DefaultSharedPtr>>,
-);
+/// Merges the layers. It has the next entry of each, and the rest.
+pub struct MemtableIter<'a>(Vec<(&'a Entry, btree_set::Range<'a, Entry>)>);
 
 impl Memtable {
-    pub fn insert(&mut self, entry: &[u8]) {
-        self.0.insert(PrefixedEntry(head(entry), entry.into()));
+    pub fn insert(&mut self, bytes: &[u8]) {
+        let is_closed =
+            |layer: &Arc<Layer>| Arc::strong_count(layer) > 1 && layer.len >= SMALL_LAYER.max(self.len() / 4);
+        if self.0.last().is_none_or(is_closed) {
+            let (identity, keyspaces, len, last_position) = Default::default();
+            self.0.push(Arc::new(Layer {
+                identity,
+                keyspaces,
+                filter: Filter(vec![0; FILTER_BYTES]),
+                len,
+                last_position,
+            }));
+        }
+        let (newest, older) = self.0.split_last_mut().expect("there is a layer");
+        let (keyspace, hash) = (usize::from(bytes[0]), Hash::of(bytes));
+        let head = u64::from_be_bytes(std::array::from_fn(|i| bytes.get(i).copied().unwrap_or(0)));
+        let entry = Entry { head, bytes: bytes.into() };
+        let at = super::entry::split(bytes).1;
+        if older.iter().any(|layer| at <= layer.last_position && layer.keyspaces[keyspace].contains(&entry)) {
+            return;
+        }
+        let layer = Arc::make_mut(newest);
+        hash.into_iter().for_each(|hash| layer.filter.insert(hash));
+        layer.last_position = layer.last_position.max(at);
+        layer.len += usize::from(layer.keyspaces[keyspace].insert(entry));
     }
 
-    /// The entries from `start` on.
+    /// The entries from `start` to the end of its keyspace.
     pub fn starting_at(&self, start: &[u8]) -> MemtableIter<'_> {
-        MemtableIter(Box::new(
-            self.0.range((Bound::Included(SearchKey(head(start), start)), Bound::Unbounded)),
-        ))
+        self.seek(None, start)
+    }
+
+    /// The same, but it may leave out those that do not begin with `hash`.
+    pub fn seek(&self, hash: Option<Hash>, start: &[u8]) -> MemtableIter<'_> {
+        let mut sources = Vec::new();
+        for layer in self.0.iter().filter(|layer| hash.is_none_or(|hash| layer.filter.may_hold(hash))) {
+            if let Some(entries) =
+                start.first().and_then(|keyspace| layer.keyspaces.get(usize::from(*keyspace)))
+            {
+                let mut rest = entries.range::<[u8], _>((Bound::Included(start), Bound::Unbounded));
+                sources.extend(rest.next().map(|first| (first, rest)));
+            }
+        }
+        MemtableIter(sources)
     }
 
     pub fn with_prefix(&self, prefix: &[u8]) -> impl Iterator<Item = &[u8]> {
-        let entries = self.has_prefix(prefix).then(|| self.starting_at(prefix));
-        entries.into_iter().flatten().take_while(|entry| entry.starts_with(prefix))
-    }
-
-    /// Cheaper than [`Self::starting_at`] where the answer is no.
-    pub fn has_prefix(&self, prefix: &[u8]) -> bool {
-        self.0.get_next(&SearchKey(head(prefix), prefix)).is_some_and(|stored| stored.1.starts_with(prefix))
+        self.seek(Hash::of(prefix), prefix).take_while(|entry| entry.starts_with(prefix))
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.0.iter().map(|layer| layer.len).sum()
     }
 
-    pub fn without(&self, other: &Self) -> Self {
-        Self(self.0.iter().filter(|stored| !other.0.contains(*stored)).cloned().collect())
+    /// What has been inserted since it was `earlier`.
+    pub fn without(&self, earlier: &Self) -> Self {
+        let rest = |layer: &Arc<Layer>| {
+            let Some(before) = earlier.0.iter().find(|it| Arc::ptr_eq(&it.identity, &layer.identity)) else {
+                return Some(layer.clone());
+            };
+            (layer.len > before.len).then(|| {
+                let keyspaces =
+                    std::array::from_fn(|index| &layer.keyspaces[index] - &before.keyspaces[index]);
+                let (identity, filter) = (layer.identity.clone(), layer.filter.clone());
+                Arc::new(Layer { identity, keyspaces, filter, len: layer.len - before.len, ..**layer })
+            })
+        };
+        Self(self.0.iter().filter_map(rest).collect())
     }
 }
 
@@ -55,22 +125,12 @@ impl<'a> Iterator for MemtableIter<'a> {
     type Item = &'a [u8];
 
     fn next(&mut self) -> Option<&'a [u8]> {
-        self.0.next().map(|stored| &*stored.1)
-    }
-}
-
-fn head(entry: &[u8]) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|i| entry.get(i).copied().unwrap_or(0)))
-}
-
-impl Equivalent<PrefixedEntry> for SearchKey<'_> {
-    fn equivalent(&self, stored: &PrefixedEntry) -> bool {
-        self.compare(stored).is_eq()
-    }
-}
-
-impl Comparable<PrefixedEntry> for SearchKey<'_> {
-    fn compare(&self, stored: &PrefixedEntry) -> Ordering {
-        self.0.cmp(&stored.0).then_with(|| self.1.cmp(&stored.1))
+        let (place, (next, rest)) = self.0.iter_mut().enumerate().min_by_key(|(_, (next, _))| *next)?;
+        let least = *next;
+        match rest.next() {
+            Some(entry) => *next = entry,
+            None => drop(self.0.swap_remove(place)),
+        }
+        Some(&least.bytes)
     }
 }

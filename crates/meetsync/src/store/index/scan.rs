@@ -1,5 +1,6 @@
 use super::Index;
 use super::entry::{self, successor};
+use super::filter::Hash;
 use super::key::Bytes;
 use super::memtable::MemtableIter;
 use super::tree::Cursor;
@@ -21,8 +22,8 @@ enum ScanSource<'a> {
 }
 
 impl<'a> ScanSource<'a> {
-    fn memtable(index: &'a Index, start: &[u8]) -> Self {
-        let mut rest = index.memtable.starting_at(start);
+    fn memtable(index: &'a Index, prefix: &[u8], start: &[u8]) -> Self {
+        let mut rest = index.memtable.seek(Hash::of(prefix), start);
         Self::Memtable(rest.next(), rest)
     }
 
@@ -38,9 +39,7 @@ impl<'a> Scan<'a> {
     pub(super) fn new(index: &'a Index, prefix: &[u8], start: &[u8]) -> Result<Self> {
         work::note_read();
         let mut scan = Self { index, prefix: prefix.into(), sources: Vec::new() };
-        if index.memtable.has_prefix(prefix) {
-            scan.keep(ScanSource::memtable(index, start));
-        }
+        scan.keep(ScanSource::memtable(index, prefix, start));
         for cursor in index.seek_each(prefix, start) {
             scan.keep(ScanSource::SortedTable(cursor?));
         }
@@ -81,7 +80,7 @@ impl<'a> Scan<'a> {
         while let Some(mut source) = self.sources.pop_if(|source| source.entry() < Some(target)) {
             match &mut source {
                 ScanSource::SortedTable(cursor) => cursor.advance_to(target)?,
-                ScanSource::Memtable(..) => source = ScanSource::memtable(self.index, target),
+                ScanSource::Memtable(..) => source = ScanSource::memtable(self.index, &self.prefix, target),
             }
             self.keep(source);
         }
