@@ -10,7 +10,7 @@ use rand_core::SeedableRng;
 use super::{Key, Signature};
 
 /// The claim that `key` signed `message`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Claim {
     pub key: Key,
     pub message: Vec<u8>,
@@ -41,13 +41,20 @@ impl Claim {
 pub fn all_hold<'a>(claims: impl IntoIterator<Item = &'a Claim>) -> bool {
     // The batch's coefficients must be unknown to whoever chose the claims. A hash of them all is.
     let mut transcript = blake3::Hasher::new_derive_key("meetsync 1 batch coefficients");
-    let mut verifier = batch::Verifier::new();
+    let (mut verifier, mut unhashed) = (batch::Verifier::new(), Vec::new());
     for claim in claims {
         let Some(item) = claim.item() else { return false };
         verifier.queue(item);
-        transcript.update(&claim.key.0).update(&claim.signature.0);
-        transcript.update(&(claim.message.len() as u64).to_be_bytes()).update(&claim.message);
+        let length = (claim.message.len() as u64).to_be_bytes();
+        for part in [&claim.key.0[..], &claim.signature.0, &length, &claim.message] {
+            unhashed.extend_from_slice(part);
+        }
+        // BLAKE3 is several times faster on long inputs.
+        if unhashed.len() >= 32 << 10 {
+            transcript.update(unhashed.drain(..32 << 10).as_slice());
+        }
     }
+    transcript.update(&unhashed);
     verifier.verify(ChaCha20Rng::from_seed(transcript.finalize().into())).is_ok()
 }
 

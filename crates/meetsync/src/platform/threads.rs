@@ -7,7 +7,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 /// A thread is not worth starting for fewer facts than this.
-pub(crate) const MIN_ITEMS_PER_THREAD: usize = 128;
+const MIN_ITEMS_PER_THREAD: usize = 128;
 
 /// Works on shares of `items`, on up to `threads` threads if there is enough to do. Results are in order.
 pub fn in_parallel<T: Sync, R: Send>(threads: usize, items: &[T], work: impl Fn(&[T]) -> R + Sync) -> Vec<R> {

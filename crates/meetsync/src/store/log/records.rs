@@ -122,26 +122,31 @@ impl Records {
 
     /// The records to index. Those of an earlier format are verified: a thief can predict their checksums, and so can
     /// plan a flipped bit after which its own facts read as forged records, with no damage to be seen.
-    pub(in crate::store) fn verified(mut self, threads: usize) -> impl Iterator<Item = Result<Record>> {
-        const BATCH_BYTES: usize = 1 << 20;
-        let next_batch = move || {
-            let (mut batch, mut doubted, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while bytes < BATCH_BYTES
-                && let Some(record) = self.next().transpose()?
-            {
-                bytes += record.fact.bytes().len();
-                doubted.extend(record.is_of_earlier_format.then(|| (record.at, record.fact.clone())));
-                batch.push(record);
-            }
-            let (places, facts): (Vec<Position>, Vec<Fact>) = doubted.into_iter().unzip();
-            match verify_on(threads, self.log.network, &facts).iter().position(|fact| fact.is_err()) {
-                Some(forged) => self.log.health.watch(Err(lost(places[forged]))),
+    pub(in crate::store) fn verified(self, threads: usize) -> impl Iterator<Item = Result<Record>> {
+        let (network, health) = (self.log.network, self.log.health.clone());
+        let verify = move |batch: Result<Vec<Record>>| {
+            let batch = batch?;
+            let doubted = batch.iter().filter(|record| record.is_of_earlier_format);
+            let (places, facts): (Vec<Position>, Vec<Fact>) =
+                doubted.map(|record| (record.at, record.fact.clone())).unzip();
+            match verify_on(threads, network, &facts).iter().position(|fact| fact.is_err()) {
+                Some(forged) => health.watch(Err(lost(places[forged]))),
                 None => Ok(batch),
             }
         };
-        std::iter::repeat_with(next_batch)
-            .take_while(|batch| !batch.as_ref().is_ok_and(Vec::is_empty))
-            .flatten_ok()
+        self.in_batches(1 << 20).map(verify).flatten_ok()
+    }
+
+    /// Each batch but the last has just enough facts to make so many `bytes`.
+    pub fn in_batches(self, bytes: usize) -> impl Iterator<Item = Result<Vec<Record>>> {
+        self.batching(move |records| {
+            let mut size = 0;
+            let batch = records.take_while_inclusive(|record| {
+                size += record.as_ref().map_or(0, |record| record.fact.bytes().len());
+                size < bytes
+            });
+            Some(batch.collect::<Result<Vec<_>>>()).filter(|batch| !batch.as_ref().is_ok_and(Vec::is_empty))
+        })
     }
 
     /// Where the bytes first fail to be a record, if anywhere. It reports no damage.

@@ -1,0 +1,142 @@
+//! Takes facts from the device's own operator, or from a snapshot: all that are valid, and as pending those that may be.
+
+use std::collections::HashSet;
+
+use itertools::Itertools;
+
+use super::commit_builder::{CommitBuilder, FactSource};
+use super::{Intake, Ledger, Refusal};
+use crate::fact::{self, Fact, FactId, Verified};
+use crate::platform::in_parallel;
+use crate::store::{Prefetch, Record, Result, View};
+use crate::trust::Trust;
+
+type Guard<'a> = &'a mut dyn FnMut(&Trust) -> bool;
+
+/// Facts that are ready for [`Ledger::add_checked`] of the ledger that checked them.
+#[derive(Default)]
+pub struct CheckedFacts {
+    facts: Vec<Result<Verified, Refusal>>,
+    prefetch: Option<Prefetch>,
+    /// The revocations and notices that another store had flagged as those of members.
+    of_members: HashSet<FactId>,
+}
+
+impl CheckedFacts {
+    pub(crate) fn merge(mut self, later: Self) -> Self {
+        self.facts.extend(later.facts);
+        self.of_members.extend(later.of_members);
+        self.prefetch = self.prefetch.into_iter().chain(later.prefetch).reduce(Prefetch::merge);
+        self
+    }
+}
+
+impl Ledger {
+    /// Takes facts in any order, in one commit. Those whose `via` is missing are kept as pending.
+    pub fn add<F: AsRef<[u8]>>(&self, raw: &[F]) -> Result<Vec<Intake>> {
+        self.add_checked(self.check_facts(raw))
+    }
+
+    /// The part of [`Self::add`] that needs no lock. It changes nothing, and may run while earlier facts are committed.
+    pub fn check_facts<F: AsRef<[u8]>>(&self, raw: &[F]) -> CheckedFacts {
+        let decoded = raw.iter().map(|bytes| Fact::decode(bytes.as_ref())).collect_vec();
+        let facts = decoded.iter().flatten().cloned().collect_vec();
+        fact::count_work(&facts);
+        tracing::trace!(target: "meetsync::verifying", facts = facts.len());
+        let shares = in_parallel(self.options.verify_threads, &facts, |share| self.check_share(share));
+        let all = shares.into_iter().fold(CheckedFacts::default(), CheckedFacts::merge);
+        let mut verified = all.facts.into_iter();
+        let mut next = |_| verified.next().expect("each decoded fact has a result");
+        CheckedFacts { facts: decoded.into_iter().map(|fact| fact.map(&mut next)?).collect(), ..all }
+    }
+
+    /// The same on this thread alone, for another store's records.
+    pub(crate) fn check_records(&self, records: &[Record]) -> CheckedFacts {
+        let facts = records.iter().map(|record| record.fact.clone()).collect_vec();
+        let of_members = records.iter().filter(|record| record.is_of_member).map(|record| record.fact.id());
+        CheckedFacts { of_members: of_members.collect(), ..self.check_share(&facts) }
+    }
+
+    fn check_share(&self, facts: &[Fact]) -> CheckedFacts {
+        let (verified, prefetch) = self.prepare(facts);
+        let facts = verified.into_iter().map(|fact| Ok(fact?)).collect();
+        CheckedFacts { facts, prefetch, of_members: HashSet::new() }
+    }
+
+    /// The rest of [`Self::add`].
+    pub fn add_checked(&self, checked: CheckedFacts) -> Result<Vec<Intake>> {
+        self.add_or_keep(checked, false, None)
+    }
+
+    /// As [`Self::add`], for facts that this device has just signed. No peer could bring those back after
+    /// damage, so they are stored unpacked.
+    pub fn add_own<F: AsRef<[u8]>>(&self, facts: &[F]) -> Result<Vec<Intake>> {
+        self.add_or_keep(self.check_facts(facts), true, None)
+    }
+
+    /// As [`Self::add_own`], if `guard` agrees once no other commit can come between. If not, the list is empty.
+    pub(crate) fn add_own_if(&self, facts: &[Fact], guard: Guard) -> Result<Vec<Intake>> {
+        self.add_or_keep(self.check_facts(facts), true, Some(guard))
+    }
+
+    /// The home keeps the revocations that the commit does not take.
+    fn add_or_keep(&self, checked: CheckedFacts, are_own: bool, guard: Option<Guard>) -> Result<Vec<Intake>> {
+        let (intakes, checked) = (self.commit_added(&checked, are_own, guard), checked.facts);
+        let is_declined = |place: usize| match &intakes {
+            Ok(intakes) => intakes.get(place) == Some(&Intake::Refused(Refusal::DiskFull)),
+            Err(_) => true,
+        };
+        let is_kept = self.keep(
+            FactSource::Operator,
+            checked
+                .iter()
+                .enumerate()
+                .filter(|(place, _)| is_declined(*place))
+                .filter_map(|(_, fact)| fact.as_deref().ok()),
+        );
+        let is_acknowledged = is_kept && !are_own && checked.iter().all(|fact| fact.is_ok());
+        intakes.or_else(
+            |error| if is_acknowledged { Ok(vec![Intake::Stored; checked.len()]) } else { Err(error) },
+        )
+    }
+
+    fn commit_added(
+        &self,
+        checked: &CheckedFacts,
+        are_own: bool,
+        guard: Option<Guard>,
+    ) -> Result<Vec<Intake>> {
+        let CheckedFacts { facts: checked, prefetch, of_members } = checked;
+        let mut commit_builder = CommitBuilder::begin(self, checked.iter().flatten(), prefetch.as_ref())?;
+        commit_builder.of_members = of_members.clone();
+        if guard.is_some_and(|guard| !guard(&self.trust_at(View::clone(&commit_builder.transaction)))) {
+            return Ok(Vec::new());
+        }
+        if are_own {
+            commit_builder.transaction.leave_unpacked();
+        }
+        let mut intakes = Vec::with_capacity(checked.len());
+        for fact in checked {
+            intakes.push(match fact {
+                Ok(fact) => commit_builder.admit_or_park(fact, FactSource::Operator)?,
+                Err(refusal) => Intake::Refused(refusal.clone()),
+            });
+        }
+        for (fact, intake) in checked.iter().zip(&mut intakes) {
+            if let (Ok(fact), Intake::Pending) = (fact, &intake) {
+                *intake = commit_builder.settle(fact)?;
+            }
+        }
+        let is_cut_short = commit_builder.is_cut_short;
+        commit_builder.commit()?;
+        if checked.iter().flatten().any(|fact| fact.revoked_key().is_some()) {
+            // Also one that was held already.
+            self.check_kept()?;
+        }
+        // These facts are durable whatever becomes of those that waited for them.
+        if is_cut_short && let Err(error) = self.finish_release() {
+            tracing::warn!(%error, "could not release the pending facts that are due");
+        }
+        Ok(intakes)
+    }
+}
