@@ -1,27 +1,34 @@
 //! Does a commit's lookups beforehand, with no lock, and so on any thread.
 //!
 //! A commit would spend most of its time searching the sorted tables: for the enrollments that its facts name, for
-//! their members' cards, and to confirm that the facts are new. What is found there stays true, whatever is committed
-//! meanwhile. What is not found is looked up again, and each table then remembers that it lacks it.
+//! their members' cards, and to confirm that the facts are new. Tables and records never change, so all that is found
+//! here stays true, whatever is committed meanwhile. The commit searches only what has come since.
 
 use std::sync::Arc;
 
 use hashbrown::HashMap;
 
-use super::Store;
-use super::address;
 use super::error::Result;
 use super::health::Generation;
-use super::index::schema;
-use super::log::MAX_PACKED_MEMBERS;
+use super::index::{HashPrefix, Probed, schema};
+use super::log::{MAX_PACKED_MEMBERS, Position, Record};
 use super::view::{EnrollmentLink, View};
-use crate::fact::{Body, Fact, FactId, Key, Verified};
-
-pub(super) type Links = HashMap<FactId, Arc<EnrollmentLink>>;
+use super::{Store, address};
+use crate::fact::{Fact, FactId, Key, Role, Verified};
 
 pub struct Prefetch {
     pub(super) generation: Generation,
-    pub(super) links: Arc<Links>,
+    pub(super) looked_up: Arc<LookedUp>,
+    pub(super) probed: Arc<Probed>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct LookedUp {
+    pub links: HashMap<FactId, Arc<EnrollmentLink>>,
+    /// The enrollments of keys that are to be revoked.
+    pub records: HashMap<Position, Record>,
+    /// For each roster whose members all have cards.
+    pub cards: HashMap<FactId, Vec<Option<Position>>>,
 }
 
 impl Prefetch {
@@ -30,7 +37,11 @@ impl Prefetch {
         if self.generation != other.generation {
             return other;
         }
-        Arc::make_mut(&mut self.links).extend(Arc::unwrap_or_clone(other.links));
+        let (all, more) = (Arc::make_mut(&mut self.looked_up), Arc::unwrap_or_clone(other.looked_up));
+        all.links.extend(more.links);
+        all.records.extend(more.records);
+        all.cards.extend(more.cards);
+        Arc::make_mut(&mut self.probed).extend(Arc::unwrap_or_clone(other.probed));
         self
     }
 }
@@ -39,48 +50,87 @@ impl Store {
     /// Also returns held facts whose signatures `facts` may repeat. Anyone may have made `facts`, so each gets only a
     /// few lookups.
     pub fn prefetch(&self, facts: &[Fact]) -> Result<(Prefetch, Vec<Verified>)> {
-        let is_all_verified = self.unchecked_from().is_none();
-        let (view, mut links, mut held) = (self.view()?, Links::with_capacity(facts.len()), Vec::new());
-        for fact in facts {
-            let related = match view.get(&fact.id())? {
-                Some(same) => Some(same.fact),
-                None => view.prefetch_new(fact, &mut links)?,
-            };
-            held.extend(related.filter(|_| is_all_verified).map(Verified::read_back));
-        }
-        Ok((Prefetch { generation: view.generation(), links: links.into() }, held))
+        let (is_all_verified, mut view) = (self.unchecked_from().is_none(), self.view()?);
+        view.index.probe(facts.iter().flat_map(hashes_of).collect(), &view.context.filters)?;
+        let (found, hashes, held) = Default::default();
+        let mut fetcher = Fetcher { view: &view, found, hashes, held };
+        facts.iter().try_for_each(|fact| fetcher.fetch(fact))?;
+        let Fetcher { found, hashes, held, .. } = fetcher;
+        view.index.probe(hashes, &view.context.filters)?;
+
+        let (generation, probed) = (view.generation(), view.index.probed.unwrap_or_default());
+        let held = held.into_iter().filter(|_| is_all_verified).map(Verified::read_back).collect();
+        Ok((Prefetch { generation, looked_up: found.into(), probed }, held))
     }
 }
 
-impl View {
-    /// For a revocation, it returns an enrollment of its key.
-    fn prefetch_new(&self, fact: &Fact, links: &mut Links) -> Result<Option<Fact>> {
-        if let Some(id) = fact.via().filter(|id| *id != self.network && !links.contains_key(id)) {
-            links.extend(self.link(&id)?.map(|link| (id, link)));
+struct Fetcher<'a> {
+    view: &'a View,
+    found: LookedUp,
+    /// Those that the facts do not show by themselves.
+    hashes: Vec<HashPrefix>,
+    held: Vec<Fact>,
+}
+
+impl Fetcher<'_> {
+    fn fetch(&mut self, fact: &Fact) -> Result<()> {
+        if let Some(same) = self.view.get(&fact.id())? {
+            self.held.push(fact.clone());
+            self.found.records.insert(same.at, Record { fact: fact.clone(), ..same });
+            return Ok(());
         }
-        if let Some(key) = fact.subject() {
-            self.index.prefetch(&schema::revocations().with(&key))?;
+        let via = fact.via().filter(|via| *via != self.view.network);
+        if let Some(via) = via.map(|via| self.link(via)).transpose()?.flatten()
+            && let Some(roster) = fact.as_roster().filter(|roster| roster.members.len() <= MAX_PACKED_MEMBERS)
+            && via.enrollment().role == Role::Admin
+            && let cards = self.view.cards_of(&roster.members)?
+            && cards.iter().all(Option::is_some)
+        {
+            self.found.cards.insert(fact.id(), cards);
         }
-        if let Body::Roster(roster) = fact.body() {
-            self.index.prefetch(&schema::versions().with((&roster.team, roster.version)))?;
-            if roster.members.len() <= MAX_PACKED_MEMBERS
-                && fact.via().is_some_and(|via| links.contains_key(&via))
-            {
-                self.cards_of(&roster.members)?;
-            }
-        }
-        fact.revoked_key().map_or(Ok(None), |key| self.prefetch_mark(&key, links))
+        fact.revoked_key().map_or(Ok(()), |key| self.fetch_mark(&key))
     }
 
-    fn prefetch_mark(&self, key: &Key, links: &mut Links) -> Result<Option<Fact>> {
-        let record = self.index.find(&schema::enrollments().with(key), |at| self.read(at).map(Some))?;
-        let Some(link) = record.map_or(Ok(None), |record| self.link_from(record))? else { return Ok(None) };
-        links.extend(link.above.clone().map(|above| (above.fact.id(), above)));
-        self.index.prefetch(&schema::ids().with(&address::mark_id(
-            &link.chain,
-            link.enrollment().role,
-            key,
-        )))?;
-        Ok(Some(link.fact.clone()))
+    fn link(&mut self, id: FactId) -> Result<Option<Arc<EnrollmentLink>>> {
+        if let Some(link) = self.found.links.get(&id) {
+            return Ok(Some(link.clone()));
+        }
+        Ok(self.view.link_in_passing(&id)?.inspect(|link| self.keep(link)))
     }
+
+    fn keep(&mut self, link: &Arc<EnrollmentLink>) {
+        self.hashes.extend(link.subtree().iter().map(|key| hash(&schema::revocations().with(key))));
+        self.found.links.insert(link.fact.id(), link.clone());
+    }
+
+    fn fetch_mark(&mut self, key: &Key) -> Result<()> {
+        let read = |at| self.view.read(at).map(Some);
+        let Some(record) = self.view.index.find(&schema::enrollments().with(key), read)? else {
+            return Ok(());
+        };
+        if let Some((via, enrollment)) = record.fact.via().zip(record.fact.as_enrollment())
+            && let Some(sponsor) = self.link(via)?
+        {
+            let mark = address::mark_id(&sponsor.subtree(), enrollment.role, key);
+            self.hashes.push(hash(&schema::ids().with(&mark)));
+        }
+        self.held.push(record.fact.clone());
+        self.found.records.insert(record.at, record);
+        Ok(())
+    }
+}
+
+/// What is looked up when `fact` is added.
+fn hashes_of(fact: &Fact) -> impl Iterator<Item = HashPrefix> {
+    let hashes = [
+        Some(hash(&schema::ids().with(&fact.id()))),
+        fact.subject().map(|key| hash(&schema::revocations().with(&key))),
+        fact.revoked_key().map(|key| hash(&schema::enrollments().with(&key))),
+        fact.as_roster().map(|roster| hash(&schema::versions().with((&roster.team, roster.version)))),
+    ];
+    hashes.into_iter().flatten()
+}
+
+fn hash(key: &[u8]) -> HashPrefix {
+    *key.first_chunk().expect("a key that is looked up by hash has one")
 }

@@ -62,7 +62,9 @@ impl EarlierRecords for CardsBefore<'_> {
         Ok(link.filter(|link| link.at < self.end).map(|link| link.record()))
     }
 
-    fn cards_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>> {
-        Ok(self.view.cards_of(keys)?.into_iter().map(|card| card.filter(|card| *card < self.end)).collect())
+    fn cards_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>> {
+        let known = self.view.looked_up.as_ref().and_then(|found| found.cards.get(&roster.id()).cloned());
+        let cards = known.map_or_else(|| self.view.cards_of(members), Ok)?;
+        Ok(cards.into_iter().map(|card| card.filter(|card| *card < self.end)).collect())
     }
 }

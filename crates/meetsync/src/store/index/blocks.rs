@@ -8,6 +8,7 @@ use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
+use super::probing::TemporaryFilters;
 use crate::platform::File;
 use crate::store::cache;
 use crate::store::error::{Result, StoreError, damaged};
@@ -97,6 +98,7 @@ impl<K> quick_cache::Weighter<K, Block> for ByLength {
 /// What all the sorted tables of a store share: its health, and the block cache.
 pub struct ReadContext {
     pub health: Arc<Health>,
+    pub filters: TemporaryFilters,
     /// By file and offset. Most leaves are left to the page cache, which processes share.
     blocks: Cache<(u64, u64), Block, ByLength>,
 }
@@ -104,7 +106,11 @@ pub struct ReadContext {
 impl ReadContext {
     pub fn new(health: Arc<Health>) -> Arc<Self> {
         const CACHE_BYTES: u64 = 3 << 20;
-        Arc::new(Self { health, blocks: cache::new(128, CACHE_BYTES, ByLength) })
+        Arc::new(Self {
+            health,
+            filters: TemporaryFilters::default(),
+            blocks: cache::new(128, CACHE_BYTES, ByLength),
+        })
     }
 
     pub fn drop_cache(&self) {

@@ -1,7 +1,8 @@
 //! Ways to tell that a sorted table has no entry with some hash, without searching it.
 //!
 //! A small keyspace has a Bloom filter, which is loaded on first use. A large one has only a negative cache,
-//! because reading a piece of a filter from disk costs as much as reading the leaf.
+//! because reading a piece of a filter from disk costs as much as reading the leaf. During a backlog it gets a
+//! [temporary](super::probing) one.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -48,8 +49,12 @@ impl Filter {
             Keyspace::Revocations => 768 << 10,
             _ => 192 << 10,
         };
-        let bytes = entries.saturating_mul(BITS_PER_ENTRY).div_ceil(u64::BITS.into()) as usize * WORD_BYTES;
+        let bytes = Self::bytes_for(entries);
         (keyspace.is_hashed() && bytes <= most).then(|| Self(vec![0; bytes]))
+    }
+
+    pub fn bytes_for(entries: u64) -> usize {
+        entries.saturating_mul(BITS_PER_ENTRY).div_ceil(u64::BITS.into()) as usize * WORD_BYTES
     }
 
     pub fn insert(&mut self, hash: Hash) {

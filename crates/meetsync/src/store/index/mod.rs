@@ -11,6 +11,7 @@ mod filter;
 pub(super) mod key;
 mod keyspace;
 mod memtable;
+mod probing;
 mod scan;
 pub(super) mod schema;
 mod sorted_table;
@@ -36,6 +37,7 @@ use filter::Hash;
 use key::IndexKey;
 pub(super) use key::SHORT_BYTES;
 use memtable::Memtable;
+pub(super) use probing::{HashPrefix, Probed};
 pub(super) use scan::Scan;
 use schema::Keyspace;
 use sorted_table::SortedTableWriter;
@@ -47,6 +49,8 @@ pub(super) struct Index {
     /// Oldest first.
     pub tables: Arc<[Arc<SortedTable>]>,
     memtable: Memtable,
+    /// Only while a batch is checked or committed.
+    pub probed: Option<Arc<Probed>>,
 }
 
 impl Index {
@@ -96,12 +100,10 @@ impl Index {
     /// A cursor at `start` in each table that may have entries that begin with `prefix`, oldest first.
     fn seek_each<'a>(&'a self, prefix: &[u8], start: &[u8]) -> impl Iterator<Item = Result<Cursor<'a>>> {
         let hash = Hash::of(prefix);
-        self.tables.iter().filter_map(move |table| table.seek(hash, start).transpose())
-    }
-
-    /// Searches the tables for `prefix`, to warm their negative caches.
-    pub fn prefetch<Rest>(&self, prefix: &IndexKey<Rest>) -> Result<()> {
-        self.seek_each(prefix, prefix).try_for_each(|cursor| cursor.map(drop))
+        let may_have = self.probed.as_ref().map(|probed| probed.may_have(prefix));
+        let tables =
+            self.runs().filter(move |(_, run)| may_have.as_ref().is_none_or(|may_have| may_have(run)));
+        tables.filter_map(move |(table, _)| table.seek(hash, start).transpose())
     }
 
     /// Adds the entries of `span` to `sum`.

@@ -58,13 +58,12 @@ impl<'a> Scan<'a> {
 
     pub fn advance(&mut self) -> Result<()> {
         work::note_read();
-        if let Some(mut source) = self.sources.pop() {
-            match &mut source {
-                ScanSource::SortedTable(cursor) => cursor.advance()?,
-                ScanSource::Memtable(entry, rest) => *entry = rest.next(),
-            }
-            self.keep(source);
+        match self.sources.last_mut() {
+            Some(ScanSource::SortedTable(cursor)) => cursor.advance()?,
+            Some(ScanSource::Memtable(entry, rest)) => *entry = rest.next(),
+            None => return Ok(()),
         }
+        self.sort_in_last();
         Ok(())
     }
 
@@ -105,9 +104,22 @@ impl<'a> Scan<'a> {
     }
 
     fn keep(&mut self, source: ScanSource<'a>) {
-        if let Some(entry) = source.entry().filter(|entry| entry.starts_with(&self.prefix)) {
-            let place = self.sources.iter().rposition(|other| other.entry() > Some(entry));
-            self.sources.insert(place.map_or(0, |place| place + 1), source);
+        if source.entry().is_some_and(|entry| entry.starts_with(&self.prefix)) {
+            self.sources.push(source);
+            self.sort_in_last();
+        }
+    }
+
+    fn sort_in_last(&mut self) {
+        // A merge scans whole keyspaces, which no source leaves.
+        if self.entry().is_none_or(|entry| self.prefix.len() > 1 && !entry.starts_with(&self.prefix)) {
+            self.sources.pop();
+            return;
+        }
+        let mut place = self.sources.len() - 1;
+        while place > 0 && self.sources[place - 1].entry() <= self.sources[place].entry() {
+            self.sources.swap(place - 1, place);
+            place -= 1;
         }
     }
 }

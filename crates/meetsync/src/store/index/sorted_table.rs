@@ -10,7 +10,7 @@ use strum::{EnumCount, IntoEnumIterator};
 use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
 use super::card_file::{CARD_FILES, CardFile};
 use super::entry::{self, Posting};
-use super::filter::Hash;
+use super::filter::{Filter, Hash};
 use super::keyspace::{KeyspaceReader, KeyspaceWriter, Layout};
 use super::scan::Scan;
 use super::schema::Keyspace;
@@ -63,6 +63,7 @@ impl Footer {
 pub struct SortedTable {
     pub number: u64,
     pub bytes: u64,
+    pub entries: u64,
     source: BlockSource,
     /// Its card file, unless that is missing.
     cards: Option<BlockSource>,
@@ -116,7 +117,17 @@ impl SortedTable {
             Some(KeyspaceReader::new(Keyspace::from_repr(index as u8)?, footer.keyspaces[index]?))
         };
         let totals = footer.totals.map(|root| Tree::new(root, false));
-        Self { number, bytes, source, cards, keyspaces: std::array::from_fn(keyspace), totals, footer }
+        let entries = footer.keyspaces.iter().flatten().map(|layout| layout.entries.min(bytes)).sum();
+        Self {
+            number,
+            bytes,
+            entries,
+            source,
+            cards,
+            keyspaces: std::array::from_fn(keyspace),
+            totals,
+            footer,
+        }
     }
 
     /// The same table, for one sequential pass that bypasses the cache.
@@ -133,6 +144,13 @@ impl SortedTable {
 
     pub fn entries_in(&self, keyspace: Keyspace) -> u64 {
         self.footer.keyspaces[keyspace as usize].map_or(0, |layout| layout.entries)
+    }
+
+    /// The Bloom filter that the table has on disk for a keyspace.
+    pub(super) fn filter(&self, keyspace: Keyspace) -> Result<Option<&Filter>> {
+        self.keyspaces[keyspace as usize]
+            .as_ref()
+            .map_or(Ok(None), |reader| reader.filter(&self.source, true))
     }
 
     /// A cursor at `start` in its keyspace. `None` if that is empty, or is known to have no entry that begins

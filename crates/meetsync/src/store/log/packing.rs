@@ -111,8 +111,8 @@ pub trait EarlierRecords {
 
     /// The record of the fact's `via`, if that is an enrollment.
     fn via(&self, fact: &Fact) -> Result<Option<Record>, Self::Error>;
-    /// The position of a card of each key.
-    fn cards_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Self::Error>;
+    /// The position of a card of each member of a roster.
+    fn cards_of(&self, roster: &Fact, members: &[Key]) -> Result<Vec<Option<Position>>, Self::Error>;
 }
 
 impl<'a> PackedRecord<'a> {
@@ -155,7 +155,7 @@ impl<'a> PackedRecord<'a> {
             }
             (Body::Roster(body), Some((card, scope))) if body.members.len() <= MAX_PACKED_MEMBERS => {
                 let (mut cards, mut others) = (Vec::with_capacity(body.members.len()), Vec::new());
-                for (key, card) in body.members.iter().zip(earlier.cards_of(&body.members)?) {
+                for (key, card) in body.members.iter().zip(earlier.cards_of(fact, &body.members)?) {
                     match card {
                         Some(card) => cards.push(at - card),
                         None => others.push(key.0),
