@@ -1,7 +1,8 @@
 use std::borrow::Borrow;
 
 use meetsync::fact::{Fact, Key, Scope};
-use meetsync::{Device, Error};
+use meetsync::ingest::CheckedFacts;
+use meetsync::{Device, Error, Intake};
 
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
@@ -15,6 +16,20 @@ pub trait DeviceExt: Borrow<Device> {
     /// The verdicts and lists as they stand.
     fn inspect(&self) -> Result<Inspector<'_>, Error> {
         Inspector::of(self.borrow())
+    }
+
+    /// The slow half of [`Device::add_facts`]. It changes nothing, so it can run while earlier facts are being added.
+    fn check_facts(&self, facts: &[impl AsRef<[u8]>]) -> CheckedFacts {
+        self.borrow().ledger().check_facts(facts)
+    }
+
+    /// The other half.
+    ///
+    /// # Panics
+    ///
+    /// If another device has checked them.
+    fn add_checked(&self, facts: CheckedFacts) -> Result<Vec<Intake>, Error> {
+        Ok(self.borrow().ledger().add_checked(facts)?)
     }
 
     /// Explains the verdict on a key, and with a team, whether it may act for that.

@@ -39,6 +39,7 @@ pub use listing::{Arrivals, ConflictPage};
 #[doc(inline)]
 pub use meetsync::fact::file as fact_file;
 #[doc(inline)]
+pub use meetsync::ingest::CheckedFacts;
 pub use meetsync::trust::{Conflict, ConflictCursor, Document};
 pub use preview::{Falling, HandoverProgress, Preview, RosterChange};
 pub use rescue::SuccessorRoster;

@@ -180,6 +180,12 @@ impl Client {
         Ok(self.send::<api::Added>(&request)?.results)
     }
 
+    /// Has a fact file checked while another connection adds the one before it. Nothing is stored.
+    pub fn check_file_ahead(&mut self, file: &[u8]) -> Result<()> {
+        let request = HttpRequest::post("/v1/facts-ahead", "application/octet-stream", file);
+        self.send::<serde::de::IgnoredAny>(&request).map(drop)
+    }
+
     /// A valid fact, if the device holds it.
     pub fn fact(&mut self, id: FactId) -> Result<Option<api::FactView>> {
         match self.get(&format!("/v1/facts/{id}"), ()) {

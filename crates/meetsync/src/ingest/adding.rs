@@ -8,22 +8,25 @@ use super::commit_builder::{CommitBuilder, FactSource};
 use super::{Intake, Ledger, Refusal};
 use crate::fact::{self, Fact, FactId, Verified};
 use crate::platform::in_parallel;
-use crate::store::{Prefetch, Record, Result, View};
+use crate::store::{Prefetch, Record, Result, StoreId, View};
 use crate::trust::Trust;
 
 type Guard<'a> = &'a mut dyn FnMut(&Trust) -> bool;
 
-/// Facts that are ready for [`Ledger::add_checked`] of the ledger that checked them.
+/// Facts that are ready for `add_checked` of the device that checked them.
 #[derive(Default)]
 pub struct CheckedFacts {
     facts: Vec<Result<Verified, Refusal>>,
     prefetch: Option<Prefetch>,
+    /// Which store they were checked for. What was looked up there would garble another.
+    store: StoreId,
     /// The revocations and notices that another store had flagged as those of members.
     of_members: HashSet<FactId>,
 }
 
 impl CheckedFacts {
     pub(crate) fn merge(mut self, later: Self) -> Self {
+        self.store = later.store;
         self.facts.extend(later.facts);
         self.of_members.extend(later.of_members);
         self.prefetch = self.prefetch.into_iter().chain(later.prefetch).reduce(Prefetch::merge);
@@ -34,7 +37,7 @@ impl CheckedFacts {
 impl Ledger {
     /// Takes facts in any order, in one commit. Those whose `via` is missing are kept as pending.
     pub fn add<F: AsRef<[u8]>>(&self, raw: &[F]) -> Result<Vec<Intake>> {
-        self.add_checked(self.check_facts(raw))
+        self.add_or_keep(self.check_facts(raw), false, None)
     }
 
     /// The part of [`Self::add`] that needs no lock. It changes nothing, and may run while earlier facts are committed.
@@ -60,11 +63,12 @@ impl Ledger {
     fn check_share(&self, facts: &[Fact]) -> CheckedFacts {
         let (verified, prefetch) = self.prepare(facts);
         let facts = verified.into_iter().map(|fact| Ok(fact?)).collect();
-        CheckedFacts { facts, prefetch, of_members: HashSet::new() }
+        CheckedFacts { facts, prefetch, store: self.store().opening(), of_members: HashSet::new() }
     }
 
     /// The rest of [`Self::add`].
     pub fn add_checked(&self, checked: CheckedFacts) -> Result<Vec<Intake>> {
+        assert_eq!(checked.store, self.store().opening(), "another device has checked these facts");
         self.add_or_keep(checked, false, None)
     }
 
@@ -106,7 +110,7 @@ impl Ledger {
         are_own: bool,
         guard: Option<Guard>,
     ) -> Result<Vec<Intake>> {
-        let CheckedFacts { facts: checked, prefetch, of_members } = checked;
+        let CheckedFacts { facts: checked, prefetch, of_members, .. } = checked;
         let mut commit_builder = CommitBuilder::begin(self, checked.iter().flatten(), prefetch.as_ref())?;
         commit_builder.of_members = of_members.clone();
         if guard.is_some_and(|guard| !guard(&self.trust_at(View::clone(&commit_builder.transaction)))) {

@@ -175,7 +175,8 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
     let mut text = summary.to_text();
     if !summary.revoked.is_empty() {
         let revoked = summary.revoked.iter().copied().collect_vec();
-        text += &format!("Now revoked: {}.", describe::some(&context.names(), &revoked, MAX_SHOWN));
+        let at_least = if revoked.len() == facts::MAX_REVOKED_KEPT { ", at least" } else { "" };
+        text += &format!("Now revoked: {}{at_least}.", describe::some(&context.names(), &revoked, MAX_SHOWN));
     }
     if vouchers.contains(&AttestationOutcome::Counted) {
         text = format!(
@@ -255,24 +256,38 @@ fn import_one(
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
-    for part in reader.by_ref() {
+    let (mut parts, mut checker) = (reader.by_ref().peekable(), importer.client.clone());
+    while let Some(part) = parts.next() {
         let part = match part {
             Err(error) if is_first => return Err(stopped_at(&error, importer)),
             Err(error) => return importer.finish_bundle(None, &progress).map(|()| (None, Some(Err(error)))),
             Ok(part) => part,
         };
-        // Only now, so that a bundle of one part needs no note.
-        if let Some(last) = last.take() {
-            taken.add(last, &mut importer.client);
-        }
-        let hash = bundle::part_hash(&part);
-        if taken.has(&hash) {
-            importer.summary.already_held += fact_file::entries(&part).count() as u64;
-        } else {
+        // The next part of a stream may be long in coming, and this one must not wait for it.
+        let next = (size > 0).then(|| parts.peek()?.as_ref().ok()).flatten();
+        let next = next.filter(|next| !taken.has(&bundle::part_hash(next)));
+        std::thread::scope(|scope| {
+            if let Some(next) = next {
+                // If either fails, that part is checked when it is added.
+                drop(
+                    std::thread::Builder::new()
+                        .spawn_scoped(scope, || checker.check_file_ahead(next).is_ok()),
+                );
+            }
+            // Only now, so that a bundle of one part needs no note.
+            if let Some(last) = last.take() {
+                taken.add(last, &mut importer.client);
+            }
+            let hash = bundle::part_hash(&part);
+            if taken.has(&hash) {
+                importer.summary.already_held += fact_file::entries(&part).count() as u64;
+                return Ok(());
+            }
             let before = importer.misgivings();
-            importer.add_part(&part, &progress)?;
-            last = (importer.misgivings() == before).then_some(hash);
-        }
+            importer
+                .add_part(&part, &progress)
+                .map(|()| last = (importer.misgivings() == before).then_some(hash))
+        })?;
         done += part.len() as u64;
         progress.set(done, size.max(done));
     }

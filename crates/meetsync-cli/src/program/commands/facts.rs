@@ -25,6 +25,8 @@ use crate::output::{self, ProgressDisplay};
 const BATCH_FACTS: usize = 4096;
 /// A file of noise can hold millions of bad facts. All are counted, and this many are listed.
 const MAX_REFUSALS_LISTED: usize = 100;
+/// A whole bundle revokes a key for every ten facts, and memory must not grow with it.
+pub const MAX_REVOKED_KEPT: usize = 20_000 + describe::MAX_SHOWN;
 
 /// One fact's bytes, or why they could not be read.
 type RawFact = std::result::Result<Vec<u8>, FormatError>;
@@ -97,6 +99,9 @@ impl AddSummary {
         let facts = stored.flat_map(|(entry, _)| Fact::decode(entry?));
         // A revocation may come both alone and in its notice.
         self.revoked.extend(facts.filter_map(|fact| fact.revoked_key()));
+        while self.revoked.len() > MAX_REVOKED_KEPT {
+            self.revoked.pop_last();
+        }
         self.count(results);
         Ok(())
     }

@@ -23,6 +23,7 @@ pub async fn release_when_idle(node: Arc<Node>) {
     loop {
         node.worked.notified().await;
         while tokio::time::timeout(IDLE_DELAY, node.worked.notified()).await.is_ok() {}
+        node.checked_ahead.clear();
         allocator::release();
         // What was kept while many meetings came and went lies scattered over pages that are otherwise free.
         if private_bytes().is_some_and(|bytes| bytes > MAX_IDLE_BYTES) {

@@ -5,6 +5,7 @@
 //! device is set to meet [`peers`] by itself. Otherwise it sleeps in a single system call, for an hour at a
 //! time.
 
+mod checked_ahead;
 mod console;
 mod descriptors;
 mod directory;

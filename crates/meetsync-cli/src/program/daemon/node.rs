@@ -11,6 +11,7 @@ use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
+use super::checked_ahead::CheckedAhead;
 use super::console::Console;
 use super::meetings::Meetings;
 use super::metrics::Metrics;
@@ -28,6 +29,7 @@ pub struct Node {
     pub peers: PeerFinder,
     pub metrics: Metrics,
     pub console: Console,
+    pub checked_ahead: CheckedAhead,
     /// How many threads are in [`Device::maintain`].
     pub maintainers: AtomicUsize,
     /// An audit holds the whole store in memory, so they take turns.
@@ -68,6 +70,7 @@ impl Node {
             meetings: Meetings::new(config.max_meetings),
             metrics: Metrics::default(),
             console: Console::default(),
+            checked_ahead: CheckedAhead::default(),
             config,
             lock,
             listen: None,

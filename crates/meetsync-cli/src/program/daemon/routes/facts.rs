@@ -19,6 +19,8 @@ use super::plumbing::{LimitedBody, Query, Reply, answer, bad_request, blocking, 
 const ARRIVALS_IN_PAGE: usize = 4096;
 /// Only the ids are kept, so this bounds the whole facts that a page holds in memory at once.
 const ARRIVALS_IN_READ: usize = 256;
+/// Twice the usual part of a bundle. Checked facts take five times their size.
+const MAX_AHEAD_BYTES: usize = 2 << 20;
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
 /// One fact's bytes, or why the request did not hold them.
@@ -38,13 +40,34 @@ pub async fn add(State(node): Shared, headers: HeaderMap, LimitedBody(body): Lim
             return Err(too_large());
         }
         let facts: Vec<_> = entries.iter().flatten().collect();
-        let mut intakes = node.device.add_facts(&facts)?.into_iter();
+        let intakes = match is_file.then(|| node.checked_ahead.take(&body)).flatten() {
+            Some(checked) => node.device.add_checked(checked),
+            None => node.device.add_facts(&facts),
+        };
+        let mut intakes = intakes?.into_iter();
         node.keep_credentials();
         let results = entries.iter().map_while(|entry| match entry {
             Ok(bytes) => Some(FactResult { id: Some(FactId::of(bytes)), fate: intakes.next()?.into() }),
             Err(error) => Some(FactResult::unreadable(error.clone())),
         });
         Ok(Added { results: results.collect() })
+    })
+    .await
+}
+
+/// Checks the fact file that is to be added next, which makes that quicker. It stores nothing.
+#[utoipa::path(
+    post, path = "/v1/facts-ahead", operation_id = "check_facts_ahead",
+    request_body(content(("application/octet-stream"))), responses((status = OK, body = Object))
+)]
+pub async fn check_ahead(State(node): Shared, LimitedBody(body): LimitedBody) -> Reply {
+    answer(node, move |node| {
+        let entries = file_entries(&body);
+        if body.len() <= MAX_AHEAD_BYTES && entries.len() <= api::MAX_FACTS {
+            let facts: Vec<_> = entries.iter().flatten().collect();
+            node.checked_ahead.keep(&body, node.device.check_facts(&facts));
+        }
+        Ok(serde_json::json!({}))
     })
     .await
 }

@@ -65,6 +65,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(looking::explain))
         .routes(routes!(looking::credentials))
         .routes(routes!(facts::add))
+        .routes(routes!(facts::check_ahead))
         .routes(routes!(facts::get))
         .routes(routes!(facts::arrivals))
         .routes(routes!(datagrams::make, datagrams::hear))
