@@ -130,3 +130,21 @@ fn an_argument_is_refused_where_the_endpoint_takes_none() {
         assert_eq!(http(&root, "POST /v1/compaction?", body).0, 200);
     }
 }
+
+#[test]
+fn a_file_that_is_checked_ahead_is_not_stored_and_is_judged_when_it_is_added() {
+    let root = Device::founder();
+    let _daemon = root.serve();
+    let (mut client, [first, second, third]) = (root.client(), [1, 2, 3].map(|it| root.forge_roster(it)));
+    let mut forged = third.bytes().to_vec();
+    *forged.last_mut().unwrap() ^= 1;
+    let ahead = file::encode([first.bytes(), &forged, second.bytes()]);
+    client.check_file_ahead(&ahead).unwrap();
+    assert_eq!(client.status().unwrap().device.facts, 1);
+
+    assert_eq!(client.add_file(&file::encode([&first])).unwrap().len(), 1);
+    assert_eq!(client.status().unwrap().device.facts, 2);
+    let fates: Vec<_> = client.add_file(&ahead).unwrap().into_iter().map(|result| result.fate).collect();
+    assert!(matches!(fates[..], [Fate::AlreadyHeld, Fate::Refused { .. }, Fate::Stored]), "{fates:?}");
+    assert_eq!(client.status().unwrap().device.facts, 3);
+}

@@ -3,6 +3,8 @@
 //!
 //! It holds nothing that cannot be rebuilt from the log. Cloning it is cheap, and a clone never changes.
 
+#[cfg(test)]
+mod batch_tests;
 mod block;
 mod blocks;
 mod card_file;

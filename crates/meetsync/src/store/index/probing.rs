@@ -54,6 +54,16 @@ struct Demand {
 pub struct TemporaryFilters(Mutex<Weak<Mutex<Filters>>>);
 
 impl TemporaryFilters {
+    #[cfg(test)]
+    pub fn bytes(&self) -> usize {
+        self.hold()
+            .lock()
+            .values()
+            .filter_map(|demand| demand.filter.get())
+            .map(|filter| filter.0.len())
+            .sum()
+    }
+
     fn hold(&self) -> Arc<Mutex<Filters>> {
         let mut weak = self.0.lock();
         let filters = weak.upgrade().unwrap_or_default();
