@@ -3,17 +3,17 @@
 //! | the commit has | first round | second round |
 //! | --- | --- | --- |
 //! | no revocation | the log | the head |
-//! | only new revocations | both files of the home, and the store's seal. They are then in force | the second seal |
+//! | only new revocations | the log, both files of the home, and the store's seal. They are then in force | the head, the second copy, and the second seal |
 //! | revocations and more | the log, and the store's seal | the head, the second copy, and the second seal |
 //!
 //! `journal/syncs.md` argues for each sync that is left out, and for the order of the others.
 
 use std::sync::Arc;
 
+use super::second_copy::appending::Copying;
 use super::{HomeRecord, Origin, Stake};
 use crate::fact::Key;
 use crate::ingest::Ledger;
-use crate::platform::Job;
 use crate::store::{Commit, Result, StoreError, View};
 
 /// For each key that a commit is the first to revoke, the record that the home is to get.
@@ -35,10 +35,18 @@ pub(crate) fn write(
         && let new = new_records(&before, commit)?
         && new.len() == commit.facts().count()
     {
-        if let Some(copies) = ledger.bring_home_first(&new) {
-            let finished = commit.finish_with(copies);
-            ledger.seals().finish();
-            finished.inspect_err(|_| on_failure(new))?;
+        let logged = ledger.bring_home_first(&new, || commit.try_append());
+        if let Some((copies, logged)) =
+            logged.map(|(copies, appended)| (copies, commit.log_with(copies, appended)))
+        {
+            if let Err(error) = logged {
+                ledger.seals().finish();
+                on_failure(new);
+                return Err(error);
+            }
+            commit.publish();
+            ledger.store().changed();
+            follow_home(ledger, commit.view());
             _ = copies < 2 && ledger.write_log_and_second_copy();
             // Not sooner, or its syncs would hold up the second round.
             ledger.mend_home_soon();
@@ -52,13 +60,21 @@ pub(crate) fn write(
     write_log_first(ledger, commit, &before)
 }
 
+/// The second round, for revocations that are in force. What it leaves undone, the home's maintenance does.
+fn follow_home(ledger: &Ledger, view: &View) {
+    let mut copying = (view.durable_end() == view.end()).then(|| ledger.try_copying(view)).flatten();
+    let copy = copying.as_mut().map(Copying::job);
+    ledger.seals().second_round(Vec::from_iter(copy), || ledger.store().try_to_catch_up_head());
+    copying.map(|copying| copying.end(true));
+}
+
 fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Result<()> {
     let (store, after) = (ledger.store(), Arc::clone(commit.view()));
     let new = new_revocations(before, commit)?;
     let appended = ledger.seals().first_round(store, Vec::new(), || commit.append());
     // Its checkpoint must not be ahead of the log on disk, so it cannot go in the first round.
-    let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying()).flatten();
-    let copy: Option<Job> = copying.as_mut().map(|copying| copying.job(&after));
+    let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying(&after)).flatten();
+    let copy = copying.as_mut().map(Copying::job);
     let confirmed = ledger.seals().second_round(Vec::from_iter(copy), || appended?.confirm());
     if confirmed.is_ok() {
         commit.publish();

@@ -193,7 +193,19 @@ impl Commit<'_> {
         Ok(Appended { commit: self, appender, written })
     }
 
-    /// Makes it visible, once the head counts it. The caller then calls [`Store::changed`].
+    /// The same, for revocations that the home takes too. It neither waits for the log nor uses the disk's reserve.
+    pub fn try_append(&self) -> Option<Appended<'_>> {
+        let free = self
+            .store
+            .appender
+            .try_lock()
+            .filter(|_| !self.store.needs_reserve_for(self.bytes.len() as u64))?;
+        let mut appender = MutexGuard::try_map(free, Option::as_mut).ok()?;
+        let written = appender.append_after_tail(&self.view.log, &self.bytes).ok()?;
+        Some(Appended { commit: self, appender, written })
+    }
+
+    /// Makes it visible, once it is durable. The caller then calls [`Store::changed`].
     pub fn publish(&mut self) {
         let (commits, mut view) = (&self.store.commits, View::clone(&self.view));
         let staged = std::mem::take(&mut view.staged).into_iter().map(|staged| staged.record);
@@ -207,21 +219,29 @@ impl Commit<'_> {
         self.lock.take().into_iter().for_each(MutexGuard::unlock_fair);
     }
 
-    /// All the steps, if the home has so many `copies` of all its facts. With two the log is written later, and with one
-    /// it may be.
+    /// All the steps, if the home has so many `copies` of all its facts.
     pub fn finish_with(&mut self, copies: usize) -> Result<()> {
-        self.view.check()?;
-        let is_written = copies < 2
-            && match self.append().and_then(Appended::confirm) {
-                Err(error) if copies == 0 => return Err(error),
-                written => written.is_ok(),
-            };
-        if !is_written {
-            self.view.log.extend_tail(self.start, &self.bytes)?;
-        }
+        self.log_with(copies, None)?;
         self.publish();
         self.store.changed();
         Ok(())
+    }
+
+    /// Does what is left for the log. With two `copies` in the home all writes wait, and with one they may.
+    pub fn log_with(&self, copies: usize, appended: Option<Appended>) -> Result<()> {
+        self.view.check()?;
+        match appended {
+            Some(mut appended) if copies >= 2 => {
+                self.store.is_head_due.store(true, Ordering::Release);
+                appended.appender.keep(&self.view.log, appended.written);
+                Ok(())
+            }
+            None if copies >= 2 => self.view.log.extend_tail(self.start, &self.bytes),
+            appended => match appended.map_or_else(|| self.append(), Ok).and_then(Appended::confirm) {
+                Err(_) if copies > 0 => self.view.log.extend_tail(self.start, &self.bytes),
+                confirmed => confirmed,
+            },
+        }
     }
 
     fn with_reserve<T>(&self, mut write: impl FnMut() -> Result<T>) -> Result<T> {

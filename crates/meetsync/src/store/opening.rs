@@ -71,6 +71,7 @@ impl Store {
             manifest: manifest.clone().into(),
             appender: None.into(),
             commits: Default::default(),
+            is_head_due: false.into(),
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
             has_earlier_format: has_earlier_format.into(),

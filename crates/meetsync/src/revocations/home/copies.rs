@@ -139,13 +139,12 @@ impl Copies {
     }
 
     /// Has `round` add to each file what it lacks, and returns how many have `all`.
-    pub fn save(&mut self, all: &[HomeRecord], round: impl FnOnce(Vec<Job>, Job)) -> usize {
+    pub fn save<T>(&mut self, all: &[HomeRecord], round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
         let (label, saved) = (self.label, &AtomicUsize::new(0));
         let save = move |file: &mut HomeFile| saved.fetch_add(file.save(label, all).is_ok().into(), Relaxed);
-        let mut jobs = self.files.iter_mut().map(|file| Box::new(move || _ = save(file)) as Job);
-        let first = jobs.next().expect("the store's folder has one");
-        round(jobs.collect(), first);
-        saved.load(Relaxed)
+        let result =
+            round(self.files.iter_mut().map(|file| Box::new(move || _ = save(file)) as Job).collect());
+        (saved.load(Relaxed), result)
     }
 
     /// Returns whether each that has been read has all the records and all its room.

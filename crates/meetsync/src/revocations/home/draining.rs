@@ -92,7 +92,13 @@ impl Ledger {
     pub fn settle_cursors(&self) {
         let settle = || -> Result<()> {
             let (store, view) = (self.store(), self.store().view()?);
-            if store.is_low_on_space() && has_only_orphans(&view)? { Ok(()) } else { store.write_tail() }
+            // A start keeps whole commits beyond the head, so that need not be written.
+            let has_tail = view.durable_end() < view.end();
+            if !has_tail || (store.is_low_on_space() && has_only_orphans(&view)?) {
+                Ok(())
+            } else {
+                store.write_tail()
+            }
         };
         _ = settle();
     }

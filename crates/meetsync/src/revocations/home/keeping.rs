@@ -36,14 +36,18 @@ impl Ledger {
         state.insert_all(new).then(|| self.save_home(state))
     }
 
-    /// The same for one that it lacks, in the first round of a renewal of the seals.
-    pub(in crate::revocations) fn bring_home_first(&self, new: &[(HomeRecord, Stake)]) -> Option<usize> {
+    /// The same for one that it lacks, in the first round of a renewal of the seals. `also` runs in that round.
+    pub(in crate::revocations) fn bring_home_first<T>(
+        &self,
+        new: &[(HomeRecord, Stake)],
+        also: impl FnOnce() -> T,
+    ) -> Option<(usize, T)> {
         let state = &mut *self.home.state.lock();
         if !state.insert_all(new) {
             self.mend_home_soon();
             return None;
         }
-        Some(self.save_home_and_seal(state))
+        Some(self.save_home_and_seal(state, also))
     }
 
     /// A commit has failed after the home took these.
@@ -203,7 +207,7 @@ impl Ledger {
         if !placed.is_empty() || state.copies.label.loss.is_new {
             self.home.fall_ill(&mut state, placed);
         }
-        let copies = self.save_home_and_seal(&mut state);
+        let (copies, ()) = self.save_home_and_seal(&mut state, || ());
         self.seals().finish();
         drop(state);
         _ = self.apply_home();

@@ -100,20 +100,20 @@ impl Ledger {
     /// Writes both files at once, and returns how many have all the records.
     fn save_home(&self, state: &mut State) -> usize {
         let may_spawn = self.options.verify_threads > 1 && state.copies.lack_any(state.contents.records());
-        self.save_home_in(state, |others, first| beside(may_spawn, others, first))
+        self.save_home_in(state, |jobs| beside(may_spawn, jobs, || ())).0
     }
 
-    /// The same, with a `round` that runs the jobs of the other files and that of the first.
-    fn save_home_in(&self, state: &mut State, round: impl FnOnce(Vec<Job>, Job)) -> usize {
+    /// The same, with a `round` that runs each file's job.
+    fn save_home_in<T>(&self, state: &mut State, round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
         self.home.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
-        let saved = state.copies.save(state.contents.records(), round);
+        let (saved, result) = state.copies.save(state.contents.records(), round);
         self.home.is_whole.store(saved == state.copies.len(), Ordering::Release);
-        saved
+        (saved, result)
     }
 
     /// For records that the store lacks. The caller runs the second round.
-    fn save_home_and_seal(&self, state: &mut State) -> usize {
-        self.save_home_in(state, |others, first| self.seals().first_round(self.store(), others, first))
+    fn save_home_and_seal<T>(&self, state: &mut State, also: impl FnOnce() -> T) -> (usize, T) {
+        self.save_home_in(state, |jobs| self.seals().first_round(self.store(), jobs, also))
     }
 
     pub(super) fn had_home_in_second_folder(&self) -> bool {

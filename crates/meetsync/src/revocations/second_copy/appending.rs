@@ -2,56 +2,63 @@
 
 use std::sync::atomic::Ordering;
 
+use itertools::Itertools;
 use parking_lot::MutexGuard;
 
-use super::{CopyState, SecondCopy};
+use super::{CopyEntry, CopyState, KEYS_PER_BATCH, SecondCopy, entry_of};
 use crate::ingest::Ledger;
 use crate::platform::Job;
-use crate::store::{Position, View};
+use crate::store::{Checkpoint, View};
+
+/// They go in one batch, which a start may have to read.
+const MAX_KEYS: usize = 4 * KEYS_PER_BATCH;
 
 /// It holds the copy's lock until the commit is visible. A rewrite from an earlier view would drop what it has added.
 pub(crate) struct Copying<'a> {
-    ledger: &'a Ledger,
     copy: &'a SecondCopy,
     state: MutexGuard<'a, CopyState>,
-    /// How far the log was copied before, and how long the file was.
-    start: Position,
-    size: u64,
+    entries: Vec<CopyEntry>,
+    checkpoint: Checkpoint,
+    size_before: u64,
     is_copied: bool,
 }
 
 impl Ledger {
-    /// `None` if the copy is busy or needs mending. No commit waits for that.
-    pub(in crate::revocations) fn try_copying(&self) -> Option<Copying<'_>> {
+    /// Looks up what the copy lacks of `view`, all of which must be durable in the log. `None` if the copy is busy or needs
+    /// mending. No commit waits for that.
+    pub(in crate::revocations) fn try_copying(&self, view: &View) -> Option<Copying<'_>> {
         let copy = self.second_copy.as_ref()?;
         let state = copy.state.try_lock()?;
-        let is_sound = copy.is_restored(&self.store().view().ok()?)
-            && !(state.needs_rewrite || state.rewrite_has_failed || copy.stalled.load(Ordering::Relaxed));
-        let (start, size) = (copy.copied_up_to.load(Ordering::Acquire), state.file.size());
-        is_sound.then_some(Copying { ledger: self, copy, state, start, size, is_copied: false })
+        let uncopied = copy.copied_up_to.load(Ordering::Acquire)..view.end();
+        let needs_mending =
+            state.needs_rewrite || state.rewrite_has_failed || copy.stalled.load(Ordering::Relaxed);
+        if needs_mending || !copy.is_restored(view) || uncopied.is_empty() {
+            return None;
+        }
+        let new = view.revoked_keys(uncopied, MAX_KEYS + 1).ok().filter(|new| new.len() <= MAX_KEYS)?;
+        let entries = new.iter().map(|(_, key)| entry_of(view, key)).flatten_ok().try_collect().ok()?;
+        let checkpoint = self.store().checkpoint(view, view.end(), state.unread_before).ok()?;
+        Some(Copying { copy, size_before: state.file.size(), state, entries, checkpoint, is_copied: false })
     }
 }
 
 impl Copying<'_> {
-    /// The log's file must have all of `view`.
-    pub fn job<'j>(&'j mut self, view: &'j View) -> Job<'j> {
-        let Self { ledger, copy, state, start, is_copied, .. } = self;
-        let state = &mut **state;
-        Box::new(move || {
-            copy.copied_up_to.store(view.end(), Ordering::Release);
-            *is_copied = ledger.copy_between(copy, state, view, *start..view.end()).is_ok();
-        })
+    pub fn job(&mut self) -> Job<'_> {
+        let Self { state, entries, checkpoint, is_copied, .. } = self;
+        let file = &mut state.file;
+        Box::new(|| *is_copied = file.append(entries, checkpoint).is_ok())
     }
 
     /// Returns whether the copy has the revocations. They are taken back if their commit has failed, or a start would
     /// conclude that the store has lost them.
     pub fn end(mut self, is_committed: bool) -> bool {
         if self.is_copied && is_committed {
+            self.copy.copied_up_to.store(self.checkpoint.end, Ordering::Release);
             return true;
         }
-        self.copy.copied_up_to.store(self.start, Ordering::Release);
-        if !self.is_copied || self.state.file.cut_back(self.size).is_err() {
-            (self.state.needs_rewrite, self.state.unread_before) = (true, self.start);
+        if !self.is_copied || self.state.file.cut_back(self.size_before).is_err() {
+            let copied_up_to = self.copy.copied_up_to.load(Ordering::Acquire);
+            (self.state.needs_rewrite, self.state.unread_before) = (true, copied_up_to);
         }
         self.copy.note_work(&self.state);
         false

@@ -446,6 +446,6 @@ fn entry_of(view: &View, key: &Key) -> Result<Option<CopyEntry>> {
 fn keys_in(file: &CopyFile) -> Result<Vec<Key>> {
     file.salvage()?.flatten_ok().filter_map_ok(|(fact, _)| fact.revoked_key()).collect()
 }
-mod appending;
+pub(super) mod appending;
 pub(super) mod file;
 pub(super) mod skipping;

@@ -174,11 +174,11 @@ fn a_crowd_shares_one_sync_of_the_log_and_one_of_the_head() {
 }
 
 #[test]
-fn a_crowd_of_carriers_shares_one_sync_of_the_home() {
+fn a_crowd_of_carriers_shares_those_and_one_of_the_home() {
     let depot = Depot::new();
     let facts = [&depot.team("a")[..1], &depot.revocations()].concat();
     assert_eq!(depot.crowd(&facts, Gate::Open), facts.len());
-    assert_eq!(depot.disk.0.usage().syncs, 2 + 1);
+    assert_eq!(depot.disk.0.usage().syncs, 2 + 3);
     assert_eq!(count_held(&depot.after_power_cut(), &facts), facts.len());
 }
 
@@ -203,6 +203,8 @@ fn a_failed_commit_takes_along_those_that_were_built_on_it_but_no_revocation() {
 fn a_revocation_does_not_wait_for_the_homes_draining() {
     let depot = Depot::new();
     let (revocations, device) = (depot.revocations(), depot.device.clone());
+    // So only the home has the first.
+    depot.set(Gate::FailsOnce);
     device.add_facts(&revocations[..1]).unwrap();
     let draining = depot.hold_up(|| thread::spawn(move || maintain(&device)));
     assert!(revocations[1..].iter().all(|fact| depot.deliver(fact).join().unwrap()));

@@ -155,7 +155,7 @@ fn a_commit_and_its_maintenance_make_few_syncs() {
     let story = Story::new();
     let [revocation, mixed] = story.commits();
     for (facts, expected) in
-        [(vec![story.newcomer.enrollment()], [2, 2]), (revocation, [5, 8]), (mixed, [6, 6])]
+        [(vec![story.newcomer.enrollment()], [2, 2]), (revocation, [8, 8]), (mixed, [6, 6])]
     {
         let (device, disks) = story.found(0);
         let syncs = || disks.iter().map(|disk| disk.usage().syncs).sum::<u64>();
@@ -165,4 +165,24 @@ fn a_commit_and_its_maintenance_make_few_syncs() {
         maintain(&device);
         assert_eq!([until_acknowledged, syncs()], expected);
     }
+}
+
+/// An app that watches hears of it after one round of syncs.
+#[test]
+fn a_cursor_past_a_new_revocation_takes_no_sync_and_outlasts_a_cut() {
+    let story = Story::new();
+    let (device, disks) = story.found(0);
+    let (tell, told) = std::sync::mpsc::channel();
+    let watcher = parking_lot::Mutex::new(Some((device.clone(), disks.clone())));
+    device.on_change(move || {
+        let Some((device, disks)) = watcher.lock().take() else { return };
+        disks.iter().for_each(|disk| disk.fail_after(0, DiskFault::PowerLoss));
+        tell.send((device.status().unwrap().cursor, disks[0].halted())).unwrap();
+    });
+    device.add_facts(&story.commits()[0]).unwrap();
+    let (cursor, fault) = told.try_recv().unwrap();
+    assert_eq!(fault, None);
+    drop(device);
+    disks.iter().for_each(|disk| disk.recover_from(DiskFault::PowerLoss));
+    assert_eq!(story.start(&disks).status().unwrap().cursor, cursor);
 }
