@@ -1,7 +1,7 @@
 //! Spreads one call's work over several threads. No thread outlives the call, and if only one is allowed,
 //! none is started.
 
-use std::sync::mpsc;
+use std::sync::{Barrier, OnceLock, mpsc};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -58,8 +58,16 @@ pub(crate) type Job<'a> = Box<dyn FnOnce() + Send + 'a>;
 pub(crate) fn beside<T>(may_spawn: bool, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
     let (threads, jobs) = (if may_spawn { jobs.len() } else { 0 }, Mutex::new(jobs.into_iter()));
     let work_off = || std::iter::from_fn(|| jobs.lock().next()).for_each(|job| job());
+    // On busy cores a new thread starts milliseconds late. Its sync would then miss the flush that the others share.
+    let all_ready = OnceLock::<Barrier>::new();
+    let help = || {
+        all_ready.wait().wait();
+        work_off();
+    };
     std::thread::scope(|scope| {
-        (0..threads).for_each(|_| drop(std::thread::Builder::new().spawn_scoped(scope, work_off)));
+        let helpers =
+            (0..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, help)).count();
+        all_ready.get_or_init(|| Barrier::new(helpers + 1)).wait();
         let result = main();
         work_off();
         result
