@@ -35,7 +35,7 @@ pub(crate) fn write(
         && let new = new_records(&before, commit)?
         && new.len() == commit.facts().count()
     {
-        let logged = ledger.bring_home_first(&new, || commit.try_append());
+        let logged = ledger.home.bring_first(ledger, &new, || commit.try_append());
         if let Some((copies, logged)) =
             logged.map(|(copies, appended)| (copies, commit.log_with(copies, appended)))
         {
@@ -49,7 +49,7 @@ pub(crate) fn write(
             follow_home(ledger, commit.view());
             _ = copies < 2 && ledger.write_log_and_second_copy();
             // Not sooner, or its syncs would hold up the second round.
-            ledger.mend_home_soon();
+            ledger.home.mend_soon();
             ledger.store().notify();
             return Ok(());
         }
@@ -86,9 +86,9 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
         // They are in force already, so a key that cannot be looked up must not keep them out of the home.
         let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
         let new: NewRecords = new.into_iter().map(with_stake).collect();
-        let copies = ledger.bring_home(&new);
+        let copies = ledger.home.bring(&new);
         if copies < Some(2) && !ledger.copy_now(&new) && copies.is_none() {
-            ledger.keep_names_of_stored(&new);
+            ledger.home.keep_names_of_stored(&new);
         }
         store.notify();
     }

@@ -5,10 +5,13 @@
 //! 2. `home`: a write-ahead file in each of the two folders. The revocation is in force once it is durable there.
 //! 3. `second_copy`: every revocation, outside the store's folder. The home is emptied once this and the log have it.
 //!
-//! `committing` orders their syncs. `migration` reads the files in which earlier releases kept revocations.
+//! `committing` orders their syncs. `declined` sends home what a commit has not taken, and `hosting` joins the home to the
+//! ledger. `migration` reads the files in which earlier releases kept revocations.
 
 pub(crate) mod committing;
+mod declined;
 mod home;
+mod hosting;
 mod migration;
 mod seals;
 mod second_copy;

@@ -85,7 +85,7 @@ impl Device {
         // Both at once: a store that has not caught up has no doubts yet, and may get some at any moment.
         let (was_caught_up, doubted) = self.store().catching_up();
         // The same goes for the doubts, of which a device that is not well yet may get more.
-        self.0.ledger.try_to_get_well(&self.store().view()?);
+        self.0.ledger.home.try_to_get_well(&self.0.ledger, &self.store().view()?);
         let (was_well, declined) = (self.0.ledger.check_home(&self.store().view()?), self.0.ledger.doubts());
         let trust = self.settled_trust()?;
         was_well?;

@@ -13,7 +13,7 @@ impl Device {
     pub fn is_waiting_for_disk(&self) -> bool {
         let ledger = &self.0.ledger;
         self.check_process().is_ok()
-            && (ledger.is_home_behind() || ledger.lacks_own_chain() || ledger.migration_due_at().is_some())
+            && (ledger.home.is_behind() || ledger.lacks_own_chain() || ledger.migration_due_at().is_some())
     }
 
     /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost
@@ -31,7 +31,7 @@ impl Device {
             tracing::error!(%error, "could not check the store against the second copy of the revocations");
         }
         self.0.ledger.migrate();
-        if let Err(error) = self.0.ledger.apply_home() {
+        if let Err(error) = self.0.ledger.home.apply(&self.0.ledger) {
             tracing::warn!(%error, "could not yet put the latest revocations in force");
         }
         // A repair leaves no marker for what is overdue, a snapshot has none, and one can be lost.
@@ -49,7 +49,7 @@ impl Device {
         if let Err(error) = self.0.ledger.fill_second_copy() {
             tracing::error!(%error, "could not fill the second copy of the revocations");
         }
-        self.0.ledger.maintain_home();
+        self.0.ledger.home.maintain(&self.0.ledger);
     }
 
     /// Returns whether there was a search to make. One that fails is made again after the next commit or start.
@@ -64,7 +64,7 @@ impl Device {
     pub(in crate::device) fn retry_unstored(&self) -> bool {
         let ledger = &self.0.ledger;
         let has_stored = ledger.retry_own_chain() | ledger.migrate();
-        ledger.maintain_home() || has_stored
+        ledger.home.maintain(ledger) || has_stored
     }
 }
 

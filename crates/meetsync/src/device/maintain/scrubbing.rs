@@ -51,7 +51,7 @@ impl Device {
         let (now, scrub_at) = (self.clock().uptime(), self.0.scrubbing.0.lock().due_at);
         // A copy that is overdue has failed, and is tried again on another timer.
         let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
-        let first = copy_at.into_iter().chain(self.0.ledger.home_check_at()).fold(scrub_at, Duration::min);
+        let first = copy_at.into_iter().chain(self.0.ledger.home.check_at()).fold(scrub_at, Duration::min);
         first.saturating_sub(now).clamp(SOONEST, EVERY)
     }
 
@@ -85,7 +85,7 @@ impl Device {
         plan.due_at = now + EVERY;
         let cursor = plan.cursor;
         drop(plan);
-        self.0.ledger.scrub_home();
+        self.0.ledger.home.scrub();
         let cursor = cursor.or_else(|| self.store().read_note(NOTE)).unwrap_or(0);
         let scrubbed =
             self.store().check_sectors_aside().and_then(|()| read_part(&view, cursor)).and_then(|next| {

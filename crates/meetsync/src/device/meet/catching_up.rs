@@ -42,7 +42,7 @@ impl Device {
     /// **If that word is false**, the device and its peers trust the keys whose revocations it still lacks.
     pub fn declare_handed_in_again(&self) -> Result<(), Error> {
         self.check_process()?;
-        self.0.ledger.clear_alarm()?;
+        self.0.ledger.home.clear_alarm()?;
         self.store().notify();
         Ok(())
     }

@@ -31,7 +31,7 @@ impl Device {
     /// Records a meeting's agreement if its peer is trusted, and returns whether it did.
     pub(crate) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
         self.check_process()?;
-        self.0.ledger.unpack_again()?;
+        self.0.ledger.home.unpack_again(&self.0.ledger)?;
         let trust = self.trust()?;
         let has_ended = self.0.agreements.lock().ended.contains(&agreement.meeting);
         if has_ended || self.0.ledger.doubts().is_on(&agreement.witness) {

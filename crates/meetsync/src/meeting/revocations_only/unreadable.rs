@@ -145,7 +145,8 @@ impl Meeting {
         let latest = |most| {
             let stored = if listening.is_outage { still_readable(host, most) } else { Vec::new() };
             host.ledger
-                .revocations_at_home(most)
+                .home
+                .latest_revocations(most)
                 .into_iter()
                 .interleave(stored)
                 .unique_by(Fact::id)

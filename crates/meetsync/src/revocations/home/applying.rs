@@ -7,9 +7,9 @@ use itertools::Itertools;
 
 use super::doubts::revoked_name;
 use super::draining::is_worth_emptying;
+use super::{Home, HomeHost};
 use crate::fact::Fact;
-use crate::ingest::Ledger;
-use crate::revocations::{HomeRecord, Origin, REVOCATIONS};
+use crate::revocations::{HomeRecord, REVOCATIONS};
 use crate::store::{Result, StoreError, Subtree, View};
 
 /// Revocations, each with the record that has it.
@@ -25,55 +25,54 @@ pub(super) enum Retry {
     Unjudged,
 }
 
-impl Ledger {
+impl Home {
     /// Makes the device well, and returns whether the store got anything.
-    pub(crate) fn apply_home(&self) -> Result<bool> {
-        self.apply_home_and(Retry::Nothing)
+    pub(crate) fn apply(&self, host: &impl HomeHost) -> Result<bool> {
+        self.apply_and(host, Retry::Nothing)
     }
 
     /// For a question, which must not wait for a repair or for another call's sync of the home.
     /// It gives the disk's error, if that is why it has failed.
-    pub(crate) fn try_to_get_well(&self, view: &View) -> Option<StoreError> {
-        let is_due =
-            self.check_home(view).is_err() && view.has_revocations_of(0) && !self.home.state.is_locked();
-        is_due.then(|| self.apply_home())?.err().filter(|error| matches!(error, StoreError::Io(_)))
+    pub(crate) fn try_to_get_well(&self, host: &impl HomeHost, view: &View) -> Option<StoreError> {
+        let is_due = self.check(host, view).is_err() && view.has_revocations_of(0) && !self.state.is_locked();
+        is_due.then(|| self.apply(host))?.err().filter(|error| matches!(error, StoreError::Io(_)))
     }
 
     /// For a meeting that is about to take its sums: the disk may work again.
-    pub(crate) fn retry_unapplied(&self) {
-        let has_any = !self.home.unapplied.lock().is_empty();
+    pub(crate) fn retry_unapplied(&self, host: &impl HomeHost) {
+        let has_any = !self.unapplied.lock().is_empty();
         if has_any {
-            _ = self.apply_home_and(Retry::UnappliedIfLastWorks);
+            _ = self.apply_and(host, Retry::UnappliedIfLastWorks);
         }
     }
 
     /// A meeting may have brought back an enrollment that an unjudged record needs.
-    pub(crate) fn unpack_again(&self) -> Result<()> {
-        let has_any = || self.home.state.lock().contents.records().iter().any(HomeRecord::is_unjudged);
-        if !self.store().is_confirmed() && has_any() {
-            self.apply_home_and(Retry::Unjudged)?;
+    pub(crate) fn unpack_again(&self, host: &impl HomeHost) -> Result<()> {
+        let has_any = || self.state.lock().contents.records().iter().any(HomeRecord::is_unjudged);
+        if !host.store().is_confirmed() && has_any() {
+            self.apply_and(host, Retry::Unjudged)?;
         }
         Ok(())
     }
 
-    pub(super) fn apply_home_and(&self, retry: Retry) -> Result<bool> {
-        let (store, home) = (self.store(), &self.home);
-        let _turn = home.applying.lock();
-        let (view, mut state) = (store.view()?, home.state.lock());
-        self.read_home(&mut state)?;
-        if self.check_home(&view).is_ok() && retry == Retry::Nothing {
+    pub(super) fn apply_and(&self, host: &impl HomeHost, retry: Retry) -> Result<bool> {
+        let store = host.store();
+        let _turn = self.applying.lock();
+        let (view, mut state) = (store.view()?, self.state.lock());
+        self.read(&mut state)?;
+        if self.check(host, &view).is_ok() && retry == Retry::Nothing {
             return Ok(false);
         }
         let has_unapplied = matches!(retry, Retry::Unapplied | Retry::UnappliedIfLastWorks);
         let is_anew = state.given_to.is_none_or(|generation| !view.has_revocations_of(generation));
         let loss = &mut state.copies.label.loss;
         loss.is_alarm |= loss.is_uncopied && is_anew && !store.is_caught_up();
-        let copies = self.save_home(&mut state);
+        let copies = self.save(&mut state);
         let all = state.contents.of_kind(REVOCATIONS);
         let mut records =
             all.filter(|it| is_anew || (retry == Retry::Unjudged && it.is_unjudged())).cloned().collect_vec();
         if !is_anew {
-            let unapplied = home.unapplied.lock();
+            let unapplied = self.unapplied.lock();
             records.extend(unapplied.iter().filter(|_| has_unapplied).map(|(_, it)| it.clone()));
             records.extend(state.new.iter().filter(|it| it.kind() == REVOCATIONS).cloned());
         }
@@ -81,37 +80,38 @@ impl Ledger {
         let is_crowded = is_anew && is_worth_emptying(&state.contents);
         drop(state);
 
-        let (lacking, mut failed) = self.find_lacking(&view, &records)?;
+        let (lacking, mut failed) = self.find_lacking(host, &view, &records)?;
         if has_lost || lacking.iter().any(|(_, record)| record.log_end() > view.end()) {
             store.mark_lost_facts(&view)?;
         }
         let (count, charges) = (lacking.len(), is_crowded.then(|| charges_of(&view, &records)));
-        let refused = self.commit_lacking(lacking, copies, retry == Retry::UnappliedIfLastWorks && !is_anew);
+        let refused =
+            self.commit_lacking(host, lacking, copies, retry == Retry::UnappliedIfLastWorks && !is_anew);
         let has_applied = refused.len() < count;
         failed.extend(refused);
         view.check()?;
 
-        let state = &mut *home.state.lock();
+        let state = &mut *self.state.lock();
         charges.into_iter().for_each(|charges| state.contents.set_charges(charges));
         if has_lost {
             state.copies.label.loss.is_new = false;
-            self.save_home(state);
+            self.save(state);
         }
         if self.note_unapplied(failed, is_anew || has_unapplied) {
-            home.review_doubts(&state.contents);
+            self.review_doubts(&state.contents);
         }
         state.new.drain(..given);
         state.given_to = Some(view.generation());
         if state.new.is_empty() && !state.copies.label.loss.is_new {
-            home.applied_in.store(view.generation().into(), Ordering::Release);
+            self.applied_in.store(view.generation().into(), Ordering::Release);
         }
         Ok(has_applied)
     }
 
     /// Returns whether some that were unapplied may no longer be.
     fn note_unapplied(&self, failed: Found, are_all: bool) -> bool {
-        self.home.doubt(failed.iter().filter_map(|(fact, _)| revoked_name(fact)));
-        let unapplied = &mut *self.home.unapplied.lock();
+        self.doubt(failed.iter().filter_map(|(fact, _)| revoked_name(fact)));
+        let unapplied = &mut *self.unapplied.lock();
         let has_dropped = are_all && !std::mem::take(unapplied).is_empty();
         if !failed.is_empty() {
             *unapplied = unapplied.drain(..).chain(failed).unique_by(|(fact, _)| fact.id()).collect();
@@ -120,10 +120,15 @@ impl Ledger {
     }
 
     /// The revocations in `records` that the store lacks, and those of which it cannot be read whether it does.
-    fn find_lacking(&self, view: &View, records: &[HomeRecord]) -> Result<(Found, Found)> {
+    fn find_lacking(
+        &self,
+        host: &impl HomeHost,
+        view: &View,
+        records: &[HomeRecord],
+    ) -> Result<(Found, Found)> {
         let (mut lacking, mut unreadable, mut keys) = (Found::new(), Found::new(), HashSet::new());
         for record in records.iter().unique() {
-            match self.lacking_in(view, record) {
+            match self.lacking_in(host, view, record) {
                 Ok(facts) => {
                     let is_needed = |fact: &Fact| keys.insert(fact.revoked_key()) || record.is_exact();
                     lacking.extend(facts.into_iter().filter(is_needed).map(|fact| (fact, record.clone())));
@@ -135,38 +140,37 @@ impl Ledger {
     }
 
     /// One that came unjudged needs an enrollment of its key.
-    pub(super) fn lacking_in(&self, view: &View, record: &HomeRecord) -> Result<Vec<Fact>> {
+    pub(super) fn lacking_in(
+        &self,
+        host: &impl HomeHost,
+        view: &View,
+        record: &HomeRecord,
+    ) -> Result<Vec<Fact>> {
         let mut lacking = Vec::new();
-        for fact in (self.options.unpack)(view, record)? {
+        for fact in host.unpack(view, record)? {
             let is_held = match fact.revoked_key() {
                 Some(key) if record.is_unjudged() && view.first_subtree(&key)?.is_none() => continue,
                 Some(key) if !record.is_exact() => view.is_revoked(&key)?,
                 _ => view.get(&fact.id())?.is_some(),
             };
-            lacking.extend((!is_held && self.is_proved(&fact)).then_some(fact));
+            lacking.extend((!is_held && host.is_proved(&fact)).then_some(fact));
         }
         // The others were verified before they were kept.
         if record.is_packed() && !lacking.is_empty() {
-            lacking = self.verify(&lacking).iter().flatten().map(|fact| Fact::clone(fact)).collect();
+            lacking = host.verify(&lacking).iter().flatten().map(|fact| Fact::clone(fact)).collect();
         }
         Ok(lacking)
     }
 
     /// Returns those that the store did not take. The home has so many durable `copies` of them.
-    fn commit_lacking(&self, mut lacking: Found, copies: usize, has_failed: bool) -> Found {
-        let commit = |some: &[(Fact, HomeRecord)]| {
-            let facts = some.iter().map(|(fact, _)| fact.clone()).collect_vec();
-            let is_quiet = |(_, record): &&(Fact, HomeRecord)| matches!(record.origin, Origin::Quiet(_));
-            let quiet = some.iter().filter(is_quiet).map(|(fact, _)| fact.id()).collect();
-            let builder =
-                self.readmit_with(&self.verify(&facts).into_iter().flatten().collect_vec(), quiet)?;
-            // An unjudged record is no copy, since it counts for nothing in a store that has lost the enrollment.
-            if some.iter().any(|(_, record)| record.is_unjudged()) {
-                builder.commit_through_home(drop)
-            } else {
-                builder.commit_with(copies)
-            }
-        };
+    fn commit_lacking(
+        &self,
+        host: &impl HomeHost,
+        mut lacking: Found,
+        copies: usize,
+        has_failed: bool,
+    ) -> Found {
+        let commit = |some: &[(Fact, HomeRecord)]| host.commit_records(some, copies);
         // One is enough to find that the disk still takes nothing. The others are not verified again and again.
         let is_dead = (copies == 0 || has_failed)
             && lacking.len() > 1

@@ -35,7 +35,7 @@ pub(crate) enum Stake {
 pub(crate) const STRANGER: Carrier = [[0; 4], [1; 4], [2; 4]];
 
 /// Nearly every key has the same root, so that is not charged. A short chain's last key stands in for those below it.
-pub(super) fn carrier_of(chain: &[Key]) -> Carrier {
+pub(in crate::revocations) fn carrier_of(chain: &[Key]) -> Carrier {
     std::array::from_fn(|level| {
         let keys = chain.iter().take(level + 2).flat_map(|key| key.0).chain([level as u8]).collect_vec();
         blake3::hash(&keys).as_bytes().as_chunks().0[0]

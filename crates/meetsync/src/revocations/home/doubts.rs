@@ -9,9 +9,8 @@ use std::sync::Arc;
 use super::Home;
 use super::contents::Contents;
 use crate::fact::{Fact, Key};
-use crate::ingest::Ledger;
 use crate::revocations::{HomeRecord, Name};
-use crate::store::{Generation, Position, Record, Result, Subtree, SubtreeSet, View};
+use crate::store::{Generation, Position, Record, Result, Store, Subtree, SubtreeSet, View};
 
 #[derive(Clone, Default)]
 pub(crate) struct Doubts(Arc<BTreeSet<Name>>);
@@ -20,7 +19,7 @@ fn name_of(key: &Key) -> Name {
     key.0.as_chunks().0[0]
 }
 
-pub(super) fn revoked_name(revocation: &Fact) -> Option<Name> {
+pub(in crate::revocations) fn revoked_name(revocation: &Fact) -> Option<Name> {
     revocation.revoked_key().as_ref().map(name_of)
 }
 
@@ -124,45 +123,50 @@ impl Places {
     }
 }
 
-impl Ledger {
+impl Home {
     /// Whether the name can be let go. One that was never `judged` may be of a key that nobody has enrolled.
-    pub(super) fn is_settled(&self, view: &View, name: &Name, is_judged: bool) -> Result<bool> {
+    pub(super) fn is_settled(
+        &self,
+        store: &Store,
+        view: &View,
+        name: &Name,
+        is_judged: bool,
+    ) -> Result<bool> {
         let roots = view.roots().iter().filter(|root| name_of(root) == *name).map(|root| Ok(Some(*root)));
         for key in view.enrollments_with_prefix(name)?.map(|it| it.map(|it| it.fact.subject())).chain(roots) {
             if !key?.map_or(Ok(true), |key| view.is_revoked(&key))? {
                 return Ok(false);
             }
         }
-        Ok((!is_judged && self.store().is_confirmed())
-            || view.revoking_any(name)?.next().transpose()?.is_some())
+        Ok((!is_judged && store.is_confirmed()) || view.revoking_any(name)?.next().transpose()?.is_some())
     }
 
     /// Take them before the view: a key leaves them once a later view has its revocation.
     pub(crate) fn doubts(&self) -> Doubts {
-        self.home.doubts.lock().clone()
+        self.doubts.lock().clone()
     }
 
     /// So that no meeting has to.
-    pub(super) fn look_up_doubts(&self) {
-        _ = self.store().view().and_then(|view| self.unvouched_subtrees(&view));
+    pub(super) fn look_up_doubts(&self, store: &Store) {
+        _ = store.view().and_then(|view| self.unvouched_subtrees(&view));
     }
 
     /// The subtrees for which this device is no witness. That is all of them, if it cannot read where a doubted key is.
     pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
         let (doubts, mut live) = (self.doubts(), SubtreeSet::default());
-        if doubts.is_empty() && self.alarm().is_none() {
+        if doubts.is_empty() && !self.is_alarm() {
             return Ok(live);
         }
         // The log is read without the lock.
-        let known = self.home.places.lock().clone();
+        let known = self.places.lock().clone();
         match Places::updated(known, doubts, view) {
-            Ok(places) if self.alarm().is_none() => {
+            Ok(places) if !self.is_alarm() => {
                 for subtree in places.subtrees.iter() {
                     if view.first_revoked(subtree)?.is_none() {
                         live.insert(subtree, view.caps().left_out);
                     }
                 }
-                *self.home.places.lock() = Some(places);
+                *self.places.lock() = Some(places);
             }
             _ => _ = live.insert(&Subtree::default(), 1),
         }

@@ -22,23 +22,46 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::{HomeRecord, Origin};
-use crate::fact::{Fact, Key, NetworkId};
-use crate::ingest::Ledger;
-use crate::platform::{Disk, Job, beside};
-use crate::store::{Generation, Result, StoreError, View};
+use super::{HomeRecord, Origin, Seals};
+use crate::fact::{Fact, Key, NetworkId, Verified, VerifyError};
+use crate::platform::{Clock, Disk, Job, beside};
+use crate::store::{Generation, Result, Store, StoreError, View};
 use contents::Contents;
+pub(super) use contents::carrier_of;
 pub(crate) use contents::{STRANGER, Stake};
 use copies::Copies;
 pub(crate) use doubts::Doubts;
 use doubts::Places;
+pub(super) use doubts::revoked_name;
+pub(super) use draining::has_only_orphans;
 
 const NEVER: u64 = u64::MAX;
 
 /// The revocations in a record, as far as the store has the enrollments that it names.
 pub type Unpack = fn(&View, &HomeRecord) -> Result<Vec<Fact>>;
 
+/// All that the home needs from the rest of the device.
+pub(crate) trait HomeHost {
+    fn store(&self) -> &Store;
+    fn seals(&self) -> &Seals;
+    fn is_proved(&self, fact: &Fact) -> bool;
+    fn verify(&self, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>>;
+    /// As [`Unpack`].
+    fn unpack(&self, view: &View, record: &HomeRecord) -> Result<Vec<Fact>>;
+    /// Puts in force some revocations, of whose records the home has so many durable `copies`.
+    fn commit_records(&self, revocations: &[(Fact, HomeRecord)], copies: usize) -> Result<()>;
+    /// Fails while an earlier release's files may have revocations that the home lacks.
+    fn check_migrated(&self) -> Result<()>;
+    /// Has the second copy follow the store, as far as it can.
+    fn copy_new_revocations(&self);
+    /// Whether the second copy has every revocation of `view`.
+    fn is_copied(&self, view: &View) -> Result<bool>;
+}
+
 pub(crate) struct Home {
+    clock: Arc<dyn Clock>,
+    /// Whether the files are synced side by side.
+    may_spawn: bool,
     /// Never held while the store is read or written.
     state: Mutex<State>,
     /// Held while records are put in force, or are let go. It is taken before the store's lock.
@@ -68,12 +91,31 @@ struct State {
 }
 
 impl Home {
-    pub fn new(disks: impl Iterator<Item = Arc<dyn Disk>>, network: NetworkId, room: [u64; 2]) -> Self {
+    pub fn new(
+        disks: impl Iterator<Item = Arc<dyn Disk>>,
+        network: NetworkId,
+        room: [u64; 2],
+        clock: Arc<dyn Clock>,
+        may_spawn: bool,
+    ) -> Self {
         let (contents, copies) = (Contents::new(room), Copies::on(disks, network, room.iter().sum()));
         let state = State { copies, contents, given_to: None, new: Vec::new() }.into();
         let (applying, is_alarm, is_whole, doubts, places, unapplied, due_at, is_behind) = Default::default();
         let applied_in = NEVER.into();
-        Self { state, applying, is_alarm, is_whole, doubts, places, unapplied, applied_in, due_at, is_behind }
+        Self {
+            clock,
+            may_spawn,
+            state,
+            applying,
+            is_alarm,
+            is_whole,
+            doubts,
+            places,
+            unapplied,
+            applied_in,
+            due_at,
+            is_behind,
+        }
     }
 
     /// The store may lack these, so the device is not well until it has been given them.
@@ -81,50 +123,53 @@ impl Home {
         state.new.extend(new);
         self.applied_in.store(NEVER, Ordering::Release);
     }
-}
 
-impl Ledger {
     /// Reads the files that have not been read. It fails while one that cannot be may have the only copy of something.
-    fn read_home(&self, state: &mut State) -> Result<()> {
+    fn read(&self, state: &mut State) -> Result<()> {
         let count = state.contents.records().len();
-        let read = state.copies.read(&mut state.contents, self.options.clock.uptime());
+        let read = state.copies.read(&mut state.contents, self.clock.uptime());
         let found = state.contents.records()[count..].to_vec();
         if !found.is_empty() || state.copies.label.loss.is_new {
-            self.home.doubt(found.iter().flat_map(HomeRecord::names).copied());
-            self.home.fall_ill(state, found);
+            self.doubt(found.iter().flat_map(HomeRecord::names).copied());
+            self.fall_ill(state, found);
         }
-        self.home.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
+        self.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
         read
     }
 
     /// Writes both files at once, and returns how many have all the records.
-    fn save_home(&self, state: &mut State) -> usize {
-        let may_spawn = self.options.verify_threads > 1 && state.copies.lack_any(state.contents.records());
-        self.save_home_in(state, |jobs| beside(may_spawn, jobs, || ())).0
+    fn save(&self, state: &mut State) -> usize {
+        let may_spawn = self.may_spawn && state.copies.lack_any(state.contents.records());
+        self.save_in(state, |jobs| beside(may_spawn, jobs, || ())).0
     }
 
     /// The same, with a `round` that runs each file's job.
-    fn save_home_in<T>(&self, state: &mut State, round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
-        self.home.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
+    fn save_in<T>(&self, state: &mut State, round: impl FnOnce(Vec<Job>) -> T) -> (usize, T) {
+        self.is_alarm.store(state.copies.label.loss.is_alarm, Ordering::Release);
         let (saved, result) = state.copies.save(state.contents.records(), round);
-        self.home.is_whole.store(saved == state.copies.len(), Ordering::Release);
+        self.is_whole.store(saved == state.copies.len(), Ordering::Release);
         (saved, result)
     }
 
     /// For records that the store lacks. The caller runs the second round.
-    fn save_home_and_seal<T>(&self, state: &mut State, also: impl FnOnce() -> T) -> (usize, T) {
-        self.save_home_in(state, |jobs| self.seals().first_round(self.store(), jobs, also))
+    fn save_and_seal<T>(
+        &self,
+        host: &impl HomeHost,
+        state: &mut State,
+        also: impl FnOnce() -> T,
+    ) -> (usize, T) {
+        self.save_in(state, |jobs| host.seals().first_round(host.store(), jobs, also))
     }
 
-    pub(super) fn had_home_in_second_folder(&self) -> bool {
-        let state = &mut *self.home.state.lock();
-        self.read_home(state).is_ok() && state.copies.was_last_there()
+    pub(super) fn was_in_second_folder(&self) -> bool {
+        let state = &mut *self.state.lock();
+        self.read(state).is_ok() && state.copies.was_last_there()
     }
 
     /// Fails unless the device is well.
-    pub(crate) fn check_home(&self, view: &View) -> Result<()> {
-        self.check_migrated()?;
-        let applied_in = Generation::try_from(self.home.applied_in.load(Ordering::Acquire));
+    pub(crate) fn check(&self, host: &impl HomeHost, view: &View) -> Result<()> {
+        host.check_migrated()?;
+        let applied_in = Generation::try_from(self.applied_in.load(Ordering::Acquire));
         let why = "the store has yet to take some revocations that this device holds";
         match applied_in {
             Ok(generation) if view.has_revocations_of(generation) => Ok(()),
@@ -136,43 +181,37 @@ impl Ledger {
 
     /// Fails unless the log, or else every file of the home, has each revocation that is in force. No revocation is
     /// acknowledged meanwhile, since the loss of one file could take it back.
-    pub(crate) fn check_kept(&self) -> Result<()> {
-        if self.home.is_whole.load(Ordering::Acquire) { Ok(()) } else { self.store().write_tail() }
+    pub(crate) fn check_kept(&self, store: &Store) -> Result<()> {
+        if self.is_whole.load(Ordering::Acquire) { Ok(()) } else { store.write_tail() }
     }
 
     /// Whether it holds a revocation that it could not store, or not twice.
-    pub(crate) fn has_unstored(&self) -> bool {
-        let has_unapplied = !self.home.unapplied.lock().is_empty();
-        has_unapplied || self.check_kept().is_err()
+    pub(crate) fn has_unstored(&self, store: &Store) -> bool {
+        let has_unapplied = !self.unapplied.lock().is_empty();
+        has_unapplied || self.check_kept(store).is_err()
     }
 
-    /// The key to blame if revocations are gone without their names. The device then gives no answer, and is no witness.
-    pub(crate) fn alarm(&self) -> Option<Key> {
-        self.home.is_alarm.load(Ordering::Acquire).then(|| self.charter.author())
-    }
-
-    pub(crate) fn check_alarm(&self) -> Result<()> {
-        let why =
-            "it has lost revocations, and only swaps those until they are declared to be handed in again";
-        self.alarm().map_or(Ok(()), |_| Err(std::io::Error::other(why).into()))
+    /// Whether revocations are gone without their names.
+    pub fn is_alarm(&self) -> bool {
+        self.is_alarm.load(Ordering::Acquire)
     }
 
     /// The revocation of `key`, if the home has it and the store could not take it.
     pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
         self.doubts().first_on(&[*key])?;
-        let unapplied = self.home.unapplied.lock();
+        let unapplied = self.unapplied.lock();
         unapplied.iter().map(|(fact, _)| fact).find(|fact| fact.revoked_key() == Some(*key)).cloned()
     }
 
     /// The whole revocations of doubted keys, latest first.
     pub fn unapplied_revocations(&self, most: usize) -> Vec<Fact> {
-        self.home.unapplied.lock().iter().rev().take(most).map(|(fact, _)| fact.clone()).collect()
+        self.unapplied.lock().iter().rev().take(most).map(|(fact, _)| fact.clone()).collect()
     }
 
     /// For a device that is not well to hand on: the operator's first, and then the latest.
-    pub(crate) fn revocations_at_home(&self, most: usize) -> Vec<Fact> {
-        let state = &mut *self.home.state.lock();
-        _ = self.read_home(state);
+    pub(crate) fn latest_revocations(&self, most: usize) -> Vec<Fact> {
+        let state = &mut *self.state.lock();
+        _ = self.read(state);
         let all = state.contents.records().iter().rev().sorted_by_key(|it| it.origin != Origin::Operator);
         all.filter_map(HomeRecord::revocation).take(most).collect()
     }

@@ -67,11 +67,13 @@ impl Ledger {
             let Waiting { records, names, loss } = &spares;
             // Otherwise each attempt would undo the catching up.
             let loss = Loss { is_new: loss.is_new && is_unread.load(Ordering::Acquire), ..*loss };
-            self.take_over(records.clone(), names, loss)
+            self.home.take_over(self, records.clone(), names, loss)
         };
         let take_quiet = || {
             let batches = quiet.chunks(RECORDS_PER_BATCH);
-            batches.map(|batch| self.take_over(batch.into(), &[], Loss::default())).fold(Ok(()), Result::and)
+            batches
+                .map(|batch| self.home.take_over(self, batch.into(), &[], Loss::default()))
+                .fold(Ok(()), Result::and)
         };
         let is_empty = spares == Waiting::default();
         // On a full disk, all else needs their room.

@@ -232,7 +232,7 @@ impl Ledger {
             (state.needs_rewrite, state.unread_before) = (true, copy.copied_up_to.load(Ordering::Acquire));
         }
         if !checked.next_in.is_zero() {
-            self.mend_home_soon();
+            self.home.mend_soon();
         }
         copy.check_at.store((self.options.clock.uptime() + checked.next_in).as_secs(), Ordering::Relaxed);
         Ok(())
@@ -321,7 +321,7 @@ impl Ledger {
         let store = self.store();
         // A repair or a compaction has replaced what could not be read.
         copy.note_failed_rewrite(state, None);
-        let has_home = self.had_home_in_second_folder();
+        let has_home = self.home.was_in_second_folder();
         self.seals().check(store, view, || {
             let file = self.file_of(state);
             let Some(last) = file.read_checkpoint()? else { return Ok(false) };

@@ -1,0 +1,124 @@
+//! Joins the home to the ledger: what it is given, and what most callers ask of it.
+
+use itertools::Itertools;
+
+use super::home::{HomeHost, has_only_orphans};
+use super::{Doubts, HomeRecord, Origin, Seals};
+use crate::fact::{Fact, Key, Verified, VerifyError};
+use crate::ingest::Ledger;
+use crate::store::{Result, Store, SubtreeSet, View};
+
+impl HomeHost for Ledger {
+    fn store(&self) -> &Store {
+        Ledger::store(self)
+    }
+
+    fn seals(&self) -> &Seals {
+        Ledger::seals(self)
+    }
+
+    fn is_proved(&self, fact: &Fact) -> bool {
+        Ledger::is_proved(self, fact)
+    }
+
+    fn verify(&self, facts: &[Fact]) -> Vec<Result<Verified, VerifyError>> {
+        Ledger::verify(self, facts)
+    }
+
+    fn check_migrated(&self) -> Result<()> {
+        Ledger::check_migrated(self)
+    }
+
+    fn copy_new_revocations(&self) {
+        Ledger::copy_new_revocations(self)
+    }
+
+    fn is_copied(&self, view: &View) -> Result<bool> {
+        Ledger::is_copied(self, view)
+    }
+
+    fn unpack(&self, view: &View, record: &HomeRecord) -> Result<Vec<Fact>> {
+        (self.options.unpack)(view, record)
+    }
+
+    fn commit_records(&self, some: &[(Fact, HomeRecord)], copies: usize) -> Result<()> {
+        let facts = some.iter().map(|(fact, _)| fact.clone()).collect_vec();
+        let is_quiet = |(_, record): &&(Fact, HomeRecord)| matches!(record.origin, Origin::Quiet(_));
+        let quiet = some.iter().filter(is_quiet).map(|(fact, _)| fact.id()).collect();
+        let builder = self.readmit_with(&self.verify(&facts).into_iter().flatten().collect_vec(), quiet)?;
+        // An unjudged record is no copy, since it counts for nothing in a store that has lost the enrollment.
+        if some.iter().any(|(_, record)| record.is_unjudged()) {
+            builder.commit_through_home(drop)
+        } else {
+            builder.commit_with(copies)
+        }
+    }
+}
+
+impl Ledger {
+    pub(crate) fn check_home(&self, view: &View) -> Result<()> {
+        self.home.check(self, view)
+    }
+
+    pub(crate) fn check_kept(&self) -> Result<()> {
+        self.home.check_kept(self.store())
+    }
+
+    pub(crate) fn has_unstored(&self) -> bool {
+        self.home.has_unstored(self.store())
+    }
+
+    pub(crate) fn doubts(&self) -> Doubts {
+        self.home.doubts()
+    }
+
+    pub fn unvouched_subtrees(&self, view: &View) -> Result<SubtreeSet> {
+        self.home.unvouched_subtrees(view)
+    }
+
+    pub fn unapplied_revocation(&self, key: &Key) -> Option<Fact> {
+        self.home.unapplied_revocation(key)
+    }
+
+    pub fn unapplied_revocations(&self, most: usize) -> Vec<Fact> {
+        self.home.unapplied_revocations(most)
+    }
+
+    /// The key to blame if revocations are gone without their names. The device then gives no answer, and is no witness.
+    pub(crate) fn alarm(&self) -> Option<Key> {
+        self.home.is_alarm().then(|| self.charter.author())
+    }
+
+    pub(crate) fn check_alarm(&self) -> Result<()> {
+        let why =
+            "it has lost revocations, and only swaps those until they are declared to be handed in again";
+        self.alarm().map_or(Ok(()), |_| Err(std::io::Error::other(why).into()))
+    }
+
+    /// For a commit of which the home lacks a copy. Returns whether both have it.
+    pub(crate) fn write_log_and_second_copy(&self) -> bool {
+        let write = || {
+            let view = self.store().view()?;
+            self.store().write_tail()?;
+            self.copy_new_revocations();
+            self.is_copied(&view)
+        };
+        write().unwrap_or(false)
+    }
+
+    /// For a caller that is about to be given a cursor: one into the log's tail does not outlast a restart. On a disk with
+    /// no room that stays so.
+    pub fn settle_cursors(&self) {
+        let settle = || -> Result<()> {
+            let (store, view) = (self.store(), self.store().view()?);
+            // A start keeps whole commits beyond the head, so that need not be written.
+            let has_tail = view.durable_end() < view.end();
+            if !has_tail || (store.is_low_on_space() && has_only_orphans(&view)?) {
+                Ok(())
+            } else {
+                store.write_tail()
+            }
+        };
+        _ = settle();
+    }
+}
