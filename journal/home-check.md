@@ -29,6 +29,21 @@ Not tried: a real power cut, real flash, a real file system that copies on write
 
 A wrong guess: an old file beside a damaged one would hide a loss across an emptying. The label's edition held. A mistake of the first runs: three revocations fit in the log's last page, so the disk was not full for them. Later runs used 45.
 
+## The run with 266 keys
+
+Its record was not kept, so that very run cannot be traced. Its kind was staged again on the library, with a judge that needs no tracing (`home/many_harms.rs`).
+A device takes 45 revocations, is killed, and has one file of the log, the heads, the homes or the second copy lost, put back, flipped, zeroed or cut. That is done 16 times, and two times in three both disks are then full.
+After each harm every file is searched for each acknowledged revocation. A yes is allowed only for one that has at some time had no sound copy.
+
+| | runs | said yes | for a key that always had a copy | ended in the alarm |
+| --- | --- | --- | --- | --- |
+| the disks may stay full | 100 | 30, for 3,270 keys, and at most 425 in one run | **0** | 14, of which four had lost nothing (probably bug 992) |
+| room and maintenance after each harm | 62 | 0 | 0 | 0 |
+
+So a few hundred keys is what limit C costs in such a run, and no other cause showed. [Bug 878](bugs/bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) was mended before these runs, and cannot be ruled out for the old one, though it needs a second disk with room.
+
+A wrong start: the first judge took an intact signature for a sound copy, and blamed one key in each of three runs. A record also dies with its checksum or its key, so one within 200 bytes of the harm now counts as spoilt. That can excuse a sound neighbour on either side.
+
 ## A second opinion on the new files and caps
 
 | | could something simpler do? |

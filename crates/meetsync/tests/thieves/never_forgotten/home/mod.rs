@@ -2,6 +2,7 @@
 
 mod damage;
 mod handing_on;
+mod many_harms;
 mod room;
 
 use std::io::ErrorKind;
