@@ -19,4 +19,9 @@ No seed, workload or limit has changed, and nothing is excused that was not befo
 **The simulator's own fault,** at seed 885002000 with `--at-home`, is mended: the period after which a declined fact is given up may pass again once the allowances are raised.
 
 ## What the narrower judges found
-Nothing, in the seeds of the table and in seeds 0 to 599, each as drawn, with `--at-home` and with `--wide-damage`.
+Nothing, in the seeds of the table and in seeds 0 to 599, each as drawn, with `--at-home` and with `--wide-damage`. Of 3,000 fresh ones from 911000000, in the same three ways, five failed:
+
+| seed | what happened | what was changed |
+| --- | --- | --- |
+| 911002937 | [Bug 1101](bugs/bug-1101-a-held-chain-fills-the-disk.md). The old judges fail it too | The library |
+| 911000338, 911000785, 911001040 and 911001221, with `--at-home` | The narrowing had gone too far. The simulator lets a dying call run on, so the second disk sees the first fail. A home with 1 to 22 bytes for names then rightly raises the alarm, and meetings only swap revocations | Such a meeting is excused again, but only after a death in a call that brought revocations, with a second disk and no room for their names |

@@ -196,7 +196,7 @@ impl Encounter {
         for (record, _) in records.iter().zip(&self.0).filter(|(_, met)| met.blames_disk.get()) {
             let what = &"it blames its disk";
             if record.excuse(Limit::C, record.may_have_lost_past, what)
-                || record.excuse(Limit::A, record.has_had_disk_trouble(), what)
+                || record.excuse(Limit::A, record.has_had_disk_trouble() || record.has_dropped_names, what)
             {
                 return Ok(());
             }

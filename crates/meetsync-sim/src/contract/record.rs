@@ -110,6 +110,8 @@ pub struct Record {
     was_interrupted: bool,
     /// The keys whose revocations it was given while its store was damaged, and may have had no room for.
     left_unstored: BTreeSet<Key>,
+    /// One disk died under a call that brought revocations, and the other had no room even for their names.
+    pub(super) has_dropped_names: bool,
     pub(super) has_been_cramped: bool,
     /// Grows whenever it stops, its disks give trouble, or its store is rewritten.
     pub(super) upsets: u64,
@@ -154,6 +156,7 @@ impl Record {
             disk_troubles: 0,
             was_interrupted: false,
             left_unstored: BTreeSet::new(),
+            has_dropped_names: false,
             has_been_cramped: false,
             upsets: 0,
             losses: 0,
@@ -167,6 +170,10 @@ impl Record {
 
     pub fn may_have_left_unstored(&mut self, keys: &[Key]) {
         self.left_unstored.extend(keys);
+    }
+
+    pub fn may_have_dropped_names(&mut self) {
+        self.has_dropped_names = true;
     }
 
     pub fn interrupted(&mut self) {

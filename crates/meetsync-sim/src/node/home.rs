@@ -64,9 +64,12 @@ impl Node {
         if !keys.is_empty() && self.device.is_some() && self.observer.is_unreadable && self.has_small_home() {
             self.record.may_have_left_unstored(keys);
         }
-        // Even their names may have had no room.
+        self.observer.may_have_alarm |= self.may_lack_room_for_names();
+    }
+
+    pub(super) fn may_lack_room_for_names(&self) -> bool {
         let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
-        self.observer.may_have_alarm |= names > 0 && names * NAME_BYTES_AT_MOST + SPARE_BYTES > room;
+        names > 0 && names * NAME_BYTES_AT_MOST + SPARE_BYTES > room
     }
 
     pub(super) fn has_small_home(&self) -> bool {

@@ -364,3 +364,26 @@ fn a_lone_home_acknowledges_nothing_that_its_label_does_not_count() -> Checked {
     assert!((1..5).contains(&acknowledged));
     Ok(())
 }
+
+/// Bug 1101. The peer's chain arrives by another way while it is being asked for, at each step of the meeting in turn.
+#[test]
+fn a_failed_read_beside_a_chain_that_is_held_is_not_taken_for_a_full_disk() -> Checked {
+    for (step, reads) in itertools::iproduct!(1..10, 0..6) {
+        let mut script = Script::new(0);
+        let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+        script.meet(&mut nodes, |_| Ok(()))?;
+        assert!(nodes[0].ask(&Question::Trusted(unenrolled("unknown").key()))?);
+        nodes[1] = script.node("admin-c")?;
+        let mut steps = 0;
+        script.meet(&mut nodes, |nodes| {
+            steps += 1;
+            if steps == step {
+                nodes[0].add(&GENESIS.member("admin-c").chain)?;
+                nodes[0].maintain(20)?;
+                nodes[0].disk.time_out(reads, 15);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(())
+}

@@ -142,7 +142,9 @@ pub fn by_chain(host: &Host, peer: &Key, shown: &[u8]) -> Result<Admission> {
     let Some((chain, keys, is_live)) = best.filter(|(chain, ..)| is_well_signed(host, chain)) else {
         return Ok(Admission::nothing(false, STRANGER));
     };
-    if is_live {
+    // A delivery that fails stops the denial of unknown keys, and one failed read is no reason for that.
+    let is_lacked = |fact: &Fact| matches!(trust.view().get(&fact.id()), Ok(None));
+    if is_live && chain.iter().any(is_lacked) {
         // A full disk or subtree may decline it.
         host.deliver(&[chain])?;
     }
