@@ -93,7 +93,8 @@ impl From<Error> for ApiError {
                 | CallerError::NoRoomToTakeOver { .. }
                 | CallerError::TooHighToTakeOver(_)
                 | CallerError::KnownKey(_)
-                | CallerError::RevokedRequester(_),
+                | CallerError::RevokedRequester(_)
+                | CallerError::ScopeNeeded,
             ) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {
                 ErrorCode::BadRequest

@@ -192,9 +192,7 @@ impl Device {
         // A revocation may have come while the admin compared the keys.
         let review = self.review(&whole, even_if_revoked)?;
         if review.old.is_some() && role == Role::Admin && terms.scope.is_none() {
-            return Err(MeetsyncError::invalid(
-                "give the scope of a rescued admin: this device's own may be wider than her old key's",
-            ));
+            return Err(Error::from(meetsync::CallerError::ScopeNeeded).into());
         }
         review.check_is_new(None, even_if_known).map_err(Error::from)?;
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())

@@ -46,8 +46,8 @@ class OtherKeys(Guards):
         self.assertEqual(tablet.explain(subkey.key()).standing, Standing.REVOKED)
         new = self.move(self.root, void, None, last_request=last).key()
         self.assertEqual(self.root.replaced_keys().keys, [ReplacedKey(key=old.key(), by=new, was_admin=False)])
-        self.assertEqual(self.root.unrevoked_earlier_keys(new), EarlierKeys(to_end=[old.key()], left=[void.key()]))
-        self.assertEqual(self.root.revoke_earlier_keys(new, [old.key()]), EarlierKeys(to_end=[], left=[void.key()]))
+        self.assertEqual(self.root.unrevoked_earlier_keys(new), EarlierKeys(to_end=[old.key()], left=[void.key()], is_complete=True))
+        self.assertEqual(self.root.revoke_earlier_keys(new, [old.key()]), EarlierKeys(to_end=[], left=[void.key()], is_complete=True))
 
     def test_a_promotion_that_the_sponsor_has_not_heard_of_is_told_to_it(self):
         alma, _ = self.member(self.root, Role.ADMIN)

@@ -124,6 +124,9 @@ pub enum CallerError {
         "the request comes from whoever has the revoked key {0:.8}, and that may be its thief; say `even_if_revoked` only if the device is back in safe hands, and in front of you"
     )]
     RevokedRequester(Key),
+    /// A rescued admin would get her sponsor's scope by default, which her old key is not known to have had.
+    #[error("give the scope of a rescued admin: this device's own may be wider than her old key's")]
+    ScopeNeeded,
     /// This device's key does not consent to that sponsor.
     #[error(transparent)]
     NoConsent(ConsentRefusal),

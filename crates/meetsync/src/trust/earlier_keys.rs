@@ -122,15 +122,27 @@ impl Trust<'_> {
     /// The proved earlier keys of the device with `key`, the latest first. Only a key's own sponsors can speak of it, and
     /// their word stands when they are cut off.
     pub fn earlier_keys(&self, key: &Key) -> Result<Vec<EarlierKey>> {
+        Ok(self.search_earlier_keys(key)?.0)
+    }
+
+    /// The same, and whether all that could name one has been read.
+    pub(crate) fn search_earlier_keys(&self, key: &Key) -> Result<(Vec<EarlierKey>, bool)> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
-        let mut next = 0;
-        while let Some(later) = found.get(next).map(|one| one.key).filter(|_| searched < MAX_SEARCHED) {
+        let (mut next, mut is_complete) = (0, true);
+        while let Some(later) = found.get(next).map(|one| one.key) {
             // Each of them, since a thief who has the key can have it enrolled again, with a decoy as its earlier key.
             let sponsors = self.grants(&later)?.into_iter().map(|grant| grant.chain);
             let sponsors = sponsors.filter(|chain| !chain.is_empty()).unique().collect_vec();
             (next, searched) = (next + 1, searched + usize::from(!sponsors.is_empty()));
+            if searched > MAX_SEARCHED {
+                is_complete = false;
+                break;
+            }
+            is_complete &= sponsors.len() <= MAX_SPONSORS;
             for sponsor in in_fair_order(sponsors, 1, |chain| (chain, 1)).iter().take(MAX_SPONSORS) {
-                for Step { proof, used_as } in self.first_word(sponsor, later)? {
+                let words = Word::positions(&self.view, sponsor)?;
+                is_complete &= words.len() < MAX_READ_EACH;
+                for Step { proof, used_as } in self.first_word(words, later)? {
                     let was_admin = used_as == KeyUse::Admin || self.is_known_as_admin(&proof.old)?;
                     match found.iter_mut().find(|seen| seen.key == proof.old) {
                         Some(seen) => seen.was_admin |= was_admin,
@@ -139,13 +151,13 @@ impl Trust<'_> {
                 }
             }
         }
-        Ok(found.split_off(1))
+        Ok((found.split_off(1), is_complete))
     }
 
     /// The first of each kind to have come, whatever the sponsor's thief has added.
-    fn first_word(&self, sponsor: &Subtree, new: Key) -> Result<Vec<Step>> {
+    fn first_word(&self, words: Vec<Position>, new: Key) -> Result<Vec<Step>> {
         let (mut steps, mut kinds) = (Vec::new(), Vec::new());
-        for at in Word::positions(&self.view, sponsor)? {
+        for at in words {
             if let Some(word) = Word::read(self.view.read(at)?.fact.body())
                 && word.new_key() == new
                 && !kinds.contains(&std::mem::discriminant(&word))

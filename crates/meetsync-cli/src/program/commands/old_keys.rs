@@ -30,7 +30,7 @@ struct LeftoverSecret {
 impl OldKeys {
     pub fn of(context: &Context, own: Key, standing: Standing) -> Result<Self> {
         let mut client = context.client()?;
-        let EarlierKeys { to_end, left } = client.earlier_keys(own)?;
+        let EarlierKeys { to_end, left, .. } = client.earlier_keys(own)?;
         // The sponsor may have got the request without its trail, or run a release that passes on only the last key.
         let last = context.folder.last_request().ok().flatten();
         let enrolled = last.filter(|last| last.request.consent.key == own && standing != Standing::Unknown);
@@ -117,7 +117,7 @@ pub fn offer_to_revoke(context: &Context, args: &Enroll, key: Key) -> Option<Ear
 /// Whether every device can learn of these `earlier` keys of the one with `key`, as far as they are not revoked.
 pub fn are_passed_on(context: &Context, key: Key, earlier: &[Key]) -> Result<bool> {
     let mut client = context.client()?;
-    let EarlierKeys { to_end, left } = client.earlier_keys(key)?;
+    let EarlierKeys { to_end, left, .. } = client.earlier_keys(key)?;
     let missing = earlier.iter().filter(|old| !to_end.contains(old) && !left.contains(old));
     Ok(client.summaries(&missing.copied().collect_vec())?.iter().all(|old| old.standing == Standing::Revoked))
 }

@@ -75,12 +75,16 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
     for key in &left {
         text += &format!("\n{}", not_revoked(&names, key));
     }
+    if !earlier.is_complete {
+        text += &format!("\n{MAY_HAVE_EARLIER}");
+    }
     let later = later_keys(&mut client, key);
     for line in describe_later(&names, &later) {
         text += &format!("\n{line}");
     }
     let value = json!({
         "revoked": true, "revocation": revocation, "earlier_keys": all, "not_revoked": left, "later_keys": later,
+        "has_all_earlier_keys": earlier.is_complete,
     });
     context.output.result(&value, &text)?;
     context.output.advise(
@@ -143,6 +147,9 @@ fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
     keys.iter().map(|old| format!(", and its earlier key {}", names.label(old))).join("")
 }
 
+const MAY_HAVE_EARLIER: &str =
+    "Not all could be read, so its device may have an EARLIER KEY that is not named here.";
+
 fn not_revoked(names: &KeyNames, old: &Key) -> String {
     format!(
         "Its device had an EARLIER KEY, which is NOT REVOKED: {}\nA backup or a copy of its folder may \
@@ -153,7 +160,7 @@ fn not_revoked(names: &KeyNames, old: &Key) -> String {
 
 /// For a revocation that was not signed just now.
 pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
-    let (EarlierKeys { to_end, left }, names) = (earlier_keys(client, revoked), context.names());
+    let (EarlierKeys { to_end, left, is_complete }, names) = (earlier_keys(client, revoked), context.names());
     let tell = |what: String| {
         let text = format!("{} is revoked. {what}", names.label(&revoked));
         // With `--json` no advice is printed, and this must not be missed.
@@ -161,6 +168,9 @@ pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
     };
     for old in to_end.iter().chain(&left) {
         tell(not_revoked(&names, old));
+    }
+    if !is_complete {
+        tell(MAY_HAVE_EARLIER.into());
     }
     let later = describe_later(&names, &later_keys(client, revoked));
     if !later.is_empty() {
@@ -170,7 +180,7 @@ pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
 
 fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {
     let (names, mut client) = (context.names(), context.client()?);
-    let EarlierKeys { to_end, mut left } = earlier_keys(&mut client, request.key);
+    let EarlierKeys { to_end, mut left, is_complete } = earlier_keys(&mut client, request.key);
     let (mut on_paper, mut plans) = (Vec::new(), Vec::new());
     for key in to_end {
         match client.plan_revocation(key).ok().filter(|plan| plan.cosignatures_needed == 0) {
@@ -200,6 +210,9 @@ fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, ..
             .output
             .advise(&format!("Its device had an EARLIER KEY, which this paper does NOT REVOKE: {old}"));
     }
+    if !is_complete {
+        context.output.advise(MAY_HAVE_EARLIER);
+    }
     let later = later_keys(&mut client, request.key);
     for line in describe_later(&names, &later) {
         context.output.advise(&line);
@@ -207,7 +220,7 @@ fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, ..
     let all = [&on_paper[..], &left].concat();
     let value = json!({
         "revoked": false, "key": request.key, "paper": paper, "earlier_keys": all, "not_revoked": left,
-        "later_keys": later,
+        "later_keys": later, "has_all_earlier_keys": is_complete,
     });
     context.output.ticket(&value, &paper, carry)?;
     Ok(Exit::Yes)

@@ -141,6 +141,16 @@ class RequestsThroughTheApi(Region):
         self.root.ok("revoke", self.sam.key, "--yes")
         self.assert_needs("even_if_revoked", self.sam.ok("rescue", self.root.ok("invite")["invitation"], "--yes", "--give-up-key"))
 
+    def test_a_rescued_admin_gets_no_wider_scope_by_default(self):
+        asked = self.sam.ok("rescue", self.root.ok("invite")["invitation"], "--yes", "--give-up-key")
+        body = {"consent": asked["consent"], "request": asked["request"], "role": "admin"}
+        for path, sent in [("/v1/enrollments", body), ("/v1/enrollment-batches", {"enrollments": [body]})]:
+            status, answer = self.root.api("POST", path, sent)
+            self.assertEqual(status, 400, answer)
+            self.assertIn("scope", answer["error"]["message"])
+        status, answer = self.root.api("POST", "/v1/enrollments", body | {"scope": TEAM})
+        self.assertEqual((status, answer["body"]["scope"]), (200, TEAM))
+
     def test_that_of_a_known_key_is_refused(self):
         tablet = running(self.dana, "tablet")
         self.gather(tablet)

@@ -142,6 +142,8 @@ struct EarlierKeys {
     to_end: Vec<Key>,
     /// They are an admin's, or this device is not above them.
     left: Vec<Key>,
+    /// False if there was too much to read. There may then be more.
+    is_complete: bool,
 }
 
 /// A key that is still trusted, although its device has taken the key `by`.

@@ -19,6 +19,8 @@ pub struct EarlierKeys {
     pub to_end: Vec<Key>,
     /// They are an admin's, or this device is not above them. Each needs a revocation of its own.
     pub left: Vec<Key>,
+    /// False if there was too much to read. There may then be more.
+    pub is_complete: bool,
 }
 
 impl Device {
@@ -29,8 +31,9 @@ impl Device {
 
     /// Those of them that are not revoked. Show them after enrolling `key`, and before revoking it.
     pub fn unrevoked_earlier_keys(&self, key: Key) -> Result<EarlierKeys, Error> {
-        let mut keys = EarlierKeys::default();
-        for (old, plan) in self.plans_for_earlier_keys(key)? {
+        let (earlier, is_complete) = self.trust()?.search_earlier_keys(&key)?;
+        let mut keys = EarlierKeys { is_complete, ..EarlierKeys::default() };
+        for (old, plan) in self.plans_for(earlier)? {
             if plan.is_some() { keys.to_end.push(old) } else { keys.left.push(old) }
         }
         Ok(keys)
@@ -38,7 +41,8 @@ impl Device {
 
     /// Revokes those of [`EarlierKeys::to_end`] that a person has been `shown`, and gives the ones that remain.
     pub fn revoke_earlier_keys(&self, key: Key, shown: &[Key]) -> Result<EarlierKeys, Error> {
-        let plans = self.plans_for_earlier_keys(key)?.into_iter().filter(|(old, _)| shown.contains(old));
+        let plans =
+            self.plans_for(self.earlier_keys(key)?)?.into_iter().filter(|(old, _)| shown.contains(old));
         for plan in plans.filter_map(|(_, plan)| plan) {
             self.revoke(&plan, Vec::new())?;
         }
@@ -52,9 +56,9 @@ impl Device {
         Ok(self.0.ledger.seals().doubt_earlier_confirmation(self.store(), &[keys, &[self.key()]].concat())?)
     }
 
-    fn plans_for_earlier_keys(&self, key: Key) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
+    fn plans_for(&self, earlier: Vec<EarlierKey>) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
         let (trust, mut found) = (self.trust()?, Vec::new());
-        for old in trust.earlier_keys(&key)? {
+        for old in earlier {
             if !trust.is_revoked(&old.key)? {
                 found.push((old.key, self.plan_alone(old.key).filter(|_| !old.was_admin)));
             }

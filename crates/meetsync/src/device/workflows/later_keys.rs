@@ -63,13 +63,14 @@ impl Device {
     /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
     pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
         // A backup can bring an earlier key back, and the device has then gone on from that one.
-        let earlier = self.earlier_keys(key)?.into_iter().map(|old| old.key);
+        let (earlier, has_all_earlier) = self.trust()?.search_earlier_keys(&key)?;
+        let earlier = earlier.into_iter().map(|old| old.key);
         let all = self.keys_after([key].into_iter().chain(earlier).collect())?;
         let (trust, mut keys) = (self.trust()?, Vec::new());
         for later in all.keys {
             keys.extend((!trust.is_revoked(&later)?).then_some(later));
         }
-        Ok(LaterKeys { keys, ..all })
+        Ok(LaterKeys { keys, is_complete: all.is_complete && has_all_earlier })
     }
 
     /// The same, with those that are revoked.

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::device::{CallerError, Device, Error, Terms, WhenStale};
-use crate::fact::{Consent, Fact, Key, KeyUse, Scope};
+use crate::fact::{Consent, Fact, Key, KeyUse, Role, Scope};
 use crate::ticket::WholeRequest;
 use crate::trust::{Grant, Standing, Trust};
 
@@ -119,7 +119,11 @@ impl Device {
         let (mut facts, mut under, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
         for (consent, terms) in keys {
             let whole = requests.iter().find(|whole| whole.request.consent == consent);
+            let gets_default_scope = terms.role == Role::Admin && terms.scope.is_none();
             let (enrollment, grant) = self.sign_enrollment(consent, terms, when_stale)?;
+            if gets_default_scope && let Some((whole, new)) = whole.zip(enrollment.as_enrollment()) {
+                check_scope_is_no_wider(&self.trust()?, whole, &new.scope)?;
+            }
             if let Some((via, word)) = enrollment.via().zip(whole.and_then(WholeRequest::word)) {
                 facts.push(self.sign(via, word.into_body(&self.trust()?)?)?);
             }
@@ -135,6 +139,14 @@ impl Device {
         facts.retain(|fact| fact.as_enrollment().is_some());
         Ok(facts)
     }
+}
+
+/// A thief above the old key can have added a wider enrollment, so each one counts.
+fn check_scope_is_no_wider(trust: &Trust, whole: &WholeRequest, scope: &Scope) -> Result<(), Error> {
+    let (Some(old), ..) = last_known_as(trust, whole)? else { return Ok(()) };
+    let had = trust.grants(&old)?;
+    let is_no_wider = !had.is_empty() && had.iter().all(|grant| grant.scope.holds(scope));
+    is_no_wider.then_some(()).ok_or(CallerError::ScopeNeeded.into())
 }
 
 /// The old key, whether the new one has signed for it, and the keys from the latest back to it.

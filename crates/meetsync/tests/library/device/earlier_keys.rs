@@ -35,7 +35,8 @@ fn an_old_key_is_revoked_once_with_a_notice_and_only_if_it_was_shown() {
     let (phone, new) = moved(&root, &old, KeyUse::Member, &[old.enrollment()]);
     assert_eq!(phone.revoke_earlier_keys(new, &[]).unwrap().to_end, [old.key()]);
     for _ in 0..2 {
-        assert_eq!(phone.revoke_earlier_keys(new, &[old.key(), new]).unwrap(), Default::default());
+        let rest = phone.revoke_earlier_keys(new, &[old.key(), new]).unwrap();
+        assert_eq!((rest.to_end, rest.left, rest.is_complete), (vec![], vec![], true));
     }
     assert_eq!([old.key(), new].map(|key| phone.standing(key)), [Standing::Revoked, Standing::Trusted]);
     // The charter, two enrollments, the trail, the revocation and its notice.
@@ -237,4 +238,33 @@ fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
         phone.earlier_keys(new.key()).unwrap().iter().any(|one| one.key == old.key())
     });
     assert_eq!(is_found, [true, true]);
+}
+
+#[test]
+fn a_search_that_passes_over_a_sponsor_says_so() {
+    let [root, ..] = roots();
+    let phone = Phone::caught_up(&root);
+    let is_complete = Vec::from_iter((0..6).map(|n| {
+        let sponsor = root.enroll(&format!("sponsor {n}"), Role::Admin, "n");
+        let new = sponsor.enroll("new", Role::Device, "n");
+        phone.add_facts(&[sponsor.enrollment(), new.enrollment()]).unwrap();
+        let earlier = phone.unrevoked_earlier_keys(new.key()).unwrap();
+        assert_eq!(phone.later_keys(new.key()).unwrap().is_complete, earlier.is_complete);
+        earlier.is_complete
+    }));
+    assert_eq!(is_complete, [true, true, true, true, false, false]);
+}
+
+#[test]
+fn so_does_one_that_stops_in_a_long_row_of_keys() {
+    let [root, ..] = roots();
+    let phone = Phone::caught_up(&root);
+    let keys = Vec::from_iter((0..11).map(|n| Member::without_chain(&format!("key {n}"), &root.charter)));
+    for (moves, pair) in (1..).zip(keys.windows(2)) {
+        let whole = request(&root, &[&pair[0], &pair[1]], KeyUse::Member);
+        phone.enroll_request(&whole, Terms::new(Role::Device), WhenStale::SignAnyway).unwrap();
+        let earlier = phone.unrevoked_earlier_keys(pair[1].key()).unwrap();
+        assert_eq!(earlier.is_complete, earlier.to_end.len() + earlier.left.len() == moves);
+        assert_eq!(earlier.is_complete, moves < 10);
+    }
 }

@@ -174,8 +174,8 @@ async function keysLeft(keys) {
   for (const { key, standing } of await summariesOrKeys(keys)) {
     if (standing && standing !== "revoked") continue;
     const found = await get("earlier-keys", { key }).catch(() => undefined);
-    if (!found) isComplete = false;
-    else for (const old of [...found.to_end, ...found.left]) earlier.add(old);
+    if (!found?.is_complete) isComplete = false;
+    if (found) for (const old of [...found.to_end, ...found.left]) earlier.add(old);
     later.push(await laterKeys(key));
   }
   const toRow = (old) => row(who(old), undefined, button("link", "Revoke…", () => askToRevoke(old)));

@@ -83,10 +83,10 @@ export async function confirmRevocation(plan, cosignatures) {
   async function work() {
     await post("revocations", { key, plan, cosignatures });
     if (!earlier) return void showRevoked(key);
-    const { to_end, left } = earlier.to_end.length
+    const { to_end, left, is_complete } = earlier.to_end.length
       ? await post("earlier-keys", { key, keys: earlier.to_end }).catch(() => earlier)
       : earlier;
-    showRevoked(key, [...to_end, ...left]);
+    showRevoked(key, is_complete ? [...to_end, ...left] : undefined);
   }
   async function ifLost() {
     const isRevoked = (await summaries([key]))[0].standing === "revoked";
