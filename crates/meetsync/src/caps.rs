@@ -64,7 +64,7 @@ impl Default for Caps {
             agreed_spans: 2048,
             kept_spans: 128,
             agreements: 64,
-            copy_check_bytes: 2 << 20,
+            copy_check_bytes: 1 << 20,
         }
     }
 }

@@ -21,7 +21,7 @@ const MAX_COST: u64 = (MAX_FACT_BYTES + USUAL_REVOCATION_BYTES) as u64;
 const SLACK_PART: u64 = 64;
 
 /// Going through so many admins takes about as long as the sums for one large subtree in a search from the top.
-const ADMINS_PER_SUM: u64 = 64;
+const ADMINS_PER_SUM: u64 = 512;
 
 #[derive(Default)]
 pub(super) struct RoomSearch {

@@ -10,7 +10,7 @@ use super::draining::is_worth_emptying;
 use super::{Home, HomeHost};
 use crate::fact::Fact;
 use crate::revocations::{HomeRecord, REVOCATIONS};
-use crate::store::{Result, StoreError, Subtree, View};
+use crate::store::{Record, Result, StoreError, Subtree, View};
 
 /// Revocations, each with the record that has it.
 type Found = Vec<(Fact, HomeRecord)>;
@@ -148,12 +148,19 @@ impl Home {
     ) -> Result<Vec<Fact>> {
         let mut lacking = Vec::new();
         for fact in host.unpack(view, record)? {
-            let is_held = match fact.revoked_key() {
-                Some(key) if record.is_unjudged() && view.first_subtree(&key)?.is_none() => continue,
+            let key = fact.revoked_key();
+            // Every start asks this of each record. Revoked keys have Bloom filters, and ids have none.
+            let is_first = |first: Record| first.fact == fact && !first.pending;
+            let is_held = match key {
                 Some(key) if !record.is_exact() => view.is_revoked(&key)?,
+                Some(key) if view.revoking(&key)?.is_some_and(is_first) => true,
                 _ => view.get(&fact.id())?.is_some(),
             };
-            lacking.extend((!is_held && host.is_proved(&fact)).then_some(fact));
+            match key {
+                _ if is_held || !host.is_proved(&fact) => {}
+                Some(key) if record.is_unjudged() && view.first_subtree(&key)?.is_none() => {}
+                _ => lacking.push(fact),
+            }
         }
         // The others were verified before they were kept.
         if record.is_packed() && !lacking.is_empty() {
