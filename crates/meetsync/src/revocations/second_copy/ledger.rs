@@ -1,0 +1,96 @@
+//! Joins the second copy to the ledger. A device may have none.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use super::{CopyEntry, CopyFile, CopyOwner, HomeRecord, SecondCopy, Stake};
+use crate::fact::Fact;
+use crate::ingest::Ledger;
+use crate::store::{Result, View};
+
+impl CopyOwner for Ledger {
+    fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
+        let has_home = self.home.was_in_second_folder();
+        self.seals().check(self.store(), view, || Ok(has_home && is_whole()?))
+    }
+
+    fn restore(&self, view: &View, facts: Vec<CopyEntry>, has_lost: &mut bool) -> Result<()> {
+        let (now, mut lacking) = (self.store().view()?, Vec::new());
+        let quiet = facts.iter().filter(|(_, is_quiet)| *is_quiet).map(|(fact, _)| fact.id()).collect();
+        for fact in facts.into_iter().map(|(fact, _)| fact).unique_by(Fact::id) {
+            if let Some(key) = fact.revoked_key()
+                && !now.is_revoked(&key)?
+            {
+                lacking.push(fact);
+            }
+        }
+        let lacking = self.verify(&lacking).into_iter().flatten().collect_vec();
+        if !lacking.is_empty() && !std::mem::replace(has_lost, true) {
+            tracing::warn!("the store had lost revocations, and takes them from the second copy");
+            // It has probably lost more than those.
+            self.store().mark_lost_facts(view)?;
+        }
+        self.readmit_with(&lacking, quiet)?.commit_with(0)
+    }
+
+    fn note_checked(&self) {
+        self.home.mend_soon();
+    }
+}
+
+impl Ledger {
+    pub fn check_restored(&self, view: &View) -> Result<()> {
+        self.second_copy.as_ref().map_or(Ok(()), |copy| copy.check_restored(view))
+    }
+
+    pub fn second_copy_needs_maintenance(&self) -> bool {
+        self.second_copy.as_ref().is_some_and(|copy| copy.needs_maintenance(self.store()))
+    }
+
+    pub(crate) fn second_copy_check_at(&self) -> Option<Duration> {
+        self.second_copy.as_ref().map(SecondCopy::check_at)
+    }
+
+    pub fn maintain_second_copy(&self) -> Result<bool> {
+        self.second_copy.as_ref().map_or(Ok(false), |copy| copy.maintain(self.store(), self))
+    }
+
+    pub fn fill_second_copy(&self) -> Result<()> {
+        self.second_copy.as_ref().map_or(Ok(()), |copy| copy.fill_from(self.store()))
+    }
+
+    pub fn check_second_copy_soon(&self) {
+        self.second_copy.iter().for_each(SecondCopy::check_soon);
+        self.store().notify();
+    }
+
+    pub(in crate::revocations) fn copy_new_revocations(&self) {
+        self.second_copy.iter().for_each(|copy| copy.copy_new(self.store()));
+    }
+
+    pub(in crate::revocations) fn is_copied(&self, view: &View) -> Result<bool> {
+        self.second_copy.as_ref().map_or(Ok(true), |copy| copy.is_copied(view))
+    }
+
+    pub(crate) fn copy_now(&self, new: &[(HomeRecord, Stake)]) -> bool {
+        self.second_copy.as_ref().is_none_or(|copy| copy.copy_now(self.store(), new))
+    }
+
+    /// For a device that cannot read its store. This takes no lock, which a restore may hold for long.
+    pub(crate) fn second_copy_parts(&self) -> u64 {
+        self.copy_file().and_then(|file| file.parts().ok()).unwrap_or(0)
+    }
+
+    /// The revocations in one of those, the last to be copied first. A part that cannot be read is empty.
+    pub(crate) fn second_copy_part(&self, number: u64) -> Vec<Fact> {
+        let entries = self.copy_file().and_then(|file| file.part(number).ok()).unwrap_or_default();
+        entries.into_iter().rev().map(|(fact, _)| fact).collect()
+    }
+
+    fn copy_file(&self) -> Option<CopyFile> {
+        let mut file = CopyFile::on(self.options.second_disk.clone()?, self.network());
+        file.skips_bad_sectors = true;
+        Some(file)
+    }
+}
