@@ -256,3 +256,22 @@ fn the_facts_of_every_format_are_found_by_their_kind() {
         }
     }
 }
+
+#[test]
+fn the_store_of_every_format_has_the_same_revoked_keys_and_orphans_as_with_a_new_index() {
+    for format in FIRST_FORMAT..=STORE_FORMAT {
+        let [migrated, rebuilt] = [false, true].map(|has_lost_index| {
+            let disk = tamper::disk_with(frozen(format));
+            if has_lost_index {
+                tamper::remove_index(&*disk);
+            }
+            let phone = Phone::on(disk, &roots()[0], settings());
+            phone.tidy();
+            let orphans = phone.ledger().orphans_to_carry(usize::MAX).unwrap();
+            let mut orphans: Vec<_> = orphans.iter().map(|fact| fact.revoked_key()).collect();
+            orphans.sort();
+            (phone.trust().unwrap().view().revoked_digest(), orphans)
+        });
+        assert!(!migrated.1.is_empty() && migrated == rebuilt, "format {format}");
+    }
+}
