@@ -88,7 +88,10 @@ fn a_question_that_was_asked_lately_takes_no_read_after_facts_about_others() {
     let history: Vec<_> =
         net.teams[..8].iter().flat_map(|team| junk(&net, &team[0], TEAM_BYTES / 40)).collect();
     let busy: Vec<_> = net.coordinators.iter().flat_map(|admin| junk(&net, admin, 2 * TEAM_BYTES)).collect();
-    let (disk, history) = (Arc::<FaultyDisk>::default(), [history, busy].concat());
+    let (disk, history) = (
+        Arc::<FaultyDisk>::default(),
+        [history, busy, vec![net.roster(&net.teams[2][0], 1, &net.teams[2])]].concat(),
+    );
     let device = device(&net, &disk, &history);
     device.release_memory().unwrap();
     meetsync_testkit::link::meet(
