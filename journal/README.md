@@ -130,6 +130,8 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [blind-spots](blind-spots.md) | Why every check missed ten breaks, and the rules for tests since |
 | [replaced-tests](replaced-tests.md) | Which fault tests were replaced, why, and what the independent check said |
 | [home](home.md) | Every revocation goes through one write-ahead file, kept twice, so a full disk needs no special path |
+| [revoked-keys-in-the-index](revoked-keys-in-the-index.md) | The digest of the revoked keys is a sum, and the orphans wait in a queue, so nothing goes through all revoked keys |
+| [starts-and-questions](starts-and-questions.md) | What made a start, a question and `status` grow with the store, what each change gained, and what is left |
 | [home-check](home-check.md) | An independent check of the home and the migration on real processes: no yes unless every copy was lost, and four ways to stop a device |
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
