@@ -82,7 +82,8 @@ impl Trust<'_> {
             return Ok(known.as_deref().cloned());
         }
         let roster = self.read_roster(team)?;
-        if let Some(end) = self.view.cache_point() {
+        // A long search is kept as such, and what follows it in a question may be long too.
+        if let Some(end) = self.view.cache_point().filter(|_| !self.memos.rosters.contains_key(team)) {
             let point = LogPoint { generation: self.view.generation(), end };
             self.memos.in_force.insert(team.clone(), (point, roster.clone().map(Arc::new)));
         }

@@ -43,7 +43,13 @@ impl Device {
             && team.is_none_or(|team| trust.cached_roster(team).is_some() && ledger.knows_room(view))
             && ledger.check_restored(view).and_then(|()| ledger.check_home(view)).is_ok()
             && !(ledger.is_releasing() || view.may_have_remnants())
-            && self.0.agreements.lock().kept.first().is_some_and(|last| last.is_complete())
+            && self
+                .0
+                .agreements
+                .lock()
+                .kept
+                .first()
+                .is_some_and(|last| last.is_complete() && last.shown.gaps(&(0..view.end())).next().is_none())
     }
 
     /// The verdicts as they stand, and what [`Device::verdict`] says at the same moment.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use meetsync::fact::{Body, Fact, Role};
 use meetsync::{Allowances, Device, Settings};
+use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{give, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
 
@@ -94,14 +95,13 @@ fn a_question_that_was_asked_lately_takes_no_read_after_facts_about_others() {
     );
     let device = device(&net, &disk, &history);
     device.release_memory().unwrap();
-    meetsync_testkit::link::meet(
-        &device,
-        &net.device_on(Arc::new(FaultyDisk::default()), &net.teams[9][1], &history),
-    );
+    let peer = net.device(&net.teams[9][1], &history);
+    meet(&device, &peer);
     let member = &net.teams[2][3];
     let ask = || device.is_allowed(&member.key(), &member.scope).unwrap();
     let answer = ask();
-    give(&device, &small_facts(&net, &net.teams[5][2], 10));
+    give(&peer, &small_facts(&net, &net.teams[5][2], 10));
+    meet(&device, &peer);
     assert_eq!(disk.reads_during(|| assert_eq!(ask(), answer)), 0);
     give(&device, &[net.revoke(&net.teams[2][0], &net.teams[2][0])]);
     assert!(answer && !ask());
