@@ -64,3 +64,15 @@ A cursor is the first key or team of its page, so it needs no state, and outlast
 
 A page of devices still reads the enrollment of every admin and device in its scope, since labels have no index. That is a sixth of what the whole list costs, and it grows with the fleet, not with the facts.
 Paging by the enrollments' ids would avoid it, but in an order that is of no use to a person. Labels that look alike are found across pages.
+
+## The search for a late copy
+
+The command `status` asks `has_late_copy`, which has no cap. `GET /v1/status` does not. It reads the device's own facts, and only if a handover has given it a chain and an earlier one is cut off. In the test build, on a disk in memory and a busy machine:
+
+| its rosters of two members, each with an edit | the leaver is live | the leaver is revoked |
+| --- | --- | --- |
+| 100 | 0.04 ms | 0.5 to 0.7 ms |
+| 1,200, which is twice a team's share of 3 million facts | 0.06 ms | 12 to 13 ms |
+| 10,000 | 2 ms | 136 to 214 ms |
+
+It stays without a cap. Only the device's own key can add to it, and a cap would have to either hide a late copy or announce one that does not exist.

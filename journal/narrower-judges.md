@@ -25,3 +25,6 @@ Nothing, in the seeds of the table and in seeds 0 to 599, each as drawn, with `-
 | --- | --- | --- |
 | 911002937 | [Bug 1101](bugs/bug-1101-a-held-chain-fills-the-disk.md). The old judges fail it too | The library |
 | 911000338, 911000785, 911001040 and 911001221, with `--at-home` | The narrowing had gone too far. The simulator lets a dying call run on, so the second disk sees the first fail. A home with 1 to 22 bytes for names then rightly raises the alarm, and meetings only swap revocations | Such a meeting is excused again, but only after a death in a call that brought revocations, with a second disk and no room for their names |
+
+Seed 912000334 fails as `Convergence`, with the old judges and library too. One device died in a call that brought a flood of revocations, and is then no witness for that subtree for good. Its only peer refuses about unknown keys, and the judge of the contract passes that.
+By the trace it has kept a name whose revocation nobody holds, as in seed 885001071. That was not confirmed, and no judge was changed for it.

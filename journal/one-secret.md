@@ -74,6 +74,8 @@ On a store of 3 million facts with no moves, in a test build on a busy machine, 
 On `d3e71cbf`, twelve runs of 14 minutes (first seeds 9201000 to 9212000) made 674 more. None hid an earlier key or an undone edit, and no device allowed a key whose revocation it held. **Three failed, and were not staged again:**
 
 - 9203017: all trust a subkey that its sponsor had revoked. The sponsor met nobody afterwards, asked for a rescue, and was refused. So by the log the revocation never left it, which would be limit A.
+  That was later staged on real daemons. A device with a new key and no enrollment is refused, and its revocation of a subkey does not cross, whichever side calls. It crosses in the first meeting after the enrollment.
+  It stays: promise 9 is about trusted devices, and a refused carrier is told nothing (limit G). The request carries only the revocations that the move itself makes, and a refused request stores none.
 - 9205010 and 9209049: a key never follows a handover. Both were later traced to [bug 1100](bugs/bug-1100-one-chain-speaks-for-another.md).
 
 ## Tests that were restated

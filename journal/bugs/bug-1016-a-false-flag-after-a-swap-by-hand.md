@@ -13,6 +13,7 @@ That key answers for the highest edit of any earlier one, which is the removal o
 ## Fix
 
 None. The signer could stop at the nearest earlier key that an edit has added, but needs an exception for a list that has a still earlier one. The flag errs on the safe side, and one `roster add` clears it.
+It would need a second exception too: if an admin who has not heard of the moves drops the first key, the next move must not clear that true flag. This was thought through, and not built or measured.
 
 ## Test
 

@@ -14,3 +14,4 @@ Each chain is judged by itself. A key is said to follow only if every chain of i
 
 ## Test
 `test_does_not_follow_because_her_sponsor_in_another_scope_was_handed_over`, which fails without the fix.
+Seed 9205010 then passed six of six runs.
