@@ -74,6 +74,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 
 | entry | the decision |
 | --- | --- |
+| [syncs](syncs.md) | A commit takes two rounds of syncs, and commits that wait together share them |
 | [storage](storage.md) | One log, and an index that can add up any range (*partly superseded*) |
 | [format-15](format-15.md) | The migration rewrites nothing, and old files stay until all in them is durable elsewhere |
 | [platforms-and-the-store](platforms-and-the-store.md) | Four assumptions about disks and clocks that did not hold |

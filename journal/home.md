@@ -101,7 +101,7 @@ Independent checks found these in the prototype, or in the first version of the 
 A device that cannot read its store names the keys of its second copy, and the peer asks, in the messages that a refused carrier uses (`meeting/salvage.rs`). No message is new. A call names 8,192 keys, so a large copy takes several.
 For a disk that takes no write we weighed putting revocations in force from memory, where a restart would take back a no; meetings that only swap revocations, where a thief's junk would make the device stale; and a new feature bit. We send 256 in each meeting, half of them drawn anew.
 
-**Cursors.** A record of the tail gets another nonce when it is replayed. To keep nonces and the bounds of commits in the home would make a replay exact, and fragile. Instead the tail is written before a cursor is given out. On a disk with no room at all, a restart voids that cursor, and the caller starts again.
+**Cursors.** A record of the tail gets another nonce when it is replayed. To keep nonces and the bounds of commits in the home would make a replay exact, and fragile. Instead the tail is written before a cursor is given out. On a disk with no room at all, a restart voids that cursor, and the caller starts again. Since then [the log is written beside the home](syncs.md), so there is seldom a tail.
 
 ## What is left
 

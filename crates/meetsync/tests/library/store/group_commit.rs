@@ -6,7 +6,8 @@ use std::thread::{self, JoinHandle};
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, File};
-use meetsync::{Device, Platform};
+use meetsync::{Device, Platform, Settings};
+use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, is_revoked, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, roots};
 use parking_lot::{Condvar, Mutex};
@@ -214,4 +215,52 @@ fn a_revocation_does_not_wait_for_the_homes_draining() {
     let view = depot.device.ledger().store().view().unwrap();
     assert_eq!(view.durable_end(), view.end());
     assert_eq!(count_held(&depot.after_power_cut(), &revocations), CROWD);
+}
+
+/// Commits of every kind race with each other and with flushes, merges and the home's draining.
+#[test]
+fn a_fault_under_load_loses_nothing_that_was_acknowledged() {
+    let [root, ..] = roots();
+    let deliveries_of = |team: usize| -> Vec<Vec<Vec<Fact>>> {
+        let admin = root.enroll(&format!("t{team}"), Role::Admin, "n");
+        let members: Vec<_> =
+            (0..12).map(|n| admin.enroll(&format!("t{team}m{n}"), Role::Device, "n")).collect();
+        let each = members.chunks(2).flat_map(|pair| {
+            let [a, b] = [0, 1].map(|n| (vec![pair[n].enrollment()], vec![admin.revoke(&pair[n])]));
+            [vec![a.0], vec![a.1, b.0], vec![b.1]]
+        });
+        [vec![vec![admin.enrollment()]]].into_iter().chain(each).collect()
+    };
+    let teams: Vec<_> = (0..8).map(deliveries_of).collect();
+    let settings = Settings { flush_after_facts: 20, ..settings() };
+    for (seed, fault) in
+        itertools::iproduct!(0..40, [DiskFault::PowerLoss, DiskFault::Kill, DiskFault::Error])
+    {
+        let [disk, second] =
+            [(); 2].map(|()| FaultyDisk::new(fastrand::Rng::with_seed(seed)).with_birthmarks());
+        let platform =
+            Platform { second_disk: Some(Arc::new(second.clone())), ..Platform::on(Arc::new(disk.clone())) };
+        let device = Device::found(platform.clone(), root.identity(), settings.clone()).unwrap();
+        disk.fail_after(seed as usize * 11, fault);
+        let is_taken = |groups: &&Vec<Vec<Fact>>| {
+            device.ledger().deliver(groups, || ()).is_ok_and(|all| all.iter().all(|it| it.obstacle.is_none()))
+        };
+        let acknowledged: Vec<Fact> = thread::scope(|scope| {
+            let bring =
+                |team: &Vec<_>| Vec::from_iter(team.iter().take_while(is_taken).flatten().flatten().cloned());
+            let peers: Vec<_> = teams.iter().map(|team| scope.spawn(move || bring(team))).collect();
+            while !peers.iter().all(|peer| peer.is_finished()) {
+                _ = device.maintain();
+            }
+            peers.into_iter().flat_map(|peer| peer.join().unwrap()).collect()
+        });
+        drop(device);
+        for disk in [disk, second] {
+            disk.stop_failing();
+            disk.recover_from(if fault == DiskFault::Kill { fault } else { DiskFault::PowerLoss });
+        }
+        let device = Device::open(platform, root.identity(), settings.clone()).unwrap();
+        assert_eq!(count_held(&device, &acknowledged), acknowledged.len(), "{fault:?}, seed {seed}");
+        assert!(device.status().unwrap().confirmed, "{fault:?}, seed {seed}");
+    }
 }
