@@ -22,6 +22,10 @@ Putting the whole check off would leave a phone that is killed every few minutes
 So a start checks one piece at random, and finds a damaged byte in 60 MB after 60 starts on average. A device that stays up reads all of the file after ten minutes, and hourly as before, but no longer holds the lock throughout.
 Batches can be read only backwards, so the piece ends at the next checkpoint, which is found by the store's id.
 
+This has a price. In a copy of over 1 MiB, damage that a start used to mend at once may wait for ten minutes of uptime, or for many short runs, and a wipe of the store meanwhile loses the revocations that it hit.
+The simulator showed just that with pieces of 1 KiB (seed 5448 at the time), since both its judges expect one start to mend everything. They are unchanged, and its pieces have the usual size again.
+So it does not reach the choice of a piece. `a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any` does.
+
 A store that had ever lost its past also read the whole file before it opened, to tell whether the copy had forgotten anything. That is needless once the store has passed the copy's checkpoint.
 
 ## Room

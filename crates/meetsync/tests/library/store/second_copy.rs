@@ -557,6 +557,12 @@ fn a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any() {
         let (store, copy) = (tamper::copy_of(&*store), tamper::disk_with(image.clone()));
         tamper::spoil_byte(&*copy, name, at);
         let damaged = tamper::contents(&*copy).remove(name).unwrap();
+        let audited = tamper::copy_of(&*copy);
+        let phone =
+            Phone::with_copy(tamper::copy_of(&*store), audited.clone(), &fixture.owner, in_pieces.clone());
+        phone.audit(&mut |_, _| {}).unwrap();
+        phone.tidy();
+        assert!(!tamper::contents(&*audited)[name].starts_with(&damaged), "a whole check missed byte {at}");
         let is_mended = (0..300).any(|_| {
             Phone::with_copy(store.clone(), copy.clone(), &fixture.owner, in_pieces.clone()).tidy();
             !tamper::contents(&*copy)[name].starts_with(&damaged)
