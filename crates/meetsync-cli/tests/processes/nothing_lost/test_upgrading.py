@@ -26,7 +26,7 @@ class EarlierRelease(ProcessTest):
 
     def setUp(self):
         super().setUp()
-        with tarfile.open(Path(__file__).with_name(self.archive)) as folders:
+        with tarfile.open(Path(__file__).parent.with_name(self.archive)) as folders:
             # With new times, or they would show as copies.
             for member in folders:
                 file = self.home / member.name
