@@ -81,6 +81,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [packing](packing.md) | Records refer to earlier ones, which halves the disk |
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
 | [measuring-speed](measuring-speed.md) | A phone's flash in the lab, and one script that measures this release and the last alike |
+| [receiving-pipeline](receiving-pipeline.md) | A peer's facts are checked and committed beside the link, and later messages wait for them |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
 | [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
 | [public-api](public-api.md) | The store is private, and what only an administrator needs is a crate of its own |
@@ -613,3 +614,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
+| [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, called a revoked peer admitted, and spun | fixed |

@@ -46,7 +46,7 @@ impl Host<'_> {
 
     pub(super) fn deliver(&self, groups: &[Vec<Fact>]) -> store::Result<Vec<Delivery>> {
         // If the meeting has been cut meanwhile, its next step finds that out.
-        self.ledger.deliver_streaming(groups.iter().cloned().map(Ok), |_| true, self.pause())
+        self.ledger.commit(vec![self.ledger.check_in_parallel(groups)?], self.pause())
     }
 
     /// For work on the orphans, which can take seconds, so that other meetings go on meanwhile.

@@ -19,7 +19,7 @@ use crate::store::{Generation, StoreError};
 /// asking for more only once the link has taken it, and hand over whatever arrives. Wait no longer than [`time_left`](Self::time_left).
 /// When it is over, or the link goes, call [`finish`](Self::finish). What crossed is kept either way.
 ///
-/// A [`Driver`](crate::transport::Driver) does all this over a stream.
+/// A [`Driver`](crate::transport::Driver) does all this over a stream, and checks and commits on other threads meanwhile.
 ///
 /// A device's sessions take turns to work, so a call may wait for those on other threads.
 /// In a process that was forked since the device was opened, a session is over, and its report says why.
@@ -163,7 +163,7 @@ impl Session {
 
     /// Whether the peer has proved a key that earns it a full meeting.
     pub fn is_admitted(&self) -> bool {
-        !self.is_inherited() && self.budgeted.meeting.lock().is_admitted()
+        self.peer_chain().is_some()
     }
 
     /// The keys from a root down to the peer, once it is admitted. Share any places for meetings by these, and not
@@ -173,7 +173,9 @@ impl Session {
             return None;
         }
         let meeting = self.budgeted.meeting.lock();
-        meeting.is_admitted().then(|| meeting.subtree().to_vec())
+        let chain = meeting.is_admitted().then(|| meeting.subtree().to_vec())?;
+        // The meeting hears of that only in its next call.
+        (!meeting.pipeline().has_just_revoked(&chain)).then_some(chain)
     }
 
     /// How it stands so far.

@@ -4,6 +4,8 @@
 //! **group**. The receiver either stores a group or reports it as failed, and the sender then retries with
 //! fewer assumptions. So the receiver never buffers an incomplete group, and its memory does not depend on
 //! the peer.
+//!
+//! Facts leave through the `outbox`. They arrive through the `inbox`, which has the `pipeline` check and commit them.
 
 mod attempt;
 pub(super) mod full;

@@ -1,12 +1,14 @@
 //! A session whose facts are checked and committed by a worker, which here runs only when the test says so.
 
+use std::sync::Arc;
+
 use meetsync::device::Worker;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::Job;
 use meetsync::{Caps, Device, Outcome, Report, Session, Settings};
-use meetsync_testkit::Network;
 use meetsync_testkit::link::sessions;
-use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+use meetsync_testkit::network::{count_held, give, is_revoked, maintain, settings};
+use meetsync_testkit::{FaultyDisk, Network};
 
 /// The taker listens, and has the worker.
 struct Link {
@@ -115,6 +117,19 @@ fn a_peer_that_is_revoked_while_its_facts_wait_is_refused_and_heard_no_further()
 }
 
 #[test]
+fn a_peer_is_not_admitted_once_the_worker_has_committed_its_revocation() {
+    let net = Network::new();
+    let (giver, taker) = (net.device(&net.teams[0][3], &[]), net.device(&net.teams[1][3], &[]));
+    give(&giver, &[net.revoke(&net.teams[0][0], &net.teams[0][3])]);
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    assert!(link.taker.is_admitted());
+    assert_eq!(link.work_off(Job::CommitPushed), 1);
+    assert!(!link.taker.is_admitted());
+    assert_eq!(link.run_to_end()[1].outcome, Outcome::Refused);
+}
+
+#[test]
 fn facts_that_refer_to_an_uncommitted_batch_are_not_sent_again() {
     let bytes_sent = |batch_bytes| {
         let net = Network::new();
@@ -129,4 +144,26 @@ fn facts_that_refer_to_an_uncommitted_batch_are_not_sent_again() {
         sent.bytes_sent
     };
     assert_eq!(bytes_sent(1), bytes_sent(1 << 20));
+}
+
+#[test]
+fn revocations_are_kept_if_the_disk_fails_while_they_are_checked() {
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let device = &net.teams[7][3];
+    let subkeys = [(); 2].map(|()| net.enroll(device, Role::Subkey));
+    let enrollments = subkeys.each_ref().map(|subkey| subkey.enrollment());
+    let giver = net.device(&net.teams[0][3], &enrollments);
+    let taker = net.device_on(disk.clone(), &net.teams[1][3], &enrollments);
+    give(&giver, &subkeys.each_ref().map(|subkey| net.revoke(device, subkey)));
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    assert_eq!(link.work_off(Job::Unpack), 1);
+
+    taker.release_memory().unwrap();
+    disk.time_out(0, 1 << 20);
+    assert_eq!(link.work_off(Job::Check), 1);
+    disk.stop_failing();
+    assert_eq!(link.taker.finish().fault, Some(meetsync::Fault::Disk));
+    maintain(&taker);
+    assert!(subkeys.iter().all(|subkey| is_revoked(&taker, subkey)));
 }

@@ -142,8 +142,8 @@ impl Pipeline {
         let Some((number, mut batch)) = state.unchecked.pop_front() else { return };
         let groups = std::mem::take(&mut batch.facts);
         let checked = self.unlocked(state, || match pace {
-            Pace::Inline => host.ledger.check_in_parallel(groups.into_iter()),
-            Pace::Worker => host.ledger.check_groups(groups),
+            Pace::Inline => host.ledger.check_in_parallel(&groups),
+            Pace::Worker => host.ledger.check_groups(&groups),
         });
         if let Ok(checked) = &checked {
             // One that was rebuilt wrongly may name another key.
@@ -183,7 +183,15 @@ impl Pipeline {
             Err(error) => failure = Some(error.into()),
         }
         if let Some(failure) = failure {
+            let checked = state.checked.values().flatten().map(|(batch, _)| batch);
+            let behind =
+                checked.chain(state.unchecked.iter().map(|(_, batch)| batch)).flat_map(|batch| &batch.groups);
+            let revocations = Vec::from_iter(behind.flat_map(|group| &group.revocations).cloned());
+            let is_of_disk = matches!(failure, Failure::Store(_));
             state.abandon(failure);
+            if is_of_disk && !revocations.is_empty() {
+                self.unlocked(state, || host.ledger.keep_unchecked(&revocations, None));
+            }
         }
     }
 
