@@ -8,7 +8,7 @@ use super::commit_builder::{CommitBuilder, FactSource};
 use super::{Intake, Ledger, Refusal};
 use crate::fact::{self, Fact, FactId, Verified};
 use crate::platform::in_parallel;
-use crate::store::{Prefetch, Record, Result, StoreId, View};
+use crate::store::{Prefetch, Record, Result, View};
 use crate::trust::Trust;
 
 type Guard<'a> = &'a mut dyn FnMut(&Trust) -> bool;
@@ -18,15 +18,16 @@ type Guard<'a> = &'a mut dyn FnMut(&Trust) -> bool;
 pub struct CheckedFacts {
     facts: Vec<Result<Verified, Refusal>>,
     prefetch: Option<Prefetch>,
+    are_of_snapshot: bool,
     /// Which store they were checked for. What was looked up there would garble another.
-    store: StoreId,
+    store: u64,
     /// The revocations and notices that another store had flagged as those of members.
     of_members: HashSet<FactId>,
 }
 
 impl CheckedFacts {
     pub(crate) fn merge(mut self, later: Self) -> Self {
-        self.store = later.store;
+        (self.store, self.are_of_snapshot) = (later.store, later.are_of_snapshot);
         self.facts.extend(later.facts);
         self.of_members.extend(later.of_members);
         self.prefetch = self.prefetch.into_iter().chain(later.prefetch).reduce(Prefetch::merge);
@@ -57,18 +58,18 @@ impl Ledger {
     pub(crate) fn check_records(&self, records: &[Record]) -> CheckedFacts {
         let facts = records.iter().map(|record| record.fact.clone()).collect_vec();
         let of_members = records.iter().filter(|record| record.is_of_member).map(|record| record.fact.id());
-        CheckedFacts { of_members: of_members.collect(), ..self.check_share(&facts) }
+        CheckedFacts { of_members: of_members.collect(), are_of_snapshot: true, ..self.check_share(&facts) }
     }
 
     fn check_share(&self, facts: &[Fact]) -> CheckedFacts {
         let (verified, prefetch) = self.prepare(facts);
         let facts = verified.into_iter().map(|fact| Ok(fact?)).collect();
-        CheckedFacts { facts, prefetch, store: self.store().opening(), of_members: HashSet::new() }
+        CheckedFacts { facts, prefetch, store: self.store().random_number(), ..CheckedFacts::default() }
     }
 
     /// The rest of [`Self::add`].
     pub fn add_checked(&self, checked: CheckedFacts) -> Result<Vec<Intake>> {
-        assert_eq!(checked.store, self.store().opening(), "another device has checked these facts");
+        assert_eq!(checked.store, self.store().random_number(), "another device has checked these facts");
         self.add_or_keep(checked, false, None)
     }
 
@@ -110,7 +111,7 @@ impl Ledger {
         are_own: bool,
         guard: Option<Guard>,
     ) -> Result<Vec<Intake>> {
-        let CheckedFacts { facts: checked, prefetch, of_members, .. } = checked;
+        let CheckedFacts { facts: checked, prefetch, of_members, are_of_snapshot, .. } = checked;
         let mut commit_builder = CommitBuilder::begin(self, checked.iter().flatten(), prefetch.as_ref())?;
         commit_builder.of_members = of_members.clone();
         if guard.is_some_and(|guard| !guard(&self.trust_at(View::clone(&commit_builder.transaction)))) {
@@ -132,7 +133,12 @@ impl Ledger {
             }
         }
         let is_cut_short = commit_builder.is_cut_short;
-        commit_builder.commit()?;
+        if *are_of_snapshot {
+            // None is acknowledged before the whole snapshot is in, and the second copy is filled then.
+            commit_builder.commit_with(0)?;
+        } else {
+            commit_builder.commit()?;
+        }
         if checked.iter().flatten().any(|fact| fact.revoked_key().is_some()) {
             // Also one that was held already.
             self.check_kept()?;

@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use super::index::entry::successor;
-use super::subtree::{Subtree, split_chain};
+use super::subtree::{STEP_BYTES, Subtree, split_chain};
 use crate::fact::{Body, Fact, FactId, Key, Role, Scope};
 
 pub type Address = Vec<u8>;
@@ -80,11 +80,23 @@ impl Tier {
     }
 
     pub fn slot(self, sponsor: &Subtree, role: Role, key: &Key) -> Span {
-        starting_with([&self.class(sponsor, role.into()), &key.0[..SLOT_BYTES]].concat())
+        starting_with(self.slot_start(sponsor, role, key))
+    }
+
+    fn slot_start(self, sponsor: &Subtree, role: Role, key: &Key) -> Address {
+        let mut address = self.class(sponsor, role.into());
+        address.extend(&key.0[..SLOT_BYTES]);
+        address
     }
 
     fn class(self, chain: &Subtree, class: Class) -> Address {
-        [&[self as u8][..], &chain.own_path().0, &[class as u8]].concat()
+        /// A whole address nearly always fits, and then takes one allocation.
+        const USUAL_REST: usize = 80;
+        let mut address = Vec::with_capacity(chain.len() * STEP_BYTES + USUAL_REST);
+        address.push(self as u8);
+        chain.write_own_path(&mut address);
+        address.push(class as u8);
+        address
     }
 }
 
@@ -225,12 +237,12 @@ pub fn mark_id(sponsor: &[Key], role: Role, key: &Key) -> FactId {
 }
 
 pub(super) fn of_mark(sponsor: &Subtree, role: Role, key: &Key, id: &FactId) -> Address {
-    [&Tier::of_mark(role).slot(sponsor, role, key).start, &id.0[..]].concat()
+    [&Tier::of_mark(role).slot_start(sponsor, role, key), &id.0[..]].concat()
 }
 
 pub(super) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {
     let mut address = match fact.body() {
-        Body::Enrollment(body) => Tier::of_enrollment(body.role).slot(chain, body.role, &body.key).start,
+        Body::Enrollment(body) => Tier::of_enrollment(body.role).slot_start(chain, body.role, &body.key),
         Body::Roster(body) => roster_prefix(chain, &body.team, body.version),
         _ => Tier::Rest.class(chain, Class::Other),
     };
@@ -240,8 +252,9 @@ pub(super) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {
 
 /// A zero byte ends the team's name, since no scope contains one. The highest version sorts first.
 fn roster_prefix(signer: &Subtree, team: &Scope, version: u64) -> Address {
-    let class = Tier::Rest.class(signer, Class::Roster);
-    [&class, team.as_str().as_bytes(), &[0], &(!version).to_be_bytes()].concat()
+    let mut address = Tier::Rest.class(signer, Class::Roster);
+    address.extend(team.as_str().bytes().chain([0]).chain((!version).to_be_bytes()));
+    address
 }
 
 pub(super) fn starting_with(prefix: Address) -> Span {

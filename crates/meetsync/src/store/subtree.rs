@@ -36,18 +36,27 @@ impl Subtree {
     /// The prefix of everything in this subtree.
     pub fn path(&self) -> Path {
         let mut bytes = Vec::with_capacity(self.len() * STEP_BYTES);
-        for key in self.iter() {
-            bytes.push(BELOW);
-            bytes.extend(key.0);
-        }
+        self.write_path(&mut bytes);
         Path(bytes)
     }
 
     /// The prefix of the facts that the last key signed itself.
     pub fn own_path(&self) -> Path {
-        let mut path = self.path();
-        path.0.push(OWN);
-        path
+        let mut bytes = Vec::with_capacity(self.len() * STEP_BYTES + 1);
+        self.write_own_path(&mut bytes);
+        Path(bytes)
+    }
+
+    pub(super) fn write_own_path(&self, bytes: &mut Vec<u8>) {
+        self.write_path(bytes);
+        bytes.push(OWN);
+    }
+
+    fn write_path(&self, bytes: &mut Vec<u8>) {
+        for key in self.iter() {
+            bytes.push(BELOW);
+            bytes.extend(&key.0);
+        }
     }
 }
 

@@ -41,6 +41,7 @@ use crate::commands::FOLDER_WAIT;
 use crate::failure::{Failure, Result};
 pub use console::local_addresses;
 pub use embedded::Embedded;
+pub use memory::limit_retention;
 use node::Node;
 
 /// How long requests under way get to finish at exit. The store survives being stopped at any point.

@@ -46,6 +46,12 @@ pub struct BlockWriter {
 }
 
 impl BlockWriter {
+    /// An empty block, with room for as much as this one.
+    pub fn successor(&self) -> Self {
+        let [bytes, last_key] = [&self.bytes, &self.last_key].map(|it| Vec::with_capacity(it.capacity()));
+        Self { bytes, last_key, ..Self::default() }
+    }
+
     pub fn push(&mut self, key: &[u8], value: &[u8]) {
         let shared = shared_len(key, &self.last_key);
         if !value.is_empty() || self.push_short(key, shared).is_none() {

@@ -39,6 +39,7 @@ use filter::Hash;
 use key::IndexKey;
 pub(super) use key::SHORT_BYTES;
 use memtable::Memtable;
+pub use probing::FilterLease;
 pub(super) use probing::{HashPrefix, Probed};
 pub(super) use scan::Scan;
 use schema::Keyspace;

@@ -2,7 +2,7 @@
 //!
 //! Nearly all of them find nothing, and a large table has no Bloom filter on disk to say so. So once a run of batches has
 //! searched it so often that reading its keyspace whole would have been as cheap, it gets a **temporary filter**. Those
-//! last only while some batch is under way, so an idle device has none. `journal/bulk-path.md` has the figures.
+//! last only while some batch or meeting is under way, so an idle device has none. `journal/bulk-path.md` has the figures.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
@@ -30,7 +30,7 @@ pub type Run = Range<u64>;
 #[derive(Clone, Default)]
 pub struct Probed {
     found: HashMap<HashPrefix, Finding>,
-    _filters: Option<Arc<Mutex<Filters>>>,
+    _filters: FilterLease,
 }
 
 #[derive(Clone)]
@@ -50,13 +50,18 @@ struct Demand {
     filter: Arc<OnceLock<Filter>>,
 }
 
+/// Temporary filters last while one of these does. Every batch has one.
+#[derive(Clone, Default)]
+pub struct FilterLease(Arc<Mutex<Filters>>);
+
 #[derive(Default)]
 pub struct TemporaryFilters(Mutex<Weak<Mutex<Filters>>>);
 
 impl TemporaryFilters {
     #[cfg(test)]
     pub fn bytes(&self) -> usize {
-        self.hold()
+        self.lease()
+            .0
             .lock()
             .values()
             .filter_map(|demand| demand.filter.get())
@@ -64,11 +69,11 @@ impl TemporaryFilters {
             .sum()
     }
 
-    fn hold(&self) -> Arc<Mutex<Filters>> {
+    pub fn lease(&self) -> FilterLease {
         let mut weak = self.0.lock();
         let filters = weak.upgrade().unwrap_or_default();
         *weak = Arc::downgrade(&filters);
-        filters
+        FilterLease(filters)
     }
 }
 
@@ -100,7 +105,7 @@ impl Index {
     pub fn probe(&mut self, mut hashes: Vec<HashPrefix>, filters: &TemporaryFilters) -> Result<()> {
         hashes.sort_unstable_by_key(|&[keyspace, hash @ ..]| (keyspace, u32::from_be_bytes(hash)));
         hashes.dedup();
-        let filters = filters.hold();
+        let filters = filters.lease().0;
         // Another batch's view may have newer tables than this one.
         let newest = self.tables.iter().map(|table| table.number).max();
         let is_used =
@@ -113,7 +118,7 @@ impl Index {
         for alike in hashes.chunk_by(|a, b| a[0] == b[0]) {
             found.extend(alike.iter().copied().zip(self.probe_keyspace(alike, &filters)?));
         }
-        self.probed = Some(Arc::new(Probed { found, _filters: Some(filters) }));
+        self.probed = Some(Arc::new(Probed { found, _filters: FilterLease(filters) }));
         Ok(())
     }
 

@@ -48,7 +48,8 @@ impl TreeWriter {
     }
 
     fn flush(&mut self, level: usize, sink: &mut BlockSink) -> Result<()> {
-        let block = std::mem::take(&mut self.levels[level]);
+        let next = self.levels[level].successor();
+        let block = std::mem::replace(&mut self.levels[level], next);
         let place = sink.push(&block.bytes)?;
         match self.levels.get(level + 1) {
             None => self.levels.push(BlockWriter::default()),

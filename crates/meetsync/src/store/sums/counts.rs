@@ -31,8 +31,13 @@ impl Counts {
         // a span.
         let bits = u64::from_le_bytes(id.0.as_chunks().0[2]);
         self.count = self.count.wrapping_add_signed(by.into());
-        for (bit, ones) in self.ones.iter_mut().enumerate() {
-            *ones = ones.wrapping_add_signed(by * ((bits >> bit) as i8 & 1));
+        // Each bit gets a byte of its own first, so that the counters are added many at a time.
+        let spread = |byte: u8| {
+            let masked = u64::from_le_bytes([byte; 8]) & 0x8040_2010_0804_0201;
+            masked.to_le_bytes()
+        };
+        for (ones, bit) in self.ones.iter_mut().zip(bits.to_le_bytes().map(spread).as_flattened()) {
+            *ones = ones.wrapping_add_signed(if *bit == 0 { 0 } else { by });
         }
     }
 
