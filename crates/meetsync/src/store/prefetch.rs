@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 
+use super::Store;
 use super::error::Result;
 use super::health::Generation;
 use super::index::{HashPrefix, Probed, schema};
 use super::log::{MAX_PACKED_MEMBERS, Position, Record};
 use super::view::{EnrollmentLink, View};
-use super::{Store, address};
 use crate::fact::{Fact, FactId, Key, Role, Verified};
 
 pub struct Prefetch {
@@ -52,9 +52,15 @@ impl Store {
     pub fn prefetch(&self, facts: &[Fact]) -> Result<(Prefetch, Vec<Verified>)> {
         let (is_all_verified, mut view) = (self.unchecked_from().is_none(), self.view()?);
         view.index.probe(facts.iter().flat_map(hashes_of).collect(), &view.context.filters)?;
+        let may_be_held: Vec<bool> = facts.iter().map(|fact| view.may_hold(fact)).collect::<Result<_>>()?;
+        let facts = || facts.iter().zip(may_be_held.iter().copied());
+        let ids = facts()
+            .filter(|(_, may_be_held)| *may_be_held)
+            .map(|(fact, _)| hash(&schema::ids().with(&fact.id())));
+        view.index.probe(ids.collect(), &view.context.filters)?;
         let (found, hashes, held) = Default::default();
         let mut fetcher = Fetcher { view: &view, found, hashes, held };
-        facts.iter().try_for_each(|fact| fetcher.fetch(fact))?;
+        facts().try_for_each(|(fact, may_be_held)| fetcher.fetch(fact, may_be_held))?;
         let Fetcher { found, hashes, held, .. } = fetcher;
         view.index.probe(hashes, &view.context.filters)?;
 
@@ -73,8 +79,8 @@ struct Fetcher<'a> {
 }
 
 impl Fetcher<'_> {
-    fn fetch(&mut self, fact: &Fact) -> Result<()> {
-        if let Some(same) = self.view.get(&fact.id())? {
+    fn fetch(&mut self, fact: &Fact, may_be_held: bool) -> Result<()> {
+        if may_be_held && let Some(same) = self.view.get(&fact.id())? {
             self.held.push(fact.clone());
             self.found.records.insert(same.at, Record { fact: fact.clone(), ..same });
             return Ok(());
@@ -88,7 +94,7 @@ impl Fetcher<'_> {
         {
             self.found.cards.insert(fact.id(), cards);
         }
-        fact.revoked_key().map_or(Ok(()), |key| self.fetch_mark(&key))
+        fact.revoked_key().map_or(Ok(()), |key| self.fetch_enrollment(&key))
     }
 
     fn link(&mut self, id: FactId) -> Result<Option<Arc<EnrollmentLink>>> {
@@ -103,27 +109,21 @@ impl Fetcher<'_> {
         self.found.links.insert(link.fact.id(), link.clone());
     }
 
-    fn fetch_mark(&mut self, key: &Key) -> Result<()> {
+    fn fetch_enrollment(&mut self, key: &Key) -> Result<()> {
         let read = |at| self.view.read(at).map(Some);
         let Some(record) = self.view.index.find(&schema::enrollments().with(key), read)? else {
             return Ok(());
         };
-        if let Some((via, enrollment)) = record.fact.via().zip(record.fact.as_enrollment())
-            && let Some(sponsor) = self.link(via)?
-        {
-            let mark = address::mark_id(&sponsor.subtree(), enrollment.role, key);
-            self.hashes.push(hash(&schema::ids().with(&mark)));
-        }
+        record.fact.via().map(|via| self.link(via)).transpose()?;
         self.held.push(record.fact.clone());
         self.found.records.insert(record.at, record);
         Ok(())
     }
 }
 
-/// What is looked up when `fact` is added.
+/// What is looked up when `fact` is added, besides its id.
 fn hashes_of(fact: &Fact) -> impl Iterator<Item = HashPrefix> {
     let hashes = [
-        Some(hash(&schema::ids().with(&fact.id()))),
         fact.subject().map(|key| hash(&schema::revocations().with(&key))),
         fact.revoked_key().map(|key| hash(&schema::enrollments().with(&key))),
         fact.as_roster().map(|roster| hash(&schema::versions().with((&roster.team, roster.version)))),

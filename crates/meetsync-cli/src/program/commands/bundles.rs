@@ -257,7 +257,7 @@ fn import_one(
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
-    let (mut parts, mut checker) = (reader.by_ref().peekable(), importer.client.clone());
+    let mut parts = reader.by_ref().peekable();
     while let Some(part) = parts.next() {
         let part = match part {
             Err(error) if is_first => return Err(stopped_at(&error, importer)),
@@ -267,14 +267,7 @@ fn import_one(
         // The next part of a stream may be long in coming, and this one must not wait for it.
         let next = (size > 0).then(|| parts.peek()?.as_ref().ok()).flatten();
         let next = next.filter(|next| !taken.has(&bundle::part_hash(next)));
-        std::thread::scope(|scope| {
-            if let Some(next) = next {
-                // If either fails, that part is checked when it is added.
-                drop(
-                    std::thread::Builder::new()
-                        .spawn_scoped(scope, || checker.check_file_ahead(next).is_ok()),
-                );
-            }
+        importer.preparing(next.map(Vec::as_slice), |importer| {
             // Only now, so that a bundle of one part needs no note.
             if let Some(last) = last.take() {
                 taken.add(last, &mut importer.client);

@@ -92,18 +92,21 @@ impl AddSummary {
         Ok(())
     }
 
-    /// Adds one part of a bundle, in one commit.
-    pub fn add_part(&mut self, client: &mut Client, part: &[u8]) -> Result<()> {
+    /// Adds one part of a bundle, in one commit. Returns the keys that it has enrolled.
+    pub fn add_part(&mut self, client: &mut Client, part: &[u8]) -> Result<Vec<Key>> {
         let results = client.add_file(part)?;
         let stored = fact_file::entries(part).zip(&results).filter(|(_, result)| result.fate == Fate::Stored);
-        let facts = stored.flat_map(|(entry, _)| Fact::decode(entry?));
-        // A revocation may come both alone and in its notice.
-        self.revoked.extend(facts.filter_map(|fact| fact.revoked_key()));
+        let mut enrolled = Vec::new();
+        for fact in stored.flat_map(|(entry, _)| Fact::decode(entry?)) {
+            // A revocation may come both alone and in its notice.
+            self.revoked.extend(fact.revoked_key());
+            enrolled.extend(fact.as_enrollment().map(|enrollment| enrollment.key));
+        }
         while self.revoked.len() > MAX_REVOKED_KEPT {
             self.revoked.pop_last();
         }
         self.count(results);
-        Ok(())
+        Ok(enrolled)
     }
 
     pub fn exit(&self) -> Exit {

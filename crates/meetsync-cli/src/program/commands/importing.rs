@@ -5,6 +5,7 @@
 //! A whole bundle ends with such revocations, and a thief can make many of them. So those wait for the bundle's signature.
 
 use std::collections::{BTreeMap, HashSet};
+use std::thread::Builder;
 
 use indicatif::HumanCount;
 use itertools::Itertools;
@@ -31,6 +32,8 @@ pub struct Importer {
     /// Further such revocations of this bundle, and their size.
     waiting: Vec<Vec<u8>>,
     waiting_bytes: usize,
+    /// Keys that the present part may revoke, and that the store is known to have enrolled.
+    enrolled: HashSet<Key>,
 }
 
 /// Facts that are stored together, and the revoked keys among them that may be unknown.
@@ -42,13 +45,36 @@ struct Commit<'a> {
 
 impl Importer {
     pub fn new(client: Client, output: Output, yes: bool) -> Self {
-        let (summary, waiting, waiting_bytes) = Default::default();
-        Self { client, summary, output, strays: (!yes).then(HashSet::new), waiting, waiting_bytes }
+        let (summary, waiting, waiting_bytes, enrolled) = Default::default();
+        Self { client, summary, output, strays: (!yes).then(HashSet::new), waiting, waiting_bytes, enrolled }
+    }
+
+    /// Does `work`, while another connection prepares the part that is to be added `next`. If that fails, adding it only
+    /// takes longer.
+    pub fn preparing<T>(&mut self, next: Option<&[u8]>, work: impl FnOnce(&mut Self) -> T) -> T {
+        let mut client = self.client.clone();
+        let mut prepare = move |part| -> Option<HashSet<Key>> {
+            let mut keys: HashSet<Key> = fact_file::entries(part).flatten().filter_map(revoked_key).collect();
+            for key in client.unenrolled(keys.iter().copied().collect()).ok()? {
+                keys.remove(&key);
+            }
+            Some(keys)
+        };
+        let mut checker = self.client.clone();
+        std::thread::scope(|scope| {
+            let preparer = next.and_then(|part| {
+                Builder::new().spawn_scoped(scope, move || checker.check_file_ahead(part).is_ok()).ok()?;
+                Builder::new().spawn_scoped(scope, move || prepare(part)).ok()
+            });
+            let result = work(self);
+            self.enrolled = preparer.and_then(|preparer| preparer.join().ok()?).unwrap_or_default();
+            result
+        })
     }
 
     pub fn add_part(&mut self, part: &[u8], progress: &ProgressDisplay) -> Result<()> {
         if self.strays.is_none() {
-            return self.summary.add_part(&mut self.client, part);
+            return self.summary.add_part(&mut self.client, part).map(drop);
         }
         let facts = fact_file::entries(part).flatten().collect_vec();
         let suspects = self.suspects_among(&facts)?;
@@ -135,7 +161,7 @@ impl Importer {
     }
 
     fn store(&mut self, fact_file: &[u8], suspects: Vec<Key>) -> Result<()> {
-        self.summary.add_part(&mut self.client, fact_file)?;
+        self.enrolled.extend(self.summary.add_part(&mut self.client, fact_file)?);
         // It may have enrolled the strays of an earlier part.
         if let Some(strays) = &self.strays {
             let keys = strays.iter().copied().chain(suspects).unique().collect();
@@ -149,7 +175,12 @@ impl Importer {
         let decoded = facts.iter().filter_map(|fact| Fact::decode(fact).ok());
         let revoked =
             decoded.filter_map(|fact| Some((fact.as_revocation()?.key, fact.author()))).collect_vec();
-        let unknown = self.unenrolled(revoked.iter().map(|(key, _)| *key).collect())?;
+        let mut unknown =
+            revoked.iter().map(|(key, _)| *key).filter(|key| !self.enrolled.contains(key)).collect_vec();
+        // Most are enrolled by the same part, and the rest are looked up once it is stored.
+        if !self.has_room_for(&unknown) {
+            unknown = self.unenrolled(unknown)?;
+        }
         if self.has_room_for(&unknown) {
             return Ok(unknown);
         }
@@ -172,7 +203,8 @@ impl Importer {
         Ok(members.map(|one| one.key).collect())
     }
 
-    fn unenrolled(&mut self, keys: Vec<Key>) -> Result<Vec<Key>> {
+    fn unenrolled(&mut self, mut keys: Vec<Key>) -> Result<Vec<Key>> {
+        keys.retain(|key| !self.enrolled.contains(key));
         if keys.is_empty() {
             return Ok(keys);
         }

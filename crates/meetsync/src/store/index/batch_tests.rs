@@ -79,7 +79,7 @@ fn a_large_table_has_a_filter_only_while_a_backlog_is_under_way() {
     assert_eq!(context.filters.bytes(), 0);
     let asked = ENTRIES - 2000..ENTRIES + 2000;
     index.probe(hashes(asked.clone()), &context.filters).unwrap();
-    assert_eq!(context.filters.bytes(), 210_000);
+    assert_eq!(context.filters.bytes(), ENTRIES as usize);
     for number in asked {
         assert_eq!(
             positions(&index, number),

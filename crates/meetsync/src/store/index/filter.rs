@@ -49,12 +49,8 @@ impl Filter {
             Keyspace::Revocations => 768 << 10,
             _ => 192 << 10,
         };
-        let bytes = Self::bytes_for(entries);
+        let bytes = entries.saturating_mul(BITS_PER_ENTRY).div_ceil(u64::BITS.into()) as usize * WORD_BYTES;
         (keyspace.is_hashed() && bytes <= most).then(|| Self(vec![0; bytes]))
-    }
-
-    pub fn bytes_for(entries: u64) -> usize {
-        entries.saturating_mul(BITS_PER_ENTRY).div_ceil(u64::BITS.into()) as usize * WORD_BYTES
     }
 
     pub fn insert(&mut self, hash: Hash) {

@@ -165,6 +165,10 @@ impl Index {
         Ok(true)
     }
 
+    pub fn has_in_memory<Rest>(&self, prefix: &IndexKey<Rest>) -> bool {
+        self.memtable.with_prefix(prefix).next().is_some()
+    }
+
     pub fn entries_in_memory(&self) -> usize {
         self.memtable.len()
     }

@@ -17,8 +17,9 @@ use crate::store::error::Result;
 
 /// One search costs about as much as reading this many entries in order.
 const ENTRIES_PER_SEARCH: u64 = 128;
-/// Enough for 3 million facts. In a larger store the largest tables go without, at one read each for a lookup.
-const MAX_FILTER_BYTES: usize = 9 << 20;
+/// At one byte an entry, which lets one search in 30 through, that is enough for 3 million facts.
+/// In a larger store the largest tables go without, at one read each for a lookup.
+const MAX_FILTER_BYTES: usize = 6 << 20;
 
 /// A keyspace's number and a hash.
 pub type HashPrefix = [u8; Hash::PREFIX_BYTES];
@@ -156,7 +157,7 @@ fn temporary_filter(
     if entries == 0 || table.filter(keyspace)?.is_some() {
         return Ok(None);
     }
-    let (mut filters, bytes) = (filters.lock(), Filter::bytes_for(entries));
+    let (mut filters, bytes) = (filters.lock(), entries as usize);
     let has_room = filters.values().map(|demand| demand.bytes).sum::<usize>() + bytes <= MAX_FILTER_BYTES;
     let demand = filters.entry((table.number, keyspace as u8)).or_default();
     demand.searches += searches;

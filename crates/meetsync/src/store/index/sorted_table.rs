@@ -281,6 +281,8 @@ pub struct SortedTableWriter {
     keyspaces: [Option<Layout>; Keyspace::COUNT],
     running_totals: [TreeWriter; 3],
     totals: Totals,
+    /// The sketch takes many at once faster than one by one.
+    unsketched: Vec<Posting>,
     usage: Usage,
     tier: u8,
     fingerprint: u64,
@@ -293,6 +295,7 @@ impl SortedTableWriter {
             keyspaces: [None; _],
             running_totals: [TOTALS_LEAF_BYTES; _].map(TreeWriter::new),
             totals: Totals::default(),
+            unsketched: Vec::new(),
             usage: Usage::default(),
             tier: 0,
             fingerprint: 0,
@@ -319,7 +322,9 @@ impl SortedTableWriter {
             self.push_totals_if(entry, |stride| {
                 is_due(stride) || (is_new_tier && count > MAX_ENTRIES_WITHOUT_TOTALS)
             })?;
-            self.totals.post(&posting);
+            self.totals.counts.post(&posting);
+            self.totals.digest.post(&posting);
+            self.unsketched.push(posting);
             self.usage.post(address, &posting);
         }
         self.usage.facts += u64::from(entry::is_id_of_fact(entry));
@@ -339,6 +344,9 @@ impl SortedTableWriter {
     }
 
     fn push_totals_if(&mut self, key: &[u8], is_due: impl Fn(u64) -> bool) -> Result<()> {
+        if is_due(Counts::STRIDE) {
+            self.totals.sketch.post_all(self.unsketched.drain(..));
+        }
         self.push_total::<Counts>(key, &is_due)?;
         self.push_total::<Sketch>(key, &is_due)?;
         self.push_total::<Digest>(key, &is_due)
