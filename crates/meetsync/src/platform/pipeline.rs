@@ -6,7 +6,7 @@ use std::sync::mpsc;
 use parking_lot::Mutex;
 
 /// How many jobs may be under way or waiting to be taken. It does not grow with the cores, so neither does memory.
-const MAX_AHEAD: usize = 7;
+const MAX_AHEAD: usize = 6;
 
 /// Gives `take` the result of `work` for each of `jobs`. The jobs too are made on the other threads, one at a time.
 pub fn pipeline<T, R: Send, Out>(

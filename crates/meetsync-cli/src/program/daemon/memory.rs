@@ -14,9 +14,12 @@ const IDLE_DELAY: Duration = Duration::from_secs(2);
 /// An idle device aims to stay within 16 MiB.
 const MAX_IDLE_BYTES: usize = 14 << 20;
 
-/// To be called before any thread is started.
-pub fn limit_retention() {
-    allocator::limit_retention();
+/// What a cut meeting frees can be used again only in its own heap, and by default each thread gets one.
+pub const FEW_HEAPS: i32 = 2;
+
+/// To be called before any thread is started. With more `heaps`, threads wait less for each other.
+pub fn limit_retention(heaps: i32) {
+    allocator::limit_retention(heaps);
 }
 
 pub async fn release_when_idle(node: Arc<Node>) {
@@ -46,15 +49,12 @@ fn private_bytes() -> Option<usize> {
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[expect(unsafe_code, reason = "no safe wrapper exists")]
 mod allocator {
-    /// What a cut meeting frees can be used again only in its own heap, and by default each thread gets one.
-    const MAX_HEAPS: i32 = 2;
-
     /// [`release`] does not reach the free end of a thread's heap, which by default may grow to 64 MiB.
-    pub fn limit_retention() {
+    pub fn limit_retention(heaps: i32) {
         // SAFETY: it takes no pointers, and takes the allocator's own lock.
         unsafe { libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10) };
         // SAFETY: the same.
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_HEAPS) };
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, heaps) };
     }
 
     pub fn release() {
@@ -65,7 +65,7 @@ mod allocator {
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
 mod allocator {
-    pub fn limit_retention() {}
+    pub fn limit_retention(_: i32) {}
 
     pub fn release() {}
 }

@@ -41,7 +41,7 @@ use crate::commands::FOLDER_WAIT;
 use crate::failure::{Failure, Result};
 pub use console::local_addresses;
 pub use embedded::Embedded;
-pub use memory::limit_retention;
+pub use memory::{FEW_HEAPS, limit_retention};
 use node::Node;
 
 /// How long requests under way get to finish at exit. The store survives being stopped at any point.
@@ -59,7 +59,7 @@ pub fn serve(
     on_ready: impl FnOnce(Ready) + Send + 'static,
 ) -> Result<()> {
     signals::install();
-    memory::limit_retention();
+    limit_retention(FEW_HEAPS);
     descriptors::raise_limit();
     let mut node = open_node(folder)?;
     let wanted = listen.unwrap_or_else(|| node.config.listen.clone());
