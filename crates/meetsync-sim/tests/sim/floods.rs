@@ -163,7 +163,6 @@ fn the_worst_flood_does_not_hold_up_honest_facts() {
 }
 
 #[test]
-#[should_panic(expected = "the worst flood: other-revocation")] // Known issue: bug 54.
 fn the_worst_flood_does_not_hold_up_a_revocation_beside_it() {
     assert_the_worst_is_within_its_limit("other-revocation", Objective::OtherRevocation);
 }

@@ -8,3 +8,4 @@ pub(super) mod early;
 pub(super) mod frames;
 pub(super) mod hearsay;
 pub(super) mod own_standing;
+pub(super) mod reply;

@@ -1,15 +1,19 @@
 //! The most recently revoked roots, admins and devices, which a meeting announces first.
 //!
 //! The list is capped, and the cap is shared fairly down the tree, so a thief's revocations push out only its
-//! own.
+//! own. A stolen admin's own include those of its team's real devices, so half of a team's places go to the keys that
+//! were enrolled first: a thief can make any number of new keys, but no old one.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
+use std::sync::OnceLock;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Date, Key};
+use crate::store::Position;
 use crate::store::error::Result;
 use crate::store::subtree::Subtree;
 use crate::store::view::View;
@@ -21,31 +25,84 @@ const DATED: usize = 12;
 /// root, each figure leaves room for a sibling.
 const MOST_IN_SUBTREE: [usize; 3] = [5, 3, 2];
 
-/// The [first subtree](View::first_subtree) of each key, the most recently revoked first.
+/// The level at which the entries below one team's admin compete.
+const WITHIN_TEAM: usize = MOST_IN_SUBTREE.len();
+/// Above that level, so many of a share's places go by recency alone. Nothing else ages entries out there, so keys that
+/// were revoked years ago would hold half of every region's few places.
+const BY_RECENCY_ALONE: usize = 16;
+
+/// The most recently revoked first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::store) struct RecentlyRevoked(Vec<Subtree>);
+pub(in crate::store) struct RecentlyRevoked(Vec<Entry>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Entry {
+    /// See [`View::first_subtree`].
+    first_subtree: Subtree,
+    /// Where the key's first enrollment is. After a start it is looked up when it is first needed.
+    #[serde(skip)]
+    enrolled_at: OnceLock<Position>,
+}
+
+impl Entry {
+    fn enrolled_at(&self, look_up: impl Fn(&Key) -> Result<Position>) -> Result<Position> {
+        if let Some(at) = self.enrolled_at.get() {
+            return Ok(*at);
+        }
+        let at = self.first_subtree.last().map_or(Ok(Position::MAX), look_up)?;
+        Ok(*self.enrolled_at.get_or_init(|| at))
+    }
+}
 
 impl RecentlyRevoked {
-    pub fn add(&mut self, first_subtree: Subtree) {
-        self.0.insert(0, first_subtree);
-        if self.0.len() > KEPT {
-            self.0.remove(self.oldest_in_busiest_subtree());
+    /// The list with one more entry, whose key was first enrolled `at` that position.
+    pub fn with(
+        &self,
+        first_subtree: Subtree,
+        at: Position,
+        enrolled_at: impl Fn(&Key) -> Result<Position>,
+    ) -> Result<Self> {
+        let newest = Entry { first_subtree, enrolled_at: at.into() };
+        let mut list = Self([newest].into_iter().chain(self.0.iter().cloned()).collect());
+        if list.0.len() > KEPT {
+            list.0.remove(list.to_evict(enrolled_at)?);
         }
+        Ok(list)
     }
 
-    /// The entry to evict. It descends into the child with the most entries for as long as that has more than
-    /// its share, which is one at the lower levels.
-    fn oldest_in_busiest_subtree(&self) -> usize {
+    /// The oldest entry of the busiest subtree, apart from those whose keys have been trusted longest.
+    fn to_evict(&self, enrolled_at: impl Fn(&Key) -> Result<Position>) -> Result<usize> {
+        let (places, level) = self.busiest_subtree();
+        let by_recency_alone = if level < WITHIN_TEAM { BY_RECENCY_ALONE } else { 1 };
+        let spared = places.len().saturating_sub(by_recency_alone) / 2;
+        let mut by_seniority = Vec::new();
+        // The newest stays in any case.
+        for &place in &places[1..] {
+            by_seniority.push((if spared > 0 { self.0[place].enrolled_at(&enrolled_at)? } else { 0 }, place));
+        }
+        by_seniority.sort_unstable();
+        Ok(by_seniority[spared..].iter().map(|(_, place)| *place).max().unwrap_or(places[0]))
+    }
+
+    /// Its places, newest first, and its level. It descends into the child with the most entries for as long as that
+    /// has more than its share, which is one at the lower levels.
+    fn busiest_subtree(&self) -> (Vec<usize>, usize) {
         let mut places = (0..self.0.len()).collect_vec();
         for level in 0..=MAX_CHAIN {
             let most = MOST_IN_SUBTREE.get(level).copied().unwrap_or(1);
-            let children = places.iter().copied().into_group_map_by(|place| share_at(&self.0[*place], level));
-            match children.into_values().max_by_key(|child| (child.len(), child.last().copied())) {
-                Some(child) if child.len() > most => places = child,
-                _ => break,
+            // They agree on all that is above this level.
+            let share = |place: &usize| {
+                let chain = &self.0[*place].first_subtree;
+                (chain.get(level), chain.len() > level + 1)
+            };
+            let by_child = places.iter().copied().sorted_by_key(share).collect_vec();
+            let children = by_child.chunk_by(|a, b| share(a) == share(b));
+            match children.max_by_key(|child| (child.len(), child.last().copied())) {
+                Some(child) if child.len() > most => places = child.to_vec(),
+                _ => return (places, level),
             }
         }
-        *places.last().expect("the busiest subtree has an entry")
+        (places, MAX_CHAIN)
     }
 }
 
@@ -56,9 +113,9 @@ impl View {
     /// its arrival. But a date can be wrong, and a revocation that was signed in advance has an old one. So
     /// dates reorder only the newest few, and the last to arrive stays first.
     pub fn recently_revoked(&self) -> Result<Vec<Key>> {
-        let (last, earlier) = self.recently_revoked.0.split_at(self.recently_revoked.0.len().min(DATED));
+        let mut earlier = self.recently_revoked.0.iter().map(|entry| &entry.first_subtree);
         let mut dated = Vec::new();
-        for first_subtree in last {
+        for first_subtree in earlier.by_ref().take(DATED) {
             let revocation = first_subtree.last().map(|key| self.revocation(key)).transpose()?.flatten();
             dated.push((revocation.map(|fact| fact.date()), first_subtree));
         }
@@ -85,8 +142,33 @@ impl View {
 
     /// The same keys, with the subtrees taking turns at every level of the tree, each with its newest first.
     pub fn recently_revoked_in_turns(&self) -> Vec<Key> {
-        let in_turns = in_turns(self.recently_revoked.0.iter().collect(), 0);
+        let in_turns =
+            in_turns(self.recently_revoked.0.iter().map(|entry| &entry.first_subtree).collect(), 0);
         in_turns.into_iter().filter_map(|first_subtree| first_subtree.last().copied()).collect()
+    }
+
+    /// Of some of those `keys`, the one that was enrolled first in each of the `most` teams that have the most of them.
+    /// Later revocations in its team may hide it from a peer that still trusts it.
+    pub(crate) fn seniors_among(&self, keys: &[Key], most: usize) -> Result<Vec<Key>> {
+        let keys: HashSet<&Key> = keys.iter().collect();
+        let is_among = |entry: &&Entry| entry.first_subtree.last().is_some_and(|key| keys.contains(key));
+        let entries = self.recently_revoked.0.iter().filter(is_among).collect_vec();
+        let teams = (0..entries.len())
+            .into_group_map_by(|place| share_at(&entries[*place].first_subtree, WITHIN_TEAM - 1));
+        let crowded = teams.into_values().filter(|places| places.len() > 1);
+        let mut seniors = Vec::new();
+        for places in crowded.sorted_by_key(|places| (Reverse(places.len()), places[0])).take(most) {
+            let dated = places.iter().map(|place| &entries[*place]).map(|entry| {
+                entry.enrolled_at(|key| self.enrolled_at(key)).map(|at| (at, entry.first_subtree.last()))
+            });
+            seniors.extend(dated.process_results(|dated| dated.min())?.and_then(|(_, key)| key));
+        }
+        Ok(seniors)
+    }
+
+    /// Where the first enrollment of a listed key is. A root has none, and comes before all.
+    pub(in crate::store) fn enrolled_at(&self, key: &Key) -> Result<Position> {
+        Ok(self.first_enrollment(key)?.map_or(0, |link| link.at))
     }
 }
 
@@ -119,6 +201,30 @@ fn share_at(first_subtree: &Subtree, level: usize) -> ShareOfList<'_> {
 mod tests {
     use super::*;
 
+    impl RecentlyRevoked {
+        /// Keys were enrolled in the order of their first bytes.
+        fn add(&mut self, first_subtree: Subtree) {
+            let at = first_subtree.last().unwrap().0[0].into();
+            *self = self.with(first_subtree, at, |_| unreachable!()).unwrap();
+        }
+
+        fn contains(&self, first_subtree: &Subtree) -> bool {
+            self.0.iter().any(|entry| entry.first_subtree == *first_subtree)
+        }
+    }
+
+    #[test]
+    fn an_old_member_outlasts_its_sponsors_new_keys_but_not_its_regions_news() {
+        let mut recent = RecentlyRevoked::default();
+        (0..255).for_each(|old| recent.add(first_subtree(1 + old % 25, old, 1)));
+        let member = first_subtree(1, 255, 0);
+        recent.add(member.clone());
+        (1..=255).for_each(|junk| recent.add(first_subtree(1, 255, junk)));
+        assert!(recent.contains(&member) && recent.contains(&first_subtree(1, 255, 255)));
+        (0..20).for_each(|team| recent.add(first_subtree(1, team, 2)));
+        assert!(!recent.contains(&member));
+    }
+
     fn first_subtree(region: u8, team: u8, device: u8) -> Subtree {
         [0, region, team, device].into_iter().map(|byte| Key([byte; 32])).collect()
     }
@@ -136,7 +242,7 @@ mod tests {
         neighbours.iter().for_each(|first_subtree| recent.add(first_subtree.clone()));
         (0..200).for_each(|junk| recent.add(first_subtree(2, 201 + junk % 3, junk)));
         (0..200).for_each(|junk| recent.add(first_subtree(3, junk, 9)));
-        assert!(neighbours.iter().all(|first_subtree| recent.0.contains(first_subtree)));
+        assert!(neighbours.iter().all(|first_subtree| recent.contains(first_subtree)));
         assert_eq!(recent.0.len(), KEPT);
     }
 
@@ -148,7 +254,7 @@ mod tests {
             let mut recent = RecentlyRevoked::default();
             recent.add(honest.clone());
             (0..=u8::MAX).for_each(|junk| recent.add(thief.child(Key([junk; 32]))));
-            assert!(recent.0.contains(&honest), "at depth {depth}");
+            assert!(recent.contains(&honest), "at depth {depth}");
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Promise 9: revocations cross.
 
 pub mod datagrams;
+pub mod early_reading;
+pub mod many_at_once;
 pub mod reach;
 pub mod surveys;

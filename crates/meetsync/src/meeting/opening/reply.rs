@@ -1,0 +1,296 @@
+//! The reply to the peer's announcement: the revocations that it lacks beyond the five that it was announced.
+//! `journal/many-revocations.md` has the reasons.
+//!
+//! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest. No such guess
+//! works if the peer has news too. Then the side with more revocations names its keys. The other asks for those that
+//! it trusts, and with them completes its own guess. Only if that fails too, as beside a flood, does it name its own.
+
+use itertools::Itertools;
+
+use super::eager::{self, Announced};
+use crate::fact::Key;
+use crate::meeting::codec::{ShortId, short};
+use crate::meeting::limits::{
+    ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
+    MAX_PUSHED_NEW_KEYS,
+};
+use crate::meeting::message::{Announcement, Message};
+use crate::meeting::reconcile::{Difference, EagerPush};
+use crate::meeting::transfer::prefix;
+use crate::meeting::{Failure, Host, Result, Side};
+use crate::store::address::{self, Tier};
+use crate::store::sums::{Counts, Sketch, Sum};
+use crate::store::{EnrollmentFilter, Item, Position, View};
+
+#[derive(Default)]
+pub struct Replier {
+    /// Set while this side waits for the peer to name its keys first, with its own recent keys.
+    postponed: Option<(Openings, Vec<Key>)>,
+    /// This side has named its keys, and the peer has not yet answered with a probe.
+    awaits_probe: bool,
+    /// Marks that wait for that probe.
+    held_back: Vec<Item>,
+    /// Marks whose revocations were announced. They go again, since the peer may have lacked their enrollments, but last.
+    repeats: Vec<Item>,
+    has_heard_names: bool,
+    /// This side has asked for some of those.
+    awaits_answers: bool,
+}
+
+/// What to send, in this order.
+#[derive(Default)]
+pub struct Reply {
+    pub messages: Vec<Message>,
+    /// Marks that the peer lacks.
+    pub marks: Vec<Item>,
+}
+
+/// What the peer lacks, by a guess that its sketch has confirmed.
+struct Guessed {
+    marks: Vec<Item>,
+    /// Very many were enrolled after the first of those revocations. The revocation of a key that the peer does not
+    /// know is neither urgent nor short, so the peer is left to ask.
+    are_keys_new: bool,
+    has_peer_news: bool,
+}
+
+/// What the two sides have told each other so far.
+struct Openings {
+    mine: Announced,
+    their_count: u32,
+    their_sketch: Sketch,
+    /// Where the log ended when the peer's was answered.
+    replied_at: Position,
+}
+
+impl Replier {
+    /// Whether revocations are about to cross in answer to a probe, so that the first questions should still wait.
+    pub fn is_under_way(&mut self, is_own_probe_acknowledged: bool) -> bool {
+        self.awaits_answers &= !is_own_probe_acknowledged;
+        self.awaits_probe || self.awaits_answers
+    }
+
+    /// Returns the marks that may now be sent.
+    pub fn note_probe(&mut self) -> Vec<Item> {
+        self.awaits_probe = false;
+        std::mem::take(&mut self.held_back)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.held_back.iter().map(|mark| size_of::<Item>() + mark.address.len()).sum::<usize>()
+            + self.postponed.as_ref().map_or(0, |(_, recent)| size_of_val(&recent[..]))
+    }
+
+    /// `mine` is `None` if this side has announced nothing.
+    pub fn reply(
+        &mut self,
+        view: &View,
+        side: Side,
+        mine: Option<Announced>,
+        theirs: &Announcement,
+    ) -> Result<(Reply, EagerPush)> {
+        let Some(their_sketch) = Sketch::from_bytes(&theirs.cells).filter(|it| it.cells() == ANNOUNCED_CELLS)
+        else {
+            return Ok(Default::default());
+        };
+        // Both sides know the two counts, so at most one waits.
+        let goes_second = mine.as_ref().is_some_and(|mine| {
+            (mine.count, side == Side::Listener) < (theirs.count, side == Side::Dialer)
+                && u64::from(theirs.count - mine.count) <= MAX_GUESSED_REVOCATIONS
+        });
+        let mine = mine.unwrap_or(Announced { keys: Vec::new(), count: 0, log_end: view.end() });
+        let mut openings = Openings { mine, their_count: theirs.count, their_sketch, replied_at: view.end() };
+        let many = EagerPush { are_many: true, ..EagerPush::default() };
+
+        if let Some(difference) = openings.decode(view)? {
+            let eager_push = describe(view, &difference)?;
+            // Near a sketch's limit the peer may have failed where this side has not, and would wait for names.
+            let may_wait =
+                !goes_second && eager_push.are_many && difference.missing.len() > EAGER_REVOCATIONS;
+            let keys = eager_push.cut_off.iter().filter_map(|subtree| subtree.last().copied()).collect_vec();
+            let messages = Vec::from_iter(may_wait.then(|| self.name(&keys)));
+            return Ok((
+                Reply { messages, marks: self.unannounced(view, &openings, difference.mine)? },
+                eager_push,
+            ));
+        }
+        let mut reply = Reply::default();
+        match openings.guess(view, &[])? {
+            Some(guessed) if guessed.are_keys_new => reply.messages.push(self.name(&guessed.keys(view)?)),
+            Some(Guessed { marks, has_peer_news, .. }) => {
+                reply.marks = self.unannounced(view, &openings, marks)?;
+                // These may be junk, and the probe for the peer's revocations must not wait behind them.
+                if has_peer_news && !goes_second {
+                    self.held_back = std::mem::take(&mut reply.marks);
+                    reply.messages.push(self.name(&[]));
+                }
+            }
+            None => {
+                let recent = enrolled(view, view.recently_revoked()?)?;
+                reply.messages.extend(openings.push_a_few(view, &recent)?);
+                if goes_second && !self.has_heard_names {
+                    self.postponed = Some((openings, recent));
+                } else {
+                    reply.messages.push(self.name(&openings.keys_to_name(view, recent)?));
+                }
+            }
+        }
+        Ok((reply, many))
+    }
+
+    /// Sets aside the marks whose revocations were announced, and returns the others.
+    fn unannounced(&mut self, view: &View, openings: &Openings, mut marks: Vec<Item>) -> Result<Vec<Item>> {
+        self.repeats = openings.remove_sent(view, &mut marks)?;
+        if marks.len() < MANY_REVOCATIONS {
+            marks.append(&mut self.repeats);
+        }
+        Ok(marks)
+    }
+
+    /// The marks to send when all others have left.
+    pub fn take_repeats(&mut self) -> Vec<Item> {
+        if self.held_back.is_empty() { std::mem::take(&mut self.repeats) } else { Vec::new() }
+    }
+
+    /// The peer has `named` keys as revoked. Returns those to ask for, and what follows that probe.
+    pub fn hear_names(&mut self, host: &Host, named: &[ShortId]) -> Result<(Vec<ShortId>, Reply)> {
+        if std::mem::replace(&mut self.has_heard_names, true) {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        let (trust, mut trusted, mut reply) = (host.ledger.trust()?, Vec::new(), Reply::default());
+        for short in named {
+            if let Some(key) = trust.view().key_with_prefix(short)?
+                && trust.looks_trusted(&key)?
+            {
+                trusted.push(key);
+            }
+        }
+        self.awaits_answers = !trusted.is_empty();
+        if let Some((openings, recent)) = self.postponed.take() {
+            let view = host.view()?;
+            match openings.guess(&view, &trusted)? {
+                Some(guessed) if guessed.are_keys_new => {
+                    reply.messages.push(self.name(&guessed.keys(&view)?))
+                }
+                Some(Guessed { marks, .. }) => {
+                    reply.marks = marks;
+                    openings.remove_sent(&view, &mut reply.marks)?;
+                }
+                None => {
+                    // What has come meanwhile may have cut some off.
+                    let recent =
+                        if view.end() == openings.replied_at { recent } else { enrolled(&view, recent)? };
+                    reply.messages.push(self.name(&openings.keys_to_name(&view, recent)?))
+                }
+            }
+        }
+        Ok((trusted.iter().map(|key| prefix(&key.0)).collect(), reply))
+    }
+
+    fn name(&mut self, keys: &[Key]) -> Message {
+        self.awaits_probe = true;
+        Message::Revoked(keys.iter().map(|key| prefix(&key.0)).collect())
+    }
+}
+
+impl Openings {
+    /// The difference between the two sides' marks, if the sketch shows it unaided.
+    fn decode(&self, view: &View) -> Result<Option<Difference>> {
+        // Failing takes far longer than decoding.
+        if count(view)?.abs_diff(self.their_count.into()) > ANNOUNCED_CELLS as u64 {
+            return Ok(None);
+        }
+        Ok(Difference::from_sketch(view, &Tier::RevokedMembers.span(), &self.their_sketch, &[])?)
+    }
+
+    /// The same on a guess: that the peer has revoked `their_news`, and lacks as many of this side's latest as then
+    /// make the counts add up.
+    fn guess(&self, view: &View, their_news: &[Key]) -> Result<Option<Guessed>> {
+        let with_theirs = count(view)? + their_news.len() as u64;
+        let lacking = with_theirs.saturating_sub(self.their_count.into());
+        let unexplained = u64::from(self.their_count).saturating_sub(with_theirs);
+        if lacking > MAX_GUESSED_REVOCATIONS || unexplained > ANNOUNCED_CELLS as u64 {
+            return Ok(None);
+        }
+        let (latest, mut marks) = (self.latest(view, lacking as usize)?, Vec::new());
+        for key in latest.iter().map(|(key, _)| key).chain(their_news).unique() {
+            if let Some(slot) = view.live_enrollments(key, EnrollmentFilter::ANY, 0)?.first() {
+                marks.push(short(&address::mark_id(&slot.chain, slot.enrollment().role, key)));
+            }
+        }
+        let span = Tier::RevokedMembers.span();
+        let Some(difference) = Difference::from_sketch(view, &span, &self.their_sketch, &marks)? else {
+            return Ok(None);
+        };
+        let has_peer_news = !difference.missing.is_empty();
+        let marks = difference.mine;
+        let is_new = |mark: &&Item| latest.last().is_some_and(|(_, first)| mark.at > *first);
+        let are_keys_new = marks.iter().filter(is_new).count() > MAX_PUSHED_NEW_KEYS;
+        Ok(Some(Guessed { marks, are_keys_new, has_peer_news }))
+    }
+
+    /// The keys of the last revocations to come before link-up. Later ones are mostly the peer's own.
+    fn latest(&self, view: &View, most: usize) -> Result<Vec<(Key, Position)>> {
+        let records = view.member_revocations(self.mine.log_end.saturating_sub(1), Vec::new())?.take(most);
+        Ok(records.filter_map_ok(|record| Some((record.fact.revoked_key()?, record.at))).try_collect()?)
+    }
+
+    /// Takes out the marks whose revocations have been sent unasked.
+    fn remove_sent(&self, view: &View, marks: &mut Vec<Item>) -> Result<Vec<Item>> {
+        let mut sent = Vec::new();
+        for key in self.mine.keys.iter().filter(|_| !marks.is_empty()) {
+            sent.extend(view.first_enrollment(key)?.map(|link| link.at));
+        }
+        Ok(marks.extract_if(.., |mark| sent.contains(&mark.at)).collect())
+    }
+
+    /// A few more revocations, unasked: first those that later ones in their own teams would hide, then the latest.
+    fn push_a_few(&mut self, view: &View, recent: &[Key]) -> Result<Option<Message>> {
+        let keys = [&view.seniors_among(recent, EAGER_REVOCATIONS / 2)?, recent].concat();
+        let unsent = keys.into_iter().unique().filter(|key| !self.mine.keys.contains(key));
+        let (packed, keys) = eager::pack(view, unsent, EAGER_REVOCATIONS * EAGER_BYTES_EACH)?;
+        self.mine.keys.extend(keys);
+        Ok((!packed.is_empty()).then(|| Message::Latest(packed.into())))
+    }
+
+    /// Those of the list from which a thief cannot push another subtree's. That list also drops some of an honest
+    /// burst, so the very latest are added while the counts are close enough for one.
+    fn keys_to_name(&self, view: &View, mut keys: Vec<Key>) -> Result<Vec<Key>> {
+        let surplus = i64::from(self.mine.count) - i64::from(self.their_count);
+        if surplus.unsigned_abs() <= MAX_GUESSED_REVOCATIONS {
+            // This side's part of the largest difference that is guessed.
+            let most = MAX_GUESSED_REVOCATIONS.saturating_add_signed(surplus) as usize / 2;
+            let latest = self.latest(view, most)?.into_iter().map(|(key, _)| key);
+            keys.extend(enrolled(view, latest.filter(|key| !keys.contains(key)).collect())?);
+        }
+        Ok(keys)
+    }
+}
+
+impl Guessed {
+    fn keys(&self, view: &View) -> Result<Vec<Key>> {
+        self.marks.iter().map(|mark| Ok(view.read(mark.at)?.fact.subject())).flatten_ok().collect()
+    }
+}
+
+/// Only the revocation of a key with a live enrollment may be offered.
+fn enrolled(view: &View, keys: Vec<Key>) -> Result<Vec<Key>> {
+    keys.into_iter().map(|key| Ok(view.is_enrolled(&key)?.then_some(key))).flatten_ok().collect()
+}
+
+fn count(view: &View) -> Result<u64> {
+    Ok(view.sum(&Tier::RevokedMembers.span(), &Counts::default())?.count)
+}
+
+fn describe(view: &View, difference: &Difference) -> Result<EagerPush> {
+    let mut cut_off = Vec::new();
+    for mark in &difference.mine {
+        let key = view.read(mark.at)?.fact.subject();
+        cut_off.extend(key.map(|key| address::chain_at(&mark.address).child(key)));
+    }
+    Ok(EagerPush {
+        are_many: difference.len() >= MANY_REVOCATIONS,
+        are_awaited: !difference.missing.is_empty(),
+        cut_off,
+    })
+}

@@ -1,0 +1,62 @@
+//! Many revocations at once, and one among many, cross in few round trips.
+
+use itertools::Itertools;
+use meetsync::Outcome;
+use meetsync::fact::{Fact, Role};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, is_revoked};
+use meetsync_testkit::{Member, Network};
+
+/// New devices of all teams in turn: their enrollments and their revocations.
+fn lost_devices(net: &Network, count: usize) -> (Vec<Fact>, Vec<Fact>) {
+    net.teams.iter().cycle().take(count).map(|team| lose(net, &team[0])).unzip()
+}
+
+fn lose(net: &Network, admin: &Member) -> (Fact, Fact) {
+    let device = net.enroll(admin, Role::Device);
+    (device.enrollment(), net.revoke(admin, &device))
+}
+
+#[test]
+fn a_burst_on_either_side_or_both_takes_little_more_than_its_airtime() {
+    const SHARED: usize = 300;
+    let net = Network::new();
+    let (enrollments, revocations) = lost_devices(&net, SHARED + 500);
+    let (shared, news) = revocations.split_at(SHARED);
+    for (ones, others, round_trips) in [
+        (25, 0, 1.9),
+        (12, 13, 1.9),
+        (18, 17, 3.0),
+        (200, 0, 4.0),
+        (200, 20, 5.6),
+        (100, 100, 5.2),
+        (300, 0, 5.2),
+        (150, 150, 6.4),
+    ] {
+        let (ones, others) = news[..ones + others].split_at(ones);
+        both_ways(|order| {
+            let one = net.device(&net.teams[3][3], &[&enrollments, shared, ones].concat());
+            let other = net.device(&net.teams[20][4], &[&enrollments, shared, others].concat());
+            let [dialer, listener] = order([&one, &other]);
+            let has_crossed =
+                || count_held(&one, others) + count_held(&other, ones) == ones.len() + others.len();
+            let meeting = net.meet_until(dialer, listener, 5.0, has_crossed);
+            meeting.assert_both(Outcome::Complete).assert_reached_within(round_trips);
+        });
+    }
+}
+
+#[test]
+fn an_old_members_revocation_is_not_hidden_by_its_own_admins_flood() {
+    let net = Network::new();
+    let (thief, member) = (&net.teams[5][0], &net.teams[5][3]);
+    let junk = (0..1200).flat_map(|_| <[Fact; 2]>::from(lose(&net, thief))).collect_vec();
+    let (before, after) = junk.split_at(junk.len() / 2);
+    both_ways(|order| {
+        let carrier = net.device(&net.teams[3][3], &[before, &[net.revoke(thief, member)], after].concat());
+        let taker = net.device(&net.teams[20][4], &[]);
+        let [dialer, listener] = order([&carrier, &taker]);
+        let meeting = net.meet_until(dialer, listener, 1.0, || is_revoked(&taker, member));
+        meeting.assert_reached_within(2.0);
+    });
+}
