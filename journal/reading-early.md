@@ -26,3 +26,9 @@ Until the tag, anyone on the link can flip any bit of the plaintext. So:
 `revocations_cross/early_reading.rs` changes each of the first 100 bytes, on both sides, and requires the same lengths, the same hang-up and the same timeouts after every packet.
 
 What remains is time. A changed signature is checked, in about 0.1 ms, only if the device still trusts that key. An unchanged recording showed the same by a whole commit, but only once. Timing is [not hidden](../docs/behaviour.md).
+
+## What it gains
+
+In traces of `meetings`, with 3 million facts, the check of the signatures now begins 32 to 38 ms after link-up on a dialer, and 34 to 41 on a listener. Before, it began after 41 and about 48.
+The listener is later because the dialer's handshake goes first, and the two openings share the link packet by packet. That is 0.64 to 0.82 round trips before the commit, so 0.8 at the slowest 1% needs an idle machine and a commit of about 2 ms.
+These runs shared a busy machine and its disk, where the commit took 6 to 15 ms: the median of 64 was 0.92, and the slowest 1.19. In a whole run, a few of 350 took 1.7 to 2.1.

@@ -72,3 +72,7 @@ The trial was made sound, and kept (`ingest/allowance.rs`). An admin's floor and
 Without that floor the search for subtrees that lack room would have had to visit every team of over 750 KB, and it now visits those of over 6 MB. The simulator's accounts and the forecast of `enroll` have the new figure. Two stolen deputies still fill a team.
 
 `a_stolen_deputy_leaves_room_…` passes unchanged. `revoking_the_deputy_that_filled_a_team_…` and `a_deputys_own_false_account_…` need one deputy to fill its team, so its enrollment now states 1 MB. Nothing else in them has changed.
+
+## A revocation beside the worst flood
+
+It now takes 1.9 round trips: see [many revocations](../many-revocations.md). `the_worst_flood_does_not_hold_up_a_revocation_beside_it` has lost its mark, and is otherwise unchanged.
