@@ -22,7 +22,7 @@ No message was added.
 - The guess covers 512.
 - **Only one side names keys** while the counts differ by at most 512. The other adds those keys to its guess, which then decodes the sketch, and pushes at once. This replaces the rule that held a side's facts until the peer's names or an acknowledgement.
 - While the counts are that close, the very latest keys are named besides the fair list.
-- Up to 20 KB of such a push leaves without waiting for acknowledgements, and the announced ones are repeated last.
+- Up to 20 KB of such a push leaves without waiting for acknowledgements. The first questions wait behind it, and the announced ones are repeated last.
 
 ## What each gains
 
