@@ -72,6 +72,7 @@ A transaction that has been staged joins a group and gives up the lock (`store/g
 
 - We took the home's one round for the time until a revocation counts. An app learns of it with a cursor, and a cursor into the tail had the log and the head written first: 77 ms, not 55.
 - We took a round for one flush. On busy cores its threads began 1 to 4 ms apart, and the late ones waited for the next flush. In a test of five threads on a loaded machine, 136 of 150 rounds were split so, 6 with a barrier, and 23 with spinning. Beside four busy threads of the same priority it was 119, 57 and 144.
+- We took the home's draining after each commit for pure cost. It had hidden a lost wake-up: of two callers of `needs_maintenance` at once, one could find a part locked by the other, and hear no. A daemon then said `maintaining`, and did nothing, until its next commit or meeting. Those callers now take turns.
 
 ## Tests
 

@@ -264,3 +264,16 @@ fn a_fault_under_load_loses_nothing_that_was_acknowledged() {
         assert!(device.status().unwrap().confirmed, "{fault:?}, seed {seed}");
     }
 }
+
+/// A daemon asks once after each commit, and a request for its status may ask at the same moment.
+#[test]
+fn all_who_ask_at_once_hear_that_a_commit_has_left_work() {
+    let depot = Depot::new();
+    depot.device.add_facts(&[depot.team("a"), depot.revocations()].concat()).unwrap();
+    assert!(depot.device.needs_maintenance());
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| assert!((0..5000).all(|_| depot.device.needs_maintenance())));
+        }
+    });
+}
