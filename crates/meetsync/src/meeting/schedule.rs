@@ -103,6 +103,11 @@ impl<T: Schedulable> FairQueue<T> {
         Some((Flow(flow), work))
     }
 
+    /// The first work in the line of `flow` that is `wanted`, out of turn.
+    pub fn take_beside(&mut self, Flow(flow): &Flow, wanted: impl Fn(&T) -> bool) -> Option<T> {
+        self.root.take(flow, &wanted)
+    }
+
     pub fn charge(&mut self, Flow(flow): &Flow, bytes: u64) {
         self.root.charge(flow, bytes);
     }
@@ -194,6 +199,14 @@ impl<T: Schedulable> FairQueueNode<T> {
             }
         }
         None
+    }
+
+    fn take(&mut self, flow: &[u64], wanted: &impl Fn(&T) -> bool) -> Option<T> {
+        let taken = match flow.split_first() {
+            Some((id, below)) => self.change_child(*id, |child| child.take(below, wanted)).flatten(),
+            None => self.work.extract_if(.., wanted).next(),
+        };
+        taken.inspect(|work| self.forget(work))
     }
 
     /// Among the children that have work.

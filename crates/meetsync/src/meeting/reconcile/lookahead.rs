@@ -9,7 +9,7 @@ use super::open::{OpenSpan, SpanState};
 use super::task::Task;
 use crate::meeting::limits::{
     BYTES_PER_ITEM, GUESSED_SLICE_DIFFERENCE, LOOKAHEAD_WINDOWS, MAX_LOOKAHEAD_BYTES, MIN_LOOKAHEAD_BYTES,
-    SLICE_DIFFERENCE, WINDOW_HORIZON,
+    SLICE_DIFFERENCE, SLICE_GROWTH, WINDOW_HORIZON,
 };
 use crate::meeting::message::SpanId;
 use crate::meeting::transfer::Throughput;
@@ -61,9 +61,14 @@ impl Lookahead {
 
     /// How many differing items of `tier` make one slice on this link.
     pub fn slice(&self, context: &ExchangeContext, tier: Tier) -> u64 {
-        let may_guess = tier == Tier::Rest && !self.has_guessed_wrong;
-        let most = if may_guess { GUESSED_SLICE_DIFFERENCE } else { *SLICE_DIFFERENCE.end() };
-        (self.window(context) / BYTES_PER_ITEM).clamp(*SLICE_DIFFERENCE.start(), most)
+        let (least, most) = SLICE_DIFFERENCE.into_inner();
+        let in_window = (self.window(context) / BYTES_PER_ITEM).max(least);
+        if tier != Tier::Rest || self.has_guessed_wrong {
+            return in_window.min(most);
+        }
+        // Beyond a slow link's rate it is the processors that set the pace, and small slices would keep them slow.
+        let growth = if self.is_lopsided { 1 } else { SLICE_GROWTH };
+        (least + growth * (in_window - least)).min(GUESSED_SLICE_DIFFERENCE)
     }
 
     /// Returns a test of whether a task fits beside those that are `open`. A flood comes in full slices from
@@ -137,7 +142,7 @@ mod tests {
         };
         assert_eq!(
             [0, 300, 100, 9000].map(|items| slice_after(items * BYTES_PER_ITEM)),
-            [[256; 2], [300; 2], [400; 2], [2048, 640]]
+            [[256; 2], [432, 300], [832, 400], [2048, 640]]
         );
     }
 }

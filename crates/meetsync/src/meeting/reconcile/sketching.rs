@@ -11,7 +11,8 @@ use super::estimator::Estimator;
 use crate::meeting::Result;
 use crate::meeting::codec::{ShortId, short};
 use crate::meeting::limits::{
-    GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_HINTS, MAX_SPARE_DIFFERENCE, STREAMED_CELLS,
+    GUESS_MISSES_ONE_IN, LARGE_GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_HINTS, MAX_SPARE_DIFFERENCE,
+    SLICE_DIFFERENCE, STREAMED_CELLS,
 };
 use crate::store::View;
 use crate::store::address::{Span, Tier};
@@ -45,7 +46,9 @@ impl Portions {
             && !tier.holds_marks()
         {
             // This side is simply behind, so the leader can guess.
-            Self::ending_in_reserve(vec![Sketch::cells_for(difference / GUESS_MISSES_ONE_IN)], Some(usual))
+            let is_large = difference > *SLICE_DIFFERENCE.end();
+            let misses = difference / if is_large { LARGE_GUESS_MISSES_ONE_IN } else { GUESS_MISSES_ONE_IN };
+            Self::ending_in_reserve(vec![Sketch::cells_for(misses)], Some(usual))
         } else {
             Self::ending_in_reserve(vec![usual], None)
         }

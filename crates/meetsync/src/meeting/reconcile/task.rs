@@ -28,6 +28,8 @@ pub struct Task {
     pub is_repeated: bool,
     /// The level at which it, or the span that it was part of, was taken over from an earlier meeting.
     pub resumed_at: Option<u8>,
+    /// Once slices have grown to this, it may be joined to its neighbours again.
+    pub joins_from: u64,
 }
 
 /// What is known of the two sides' items in a span.
@@ -59,6 +61,7 @@ impl Task {
             is_probed: false,
             is_repeated: false,
             resumed_at: None,
+            joins_from: u64::MAX,
         }
     }
 
@@ -139,6 +142,9 @@ impl Task {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
         let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
         for (span, size) in parts {
+            // Only larger slices than these, or else the same span could be divided and joined for ever.
+            let joins_from =
+                (slice + 1).max(SLICE_DIFFERENCE.end() + 1).max(size.difference.saturating_mul(4));
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
                 && !(size.stands_alone(slice) || (*count == 1 && last.size.stands_alone(slice)))
@@ -147,6 +153,7 @@ impl Task {
                 && fits(last.size.and(size), *count + 1)
             {
                 (last.span.end, last.size, *count) = (span.end, last.size.and(size), *count + 1);
+                last.joins_from = last.joins_from.max(joins_from);
             } else {
                 let failures = u8::from(self.must_divide());
                 let stands_out = size.difference > all / 4;
@@ -156,10 +163,33 @@ impl Task {
                     is_large: size.is_large || (is_of_members && size.stands_alone(slice)),
                     ..size
                 };
-                tasks.push((Self { span, size, failures, stands_out, ..self.clone() }, 1));
+                tasks.push((Self { span, size, failures, stands_out, joins_from, ..self.clone() }, 1));
             }
         }
         tasks.into_iter().map(|(task, _)| task).collect()
+    }
+
+    /// Whether one question can cover both, since slices have grown while they waited. They must be of the same line.
+    pub fn can_join(&self, other: &Self, slice: u64) -> bool {
+        [self, other].iter().all(|task| task.joins_from <= slice && task.failures == 0 && !task.size.is_large)
+            && self.size.difference + other.size.difference <= slice
+            && (self.span.end == other.span.start || other.span.end == self.span.start)
+            && self.tier() == other.tier()
+    }
+
+    pub fn join(self, other: Self) -> Self {
+        let span = self.span.start.min(other.span.start)..self.span.end.max(other.span.end);
+        Self {
+            span,
+            size: self.size.and(other.size),
+            joins_from: self.joins_from.max(other.joins_from),
+            ..self
+        }
+    }
+
+    /// The same task for `span`, of whose size nothing is known.
+    pub fn anew(&self, span: Span) -> Self {
+        Self { span, size: SpanSize::default(), joins_from: u64::MAX, ..*self }
     }
 
     /// Tasks sort by tier. Within a tier, those that can finish go before those that must be divided, so that
@@ -263,6 +293,18 @@ mod tests {
     fn a_heavy_part_stands_alone_but_light_ones_may_add_up_to_as_much() {
         assert_eq!(differences(divided(&[1, 1, 200, 1, 1, 9000, 1], |_, _| true)), [2, 200, 2, 9000, 1]);
         assert_eq!(differences(divided(&[160; 3], |_, _| true)), [480]);
+    }
+
+    #[test]
+    fn neighbours_are_joined_again_only_once_slices_have_grown_and_neither_is_heavy() {
+        let tasks = divided(&[200, 200, 600, 200], |_, _| false);
+        let can_join = |a: usize, b: usize, slice| tasks[a].can_join(&tasks[b], slice);
+        assert!(can_join(0, 1, 2048) && can_join(1, 0, 2048));
+        assert!(!can_join(0, 1, 640) && !can_join(1, 2, 2048) && !can_join(1, 3, 2048));
+        let joined = tasks[1].clone().join(tasks[0].clone());
+        assert_eq!(joined.span, tasks[0].span.start.clone()..tasks[1].span.end.clone());
+        assert_eq!(joined.size.difference, 400);
+        assert!(!tasks[0].anew(tasks[0].span.clone()).can_join(&tasks[1], 2048));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::lookahead::Lookahead;
 use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
 use super::sweeps::Sweeps;
-use super::task::{SpanSize, Task};
+use super::task::Task;
 use super::{Action, ExchangeContext, PeerState};
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
@@ -264,15 +264,18 @@ impl Leader {
                 task.is_small() && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone())
             };
             let may_start = |task: &Task| is_free(task) || has_room(task);
-            let Some((flow, task)) = self.queue.pop(may_start) else { break };
+            let Some((flow, mut task)) = self.queue.pop(may_start) else { break };
+            // Every subtree is divided early, so that each gets its share, and then the link's rate is not known yet.
+            let slice = self.lookahead.slice(context, task.tier());
+            while let Some(neighbour) = self.queue.take_beside(&flow, |other| task.can_join(other, slice)) {
+                task = task.join(neighbour);
+            }
             let Some(task) = self.widened_if_cut_off(context, task)? else { continue };
             let pieces = context.progress.outside_full(&task.span);
             let bytes = if context.progress.covers(&task.span) {
                 0
             } else if pieces != [task.span.clone()] {
-                pieces
-                    .into_iter()
-                    .for_each(|span| self.push(Task { span, size: SpanSize::default(), ..task }));
+                pieces.into_iter().for_each(|span| self.push(task.anew(span)));
                 0
             } else if self.divide_alone(context, &task)? {
                 0
@@ -303,7 +306,7 @@ impl Leader {
             return Ok(Some(task));
         }
         let is_asked = self.open.values().any(|open| open.task.span == span);
-        Ok((!is_asked).then_some(Task { span, size: SpanSize::default(), ..task }))
+        Ok((!is_asked).then_some(task.anew(span)))
     }
 
     fn ask(&mut self, context: &ExchangeContext, task: Task) -> Result<()> {
@@ -360,7 +363,7 @@ impl Leader {
                 }
                 let cuts = super::cuts(&view, &task.span)?;
                 let parts = super::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
-                parts.for_each(|span| self.push(Task { span, size: SpanSize::default(), ..task.clone() }));
+                parts.for_each(|span| self.push(task.anew(span)));
                 return Ok(());
             }
             End::GivenUp => return Ok(()),
@@ -373,7 +376,7 @@ impl Leader {
             }
             End::Undecoded => Task::FAILURES_TO_DIVIDE,
         };
-        self.push(Task { failures, level: task.level.saturating_add(1), size: SpanSize::default(), ..task });
+        self.push(Task { failures, level: task.level.saturating_add(1), ..task.anew(task.span.clone()) });
         Ok(())
     }
 

@@ -3,6 +3,7 @@ use crate::fact::{Key, Role};
 use crate::meeting::codec::Bound;
 use crate::meeting::fixture::Fixture;
 use crate::meeting::message::Items;
+use crate::meeting::reconcile::task::SpanSize;
 use crate::store::Subtree;
 
 const LARGE: u64 = 9000;
