@@ -24,6 +24,8 @@ const MAX_CHILDREN: usize = 256;
 const MAX_PASSED: usize = 256;
 /// Reading this many entries in order costs a fraction of one lookup by id.
 const STEPS_PER_ITEM: usize = 32;
+/// About what the memtable holds.
+const FIRST_STEPS: usize = 1024;
 
 #[derive(Clone, Debug)]
 pub struct Item {
@@ -55,7 +57,7 @@ impl View {
     /// The sum over the items of `span`. `empty` selects the kind of sum and its size.
     pub fn sum<S: Sum>(&self, span: &Span, empty: &S) -> Result<S> {
         let span = &address::trimmed(span);
-        let (mut sum, mut dead) = (empty.clone(), empty.clone());
+        let mut sum = empty.clone();
         for tier in Tier::ALL {
             match overlap(span, &tier.span()) {
                 Some(part) if part == tier.span() => sum.add(S::of(&self.totals[tier as usize])),
@@ -63,10 +65,11 @@ impl View {
                 None => {}
             }
         }
+        let mut dead = None;
         for part in self.backlog.retiring.overlapping(span).filter_map(|cut_off| overlap(span, cut_off)) {
-            self.index.add_to(&mut dead, &part, empty)?;
+            self.index.add_to(dead.get_or_insert_with(|| empty.clone()), &part, empty)?;
         }
-        sum.subtract(&dead);
+        dead.inspect(|dead| sum.subtract(dead));
         // A meeting would divide such a span for ever.
         let sum = Some(sum).filter(S::is_possible).ok_or_else(|| damaged("the index's counts do not add up"));
         self.context.health.watch(sum)
@@ -232,21 +235,17 @@ impl View {
             return Ok(Named { others: shorts.to_vec(), ..Named::default() });
         }
         let mut sought: HashSet<u64> = shorts.iter().copied().map(u64::from_be_bytes).collect();
-        let (mut items, mut steps) = (Vec::new(), 0);
-        let is_exhaustive =
-            self.index.visit_newest(&address::trimmed(span), |address, Posting { id, at, .. }| {
-                if sought.remove(&id.short()) {
-                    items.push(Item { id, address: address.to_vec(), at });
-                    steps -= STEPS_PER_ITEM.min(steps);
-                } else {
-                    steps += 1;
-                }
-                if steps < sought.len() * STEPS_PER_ITEM {
-                    ControlFlow::Continue(())
-                } else {
-                    ControlFlow::Break(())
-                }
-            })?;
+        // Each one that is found pays for further steps, so little is spent on ids that are not held at all.
+        let (mut items, mut steps) = (Vec::new(), FIRST_STEPS + shorts.len());
+        let visit = |address: &[u8], Posting { id, at, .. }| {
+            if sought.remove(&id.short()) {
+                items.push(Item { id, address: address.to_vec(), at });
+                steps += STEPS_PER_ITEM;
+            }
+            steps = (steps - 1).min(sought.len() * STEPS_PER_ITEM);
+            if steps > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        let is_exhaustive = self.index.visit_newest(&address::trimmed(span), visit)?;
         let others =
             shorts.iter().copied().filter(|short| sought.contains(&u64::from_be_bytes(*short))).collect();
         Ok(Named { items, others, is_exhaustive })
