@@ -60,10 +60,15 @@ impl Difference {
     pub fn of(view: &View, span: &Span, shorts: &[ShortId]) -> Result<Self> {
         let Named { mut items, others, is_exhaustive } = view.newest_named(span, shorts)?;
         let (mut difference, mut live_chain) = (Self::default(), Subtree::default());
-        for short in others {
-            match if is_exhaustive { None } else { held(view, span, &short)?.pop() } {
-                Some(item) => items.push(item),
-                None => difference.missing.push(short),
+        if is_exhaustive {
+            difference.missing = others;
+        } else if !others.is_empty() {
+            let probed = view.probed_for(&others)?;
+            for short in others {
+                match held(&probed, span, &short)?.pop() {
+                    Some(item) => items.push(item),
+                    None => difference.missing.push(short),
+                }
             }
         }
         // Neighbours share most of their chains.

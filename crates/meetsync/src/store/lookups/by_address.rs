@@ -251,6 +251,14 @@ impl View {
         Ok(Named { items, others, is_exhaustive })
     }
 
+    /// The same view, in which a lookup of any of `shorts` passes by the tables that lack it.
+    pub fn probed_for(&self, shorts: &[[u8; 8]]) -> Result<Self> {
+        let hash = |short: &[u8; 8]| schema::ids().starting_with(short).first_chunk().copied();
+        let mut view = self.clone();
+        view.index.probe(shorts.iter().filter_map(hash).collect(), &self.context.filters)?;
+        Ok(view)
+    }
+
     /// The mark that an enrollment gets once its key is revoked. Given a revocation, the mark that its key
     /// gets if it is a root.
     pub fn mark_at(&self, fact: &Fact, at: Position) -> Result<Option<Item>> {
