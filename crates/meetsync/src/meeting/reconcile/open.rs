@@ -11,7 +11,7 @@ use super::difference::{self, Difference};
 use super::task::Task;
 use super::{Action, ExchangeContext};
 use crate::meeting::codec::{List, ShortId, in_only_one, short};
-use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST, MAX_SKETCHED_DIFFERENCE};
+use crate::meeting::limits::{BYTES_PER_ITEM, MAX_LIST};
 use crate::meeting::message::{Contents, Items, Message, SpanId};
 use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
@@ -150,7 +150,13 @@ impl OpenSpan {
                         own_guess(&view, span, contents.count.saturating_sub(hinted as u64), &theirs)?
                     }
                 };
-                self.hinted.corrected(&view, span, &theirs, &own)?
+                match self.hinted.corrected(&view, span, &theirs, &own)? {
+                    // A wrong guess doubles the difference, and no more cells will come.
+                    None if !own.is_empty() && theirs.cells() == Sketch::MAX_CELLS => {
+                        self.hinted.corrected(&view, span, &theirs, &[])?
+                    }
+                    difference => difference,
+                }
             }
         };
         let was_listed = matches!(contents.items, Items::Listed(_));
@@ -297,7 +303,8 @@ impl Moving {
 /// sketch could hold. `theirs` counts the follower's items, but for its hints.
 fn own_guess(view: &View, span: &Span, theirs: u64, sketch: &Sketch) -> Result<Vec<ShortId>> {
     let surplus = view.sum(span, &Counts::default())?.count.saturating_sub(theirs) as usize;
-    let least = sketch.cells().min(MAX_SKETCHED_DIFFERENCE as usize);
+    // The longest sketch may be too short for the follower's own items beside a smaller surplus.
+    let least = if sketch.cells() == Sketch::MAX_CELLS { 1 } else { sketch.cells() };
     if sketch.cells() == 0 || !(least..=MAX_LIST).contains(&surplus) {
         return Ok(Vec::new());
     }
