@@ -61,6 +61,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [one-reconciler](one-reconciler.md) | One step finds any difference, and one fair queue says what goes next |
 | [scheduler](scheduler.md) | A backlog is searched only as fast as it moves. What each rule of the queue gains |
 | [sketches](sketches.md) | Guess that the peer lacks the latest facts, and let the sketch correct the guess |
+| [sending a backlog](sending-a-backlog.md) | No stream and no new message: larger slices that rest on the guess, read from the newest tables |
 | [depot](depot.md) | A busy device allows for what has changed since it asked |
 | [wire](wire.md) | Facts are packed against what the receiver holds (*partly superseded*) |
 | [allowances](allowances.md) | Each subtree has a bounded share of the disk |
