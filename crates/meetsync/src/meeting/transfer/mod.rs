@@ -33,7 +33,7 @@ pub use pipeline::{Job, Pipeline};
 pub use unpacking::{Groups, Unpacker};
 pub use window::Throughput;
 
-fn memory_of<T>(set: &HashSet<T>) -> usize {
+fn memory_of<T, S>(set: &HashSet<T, S>) -> usize {
     set.capacity() * (size_of::<T>() + 1) * 8 / 7
 }
 
