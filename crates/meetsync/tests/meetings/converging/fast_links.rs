@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::Outcome;
+use meetsync::store::address::Tier;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::held;
 use meetsync_testkit::{FaultyDisk, Network};
@@ -13,29 +14,43 @@ const BYTE: Duration = Duration::from_nanos(80);
 const FACTS: usize = 18_000;
 const BACKLOG: usize = 12_000;
 
-/// Checks both roles. The sender may read its disk `most_reads` times.
-fn assert_catches_up(is_held: impl Fn(usize) -> bool + Sync, own_news: usize, most_reads: usize) {
+fn assert_catches_up(is_held: impl Fn(usize) -> bool + Sync, own_news: usize) {
     both_ways(|order| {
         let net = Network::new();
-        let (history, disk) = (net.filler(FACTS), Arc::<FaultyDisk>::default());
+        let history = net.filler(FACTS);
         let common = (0..FACTS).filter(|number| is_held(*number)).map(|number| history[number].clone());
         let behind = net.device(&net.teams[21][4], &Vec::from_iter(common.chain(net.filler(own_news))));
-        let ahead = net.device_on(disk.clone(), &net.teams[20][4], &history);
-        let reads = disk.reads_during(|| {
-            net.meet_at(BYTE, order([&behind, &ahead]), 60.0, || false).assert_both(Outcome::Complete);
-        });
+        let ahead = net.device(&net.teams[20][4], &history);
+        let meeting = net.meet_at(BYTE, order([&behind, &ahead]), 60.0, || false);
+        meeting.assert_both(Outcome::Complete);
         assert!(held(&behind) == held(&ahead));
-        eprintln!("READS {reads} {own_news} {most_reads}");
-        assert!(reads < most_reads, "{reads} reads");
+        // A packed fact takes about 120 bytes, and its share of a plain sketch 17.
+        assert!((meeting.bytes as usize) < 180 * (BACKLOG + own_news), "{} bytes", meeting.bytes);
     });
 }
 
 #[test]
-fn the_latest_facts_are_found_without_a_lookup_for_each() {
-    assert_catches_up(|number| number < FACTS - BACKLOG, 1500, 4 * BACKLOG);
+fn a_peer_with_news_of_its_own_gets_the_latest_facts() {
+    assert_catches_up(|number| number < FACTS - BACKLOG, 1500);
 }
 
 #[test]
 fn a_peer_that_lacks_the_oldest_facts_gets_them_although_every_guess_is_wrong() {
-    assert_catches_up(|number| number >= BACKLOG, 0, 5 * BACKLOG);
+    assert_catches_up(|number| number >= BACKLOG, 0);
+}
+
+#[test]
+fn the_latest_items_are_found_by_their_short_ids_without_a_read_for_each() {
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let history = net.filler(3000);
+    let device = net.device_on(disk.clone(), &net.teams[20][4], &history);
+    device.release_memory().unwrap();
+    let view = device.ledger().store().view().unwrap();
+    let latest = history[2000..].iter().filter(|fact| fact.via().is_some());
+    let shorts = Vec::from_iter(latest.map(|fact| fact.id().short().to_be_bytes()).chain([[9; 8]]));
+    let reads = disk.reads_during(|| {
+        let named = view.newest_named(&Tier::Rest.span(), &shorts).unwrap();
+        assert_eq!((named.items.len(), named.others), (shorts.len() - 1, vec![[9; 8]]));
+    });
+    assert!(reads < shorts.len() / 4, "{reads} reads");
 }
