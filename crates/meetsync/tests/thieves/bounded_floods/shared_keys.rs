@@ -105,6 +105,11 @@ fn keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_fact
 
 #[test]
 #[should_panic(expected = "with no key shared")] // Known issue: bug 1070.
+fn shared_keys_cost_no_more_reads_at_a_third_salt() {
+    assert_sharing_costs_nothing(|| Network::with_seed("2"), |_| Vec::new(), Outcome::Partial, 16 * KEYS);
+}
+
+#[test]
 fn shared_keys_cost_no_more_reads_at_another_salt() {
     assert_sharing_costs_nothing(|| Network::with_seed("2"), |_| Vec::new(), Outcome::Partial, 16 * KEYS);
 }
