@@ -616,4 +616,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
-| [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, called a revoked peer admitted, and spun | fixed |
+| [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |

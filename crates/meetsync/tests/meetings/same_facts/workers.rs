@@ -167,3 +167,17 @@ fn revocations_are_kept_if_the_disk_fails_while_they_are_checked() {
     maintain(&taker);
     assert!(subkeys.iter().all(|subkey| is_revoked(&taker, subkey)));
 }
+
+#[test]
+fn a_revocation_whose_key_is_cut_off_between_its_check_and_its_commit_is_not_stored() {
+    let net = Network::new();
+    let (stolen, subkey) = (&net.teams[7][3], net.enroll(&net.teams[7][3], Role::Subkey));
+    let (giver, taker) = net.pair(&[subkey.enrollment()]);
+    give(&giver, &[net.revoke(stolen, &subkey)]);
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    assert_eq!([Job::Unpack, Job::Check].map(|job| link.work_off(job)), [1, 1]);
+    give(&taker, &[net.revoke(&net.teams[7][0], stolen)]);
+    assert_eq!(link.work_off(Job::Commit), 1);
+    assert!(!is_revoked(&taker, &subkey));
+}
