@@ -3,9 +3,9 @@
 use meetsync::Compaction;
 use meetsync::fact::{Consent, Fact, Key};
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
-use meetsync_admin::{ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync_admin::{ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport, fact_file};
 
-use super::{Client, Result};
+use super::{Client, ClientError, HttpRequest, Result};
 use crate::api;
 
 impl Client {
@@ -70,7 +70,13 @@ impl Client {
 
     /// The next part of a bundle of all facts.
     pub fn export(&mut self, after: u64) -> Result<ExportPart> {
-        self.get("/v1/export", api::ExportQuery { after })
+        let body = self.exchange(&HttpRequest::get(&format!("/v1/export/file?after={after}")))?;
+        let part = body.split_first_chunk().and_then(|(next, file)| {
+            let facts = fact_file::entries(file).map(|entry| entry.and_then(Fact::decode).ok());
+            let next = Some(u64::from_le_bytes(*next)).filter(|next| *next > 0);
+            Some(ExportPart { facts: facts.collect::<Option<_>>()?, next })
+        });
+        part.ok_or_else(|| ClientError::Unreadable(serde::de::Error::custom("it is no part of an export")))
     }
 
     /// What follows those parts.

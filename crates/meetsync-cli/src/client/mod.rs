@@ -265,6 +265,11 @@ impl Client {
     }
 
     fn send<T: DeserializeOwned>(&mut self, request: &HttpRequest) -> Result<T> {
+        serde_json::from_slice(&self.exchange(request)?).map_err(ClientError::Unreadable)
+    }
+
+    /// The body of the answer.
+    fn exchange(&mut self, request: &HttpRequest) -> Result<Vec<u8>> {
         let mut connection = match self.connection.take().filter(HttpConnection::is_usable) {
             Some(connection) => connection,
             None => (self.dial)()
@@ -280,7 +285,7 @@ impl Client {
                 .into());
         }
         self.connection = Some(connection);
-        serde_json::from_slice(&response.body).map_err(ClientError::Unreadable)
+        Ok(response.body)
     }
 }
 

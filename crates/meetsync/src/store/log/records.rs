@@ -3,10 +3,10 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::record::{MAX_RECORD_BYTES, Record};
+use super::record::{MAX_RECORD_BYTES, Record, UncheckedRecord};
 use super::{Log, Position, lost};
 use crate::fact::{Fact, verify_on};
-use crate::store::error::Result;
+use crate::store::error::{Result, StoreError};
 use crate::store::files;
 
 pub struct Records {
@@ -149,6 +149,34 @@ impl Records {
         })
     }
 
+    /// Cuts the records into stretches of about so many `bytes` of the log, which any thread can then read. Finding where
+    /// a record ends takes a small part of the time that unpacking it does.
+    pub fn in_stretches(mut self, bytes: u64) -> impl Iterator<Item = Result<Self>> {
+        let mut next = move || {
+            let start = self.position;
+            while self.position - start < bytes && self.skip_gap() {
+                self.pass_over_record()?;
+            }
+            Ok((self.position > start).then(|| self.log.records(start, self.position)))
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+
+    fn pass_over_record(&mut self) -> Result<()> {
+        self.fill_buffer().or_else(|error| self.fail(error))?;
+        match UncheckedRecord::parse(self.position, self.bytes_here()) {
+            Ok(record) if record.is_sound() => self.position += record.len() as u64,
+            // It is damaged, or of an earlier format.
+            _ => drop(self.next().transpose()?),
+        }
+        Ok(())
+    }
+
+    fn fail<T>(&mut self, error: StoreError) -> Result<T> {
+        self.end = self.position;
+        self.log.health.watch(Err(error))
+    }
+
     /// Where the bytes first fail to be a record, if anywhere. It reports no damage.
     pub(in crate::store) fn first_damage(&mut self) -> Result<Option<Position>> {
         while self.skip_gap() && self.position < self.pause {
@@ -167,8 +195,16 @@ impl Records {
     }
 
     fn parse_here(&mut self) -> Result<Option<Record>> {
+        self.fill_buffer()?;
+        let record = self.log.parse(self.position, self.bytes_here())?.ok().map(|found| found.record);
+        self.position = record.as_ref().map_or(self.position, Record::end);
+        Ok(record)
+    }
+
+    /// Makes sure that the buffer has all of the next record.
+    fn fill_buffer(&mut self) -> Result<()> {
         const READ_AHEAD: u64 = 4 * MAX_RECORD_BYTES as u64;
-        let Some((extent, file)) = self.log.extent_from(self.position) else { return Ok(None) };
+        let (extent, file) = self.log.extent_from(self.position).ok_or_else(|| lost(self.position))?;
         let left = extent.end.min(self.end) - self.position;
         let buffer_end = self.buffer_start + self.buffer.len() as u64;
         if buffer_end < self.position + left.min(MAX_RECORD_BYTES as u64) {
@@ -176,10 +212,11 @@ impl Records {
                 files::read(&**file, self.position - extent.segment, left.min(READ_AHEAD) as usize)?;
             self.buffer_start = self.position;
         }
-        let bytes = &self.buffer[(self.position - self.buffer_start) as usize..];
-        let record = self.log.parse(self.position, bytes)?.ok().map(|found| found.record);
-        self.position = record.as_ref().map_or(self.position, Record::end);
-        Ok(record)
+        Ok(())
+    }
+
+    fn bytes_here(&self) -> &[u8] {
+        &self.buffer[(self.position - self.buffer_start) as usize..]
     }
 }
 
@@ -189,7 +226,7 @@ impl Iterator for Records {
     fn next(&mut self) -> Option<Self::Item> {
         self.skip_gap().then(|| {
             let record = self.parse_here().and_then(|record| record.ok_or_else(|| lost(self.position)));
-            self.log.health.watch(record).inspect_err(|_| self.end = self.position)
+            record.or_else(|error| self.fail(error))
         })
     }
 }

@@ -3,15 +3,16 @@
 use std::sync::atomic::Ordering;
 
 use axum::extract::State;
+use axum::response::IntoResponse;
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
-use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, fact_file};
 use meetsync_cli::api::{
     BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, FactList, KeyList, KeysRequest, PrefixQuery,
     SuccessorQuery, Vouched, VoucherBytes,
 };
 
 use super::Shared;
-use super::plumbing::{Json, Query, Reply, answer, respond};
+use super::plumbing::{Json, Query, Reply, answer, blocking, respond};
 use crate::daemon::Node;
 
 const KEYS_IN_LIST: usize = 20;
@@ -53,6 +54,19 @@ pub async fn successor_roster(State(node): Shared, Query(query): Query<Successor
 #[utoipa::path(get, path = "/v1/export", params(ExportQuery), responses((status = OK, body = ExportPart)))]
 pub async fn export(State(node): Shared, Query(ExportQuery { after }): Query<ExportQuery>) -> Reply {
     answer(node, move |node| Ok(node.device.export(after)?)).await
+}
+
+/// The same part as bytes: `next` as a little-endian `u64`, or zero after the last part, and then a fact file.
+#[utoipa::path(
+    get, path = "/v1/export/file", params(ExportQuery),
+    responses((status = OK, content_type = "application/octet-stream"))
+)]
+pub async fn export_file(State(node): Shared, Query(ExportQuery { after }): Query<ExportQuery>) -> Reply {
+    let bytes = blocking(node, move |node| {
+        let ExportPart { facts, next, .. } = node.device.export(after)?;
+        Ok([&next.unwrap_or(0).to_le_bytes()[..], &fact_file::encode(facts)].concat())
+    });
+    Ok(bytes.await?.into_response())
 }
 
 /// The last part of a whole bundle: the revocations of keys with no live enrollment.

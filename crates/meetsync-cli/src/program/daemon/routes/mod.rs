@@ -88,6 +88,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(earlier_keys::plan_move))
         .routes(routes!(earlier_keys::review_requests))
         .routes(routes!(admin::export))
+        .routes(routes!(admin::export_file))
         .routes(routes!(admin::export_orphans))
         .routes(routes!(admin::export_urgent))
         .routes(routes!(admin::start_bundle))
