@@ -1,75 +1,71 @@
-//! The ids of all valid and pending facts, and the marks.
+//! What the ids of all facts come to.
 
-use super::WellSigned;
-use super::distinct::Distinct;
-use super::valid_set::{Judgement, Valid, ValidSet};
-use meetsync::fact::{Body, FactId, Role};
-use meetsync::store::address::mark_id;
-use meetsync::store::{Record, Result};
+use itertools::Itertools;
+
+use super::cross_check::Sample;
+use super::sorting::Sorted;
+use super::tables::{FactRow, Kind};
+use meetsync::fact::FactId;
+use meetsync::platform::pipeline;
+use meetsync::store::Result;
+use meetsync::store::sums::Totals;
+
+const ROWS_PER_JOB: usize = 4096;
 
 pub struct Facts {
-    /// In the order of their ids.
-    pub rows: Vec<FactRow>,
-    /// One for each root, and each chain and role of a live enrollment, whose key is revoked.
-    pub marks: Vec<FactId>,
-}
-
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub struct FactRow {
-    pub id: FactId,
-    pub kind: Kind,
-    pub is_live: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
-    Charter,
-    Enrollment,
-    Revocation,
-    Roster,
-    Other,
-    /// All the others are valid.
-    Pending,
+    counts: [u64; Kind::ALL.len()],
+    pub live: u64,
+    /// Each is of the ids in ascending order, with the charter's.
+    pub valid_digest: blake3::Hasher,
+    pub live_digest: blake3::Hasher,
+    /// Of the live facts but the charter.
+    pub totals: Totals,
+    /// Some of those that the store must hold.
+    pub held: Sample<FactId>,
 }
 
 impl Facts {
-    pub fn of(set: &ValidSet, log: &WellSigned) -> Result<Self> {
-        let (mut rows, mut marks) =
-            (Distinct::expecting(log.in_force), Distinct::expecting(set.revoked.len()));
-        rows.insert(FactRow { id: set.network, kind: Kind::Charter, is_live: true });
-        for root in set.charter.roots.iter().filter(|root| set.revoked.contains(root)) {
-            marks.insert(mark_id(&[], Role::Admin, root));
-        }
-        for record in log.records() {
-            let Record { fact, pending, .. } = record?;
-            // A quiet revocation is in force, but is not held.
-            if pending && fact.via().is_none() {
-                continue;
+    pub fn of(table: &Sorted<{ FactRow::BYTES }>, threads: usize) -> Result<Self> {
+        let (counts, live, valid_digest, live_digest, totals) = Default::default();
+        let mut facts = Self { counts, live, valid_digest, live_digest, totals, held: Sample::of(table.inserted()) };
+        let jobs = table.rows(&[]).map_ok(FactRow::parse).batching(|rows| {
+            let job: Result<Vec<_>> = rows.take(ROWS_PER_JOB).collect();
+            Some(job).filter(|job| !job.as_ref().is_ok_and(Vec::is_empty))
+        });
+        let sum = |rows: Vec<FactRow>| {
+            let mut totals = Totals::default();
+            let items = rows.iter().filter(|row| row.is_live && row.kind != Kind::Charter);
+            items.for_each(|row| totals.insert(&row.id));
+            (rows, totals)
+        };
+        let add = |summed: &mut dyn Iterator<Item = Result<(Vec<FactRow>, Totals)>>| {
+            summed.process_results(|summed| summed.for_each(|(rows, totals)| facts.add(&rows, &totals)))
+        };
+        pipeline(threads, jobs, |job| job.map(sum), add).map(|()| facts)
+    }
+
+    fn add(&mut self, rows: &[FactRow], totals: &Totals) {
+        self.totals.add(totals);
+        let (mut valid, mut live) = (Vec::new(), Vec::new());
+        for &FactRow { id, kind, is_live } in rows {
+            self.counts[kind as usize] += 1;
+            valid.extend((kind != Kind::Pending).then_some(id.0));
+            live.extend(is_live.then_some(id.0));
+            if !matches!(kind, Kind::Charter | Kind::Pending) {
+                self.held.offer(id);
             }
-            let (kind, is_live) = match (set.judge(&fact), fact.body()) {
-                (Judgement::Invalid, _) => continue,
-                (Judgement::Pending, _) => (Kind::Pending, false),
-                (Judgement::Valid(Valid { chain, is_live }), Body::Enrollment(new)) => {
-                    if is_live && set.revoked.contains(&new.key) {
-                        marks.insert(mark_id(&chain, new.role, &new.key));
-                    }
-                    (Kind::Enrollment, is_live)
-                }
-                (Judgement::Valid(valid), Body::Revocation(_)) => (Kind::Revocation, valid.is_live),
-                (Judgement::Valid(valid), Body::Roster(_)) => (Kind::Roster, valid.is_live),
-                (Judgement::Valid(valid), _) => (Kind::Other, valid.is_live),
-            };
-            rows.insert(FactRow { id: fact.id(), kind, is_live });
         }
-        Ok(Self { rows: rows.ascending(), marks: marks.ascending() })
+        self.live += live.len() as u64;
+        self.valid_digest.update(valid.as_flattened());
+        self.live_digest.update(live.as_flattened());
     }
 
     pub fn count(&self, kind: Kind) -> u64 {
-        self.rows.iter().filter(|row| row.kind == kind).count() as u64
+        self.counts[kind as usize]
     }
 
     /// The charter is among them.
-    pub fn valid(&self) -> impl Iterator<Item = &FactRow> {
-        self.rows.iter().filter(|row| row.kind != Kind::Pending)
+    pub fn valid(&self) -> u64 {
+        self.counts.iter().sum::<u64>() - self.count(Kind::Pending)
     }
 }

@@ -3,32 +3,37 @@
 //! It shares no code with the library's trust rules and asks nothing of the index until it has its own answers, so a
 //! mistake in either shows as a disagreement.
 //!
-//! It reads the log four times: to verify it, for the facts that others are signed under, for the ids, and for the keys
-//! and teams. So it never keeps more than about 45 bytes for each fact.
+//! It reads the log twice: to verify it and find the revoked keys, and to judge each fact. What it keeps of the facts is
+//! sorted on disk. So its memory grows only with the number of devices and teams.
 
 mod cross_check;
-mod distinct;
 mod facts;
 mod numbering;
+mod reading;
+mod sorting;
+mod tables;
 mod valid_set;
 mod verdicts;
 
-use std::collections::HashSet;
 use std::panic::resume_unwind;
 use std::thread;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use facts::{Facts, Kind};
-use meetsync::fact;
-use meetsync::store::{Position, Record, Records, Result, View};
+use facts::Facts;
+use meetsync::fact::{Key, Scope};
+use meetsync::platform::pipeline;
+use meetsync::store::Result;
+use meetsync::trust::Trust;
 use meetsync::{CallerError, Device, Error, Standing};
+use numbering::{Number, Numbering};
+use reading::LogReader;
+use sorting::{Sorted, Sorter};
+use tables::{Kind, RosterRow, Says, Tables};
 use valid_set::ValidSet;
-use verdicts::Verdicts;
+use verdicts::{KnownKey, Verdicts};
 
-/// So many bytes of facts are verified at a time.
-const BATCH_BYTES: usize = 1 << 20;
 const MAX_DISAGREEMENTS: usize = 32;
 
 /// What an audit found. Digests are in hex, and do not depend on the order in which facts came.
@@ -77,145 +82,90 @@ pub fn audit(device: &Device, progress: &mut dyn FnMut(u64, u64)) -> Result<Audi
     let trust = device.trust()?;
     let (view, threads) = (trust.view(), device.settings().verify_threads.max(1));
     let mut set = ValidSet::new(device.charter()).ok_or(CallerError::BadCharter)?;
-    let (log, mut disagreements) = verify_log(view, threads, &mut set, progress)?;
-    log.records().try_for_each(|record| set.offer(&record?, view))?;
+    let (scratch, mut log) = (device.ledger().store().scratch(), LogReader::new(view, threads, progress));
 
-    let facts = Facts::of(&set, &log)?;
-    disagreements.extend(cross_check::index(view, &facts, threads)?);
-    let (counted, accepted_digest) = summarize_facts(facts);
+    let mut revoked = Sorter::new(&scratch);
+    let mut disagreements = log.verify(|fact| set.see(fact).iter().for_each(|key| revoked.insert(&[&key.0])))?;
+    let (mut tables, mut revoked_keys) = (Tables::new(&set, &scratch), 0);
+    for key in revoked.finish().rows(&[]) {
+        let key = Key(key?);
+        set.revoke(key);
+        tables.add_key(key, Says::Revoked);
+        revoked_keys += 1;
+    }
+    log.judge(&mut set, &scratch, |record, judgement| tables.add(record, judgement))?;
 
-    let verdicts = Verdicts::of(&set, &log, &counted)?;
-    disagreements.extend(cross_check::keys(&trust, &set, &verdicts, threads)?);
-    disagreements.extend(cross_check::teams(&trust, &verdicts, threads)?);
+    let (ids, keys, rosters) = (tables.facts.finish(), tables.keys.finish(), tables.live_rosters.finish());
+    let facts = Facts::of(&ids, threads)?;
+    let (verdicts, listed) =
+        side_by_side(|| Verdicts::of(&keys, revoked_keys, &set.chains, &scratch), || view.read_whole_index());
+    let (verdicts, listed) = (verdicts?, listed?);
+    disagreements.extend(cross_check::index(view, &listed, &facts, &verdicts.marks, threads)?);
+    disagreements.extend(cross_check::keys(&trust, &verdicts, threads)?);
+
+    let (mut accepted_digest, mut verdicts_digest) = (facts.live_digest.clone(), blake3::Hasher::new());
+    verdicts_digest.update(&verdicts.trusted_keys.to_be_bytes());
+    KnownKey::for_each(&keys, |known| match known.standing() {
+        Standing::Revoked if known.is_enrolled() => _ = accepted_digest.update(&known.key.0),
+        Standing::Trusted => _ = verdicts_digest.update(&known.key.0),
+        _ => {}
+    })?;
+    let (mut teams, mut conflicts) = (0, 0);
+    judge_teams(&trust, &tables.teams, &rosters.merged()?, &verdicts, threads, |team| {
+        teams += u64::from(!team.digested.is_empty());
+        conflicts += team.conflicts;
+        verdicts_digest.update(&team.digested);
+        disagreements.extend(team.disagreements);
+        disagreements.truncate(MAX_DISAGREEMENTS);
+    })?;
     disagreements.truncate(MAX_DISAGREEMENTS);
     device.ledger().check_second_copy_soon();
-    let counted = Audit { disagreements, revoked_keys: set.revoked.len() as u64, ..counted };
-    Ok(summarize_verdicts(counted, accepted_digest, &verdicts, view)?)
-}
-
-/// The log, without the records that should never have been stored.
-struct WellSigned<'a> {
-    view: &'a View,
-    forged: HashSet<Position>,
-    /// How many were not stored as pending.
-    in_force: usize,
-}
-
-impl WellSigned<'_> {
-    fn records(&self) -> impl Iterator<Item = Result<Record>> {
-        self.view.records().filter_ok(|record| !self.forged.contains(&record.at))
-    }
-}
-
-/// Shows every well-signed fact to `set`, and tells of the others.
-fn verify_log<'a>(
-    view: &'a View,
-    threads: usize,
-    set: &mut ValidSet,
-    progress: &mut dyn FnMut(u64, u64),
-) -> Result<(WellSigned<'a>, Vec<String>)> {
-    let (mut records, network) = (view.records(), set.network);
-    let (mut log, mut disagreements) = (WellSigned { view, forged: HashSet::new(), in_force: 0 }, Vec::new());
-    let mut batch = next_batch(&mut records)?;
-    while !batch.is_empty() {
-        let done = records.position();
-        // While one batch is verified, this thread reads the one after.
-        let facts = batch.iter().map(|record| record.fact.clone()).collect_vec();
-        let verify = || {
-            let checks = fact::verify_on(threads, network, &facts).into_iter().enumerate();
-            checks.filter_map(|(place, check)| Some((place, check.err()?))).collect_vec()
-        };
-        let (next, failures) = side_by_side(|| next_batch(&mut records), verify);
-        for (place, error) in failures {
-            log.forged.insert(batch[place].at);
-            disagreements.push(format!("the stored fact {} is {error}", batch[place].fact.id()));
-        }
-        for record in batch.iter().filter(|record| !log.forged.contains(&record.at)) {
-            set.see(&record.fact);
-            log.in_force += usize::from(!record.pending);
-        }
-        disagreements.truncate(MAX_DISAGREEMENTS);
-        batch = next?;
-        progress(done, view.end());
-    }
-    Ok((log, disagreements))
-}
-
-fn next_batch(records: &mut Records) -> Result<Vec<Record>> {
-    let (mut batch, mut bytes) = (Vec::new(), 0);
-    while bytes < BATCH_BYTES
-        && let Some(record) = records.next().transpose()?
-    {
-        bytes += record.fact.bytes().len();
-        batch.push(record);
-    }
-    Ok(batch)
-}
-
-/// What the ids alone tell, and the accepted digest so far.
-fn summarize_facts(facts: Facts) -> (Audit, blake3::Hasher) {
-    let (mut valid_digest, mut accepted_digest) = (blake3::Hasher::new(), blake3::Hasher::new());
-    for row in facts.valid() {
-        valid_digest.update(&row.id.0);
-        if row.is_live {
-            accepted_digest.update(&row.id.0);
-        }
-    }
-    let counted = Audit {
-        facts: facts.valid().count() as u64,
+    Ok(Audit {
+        facts: facts.valid(),
         enrollments: facts.count(Kind::Enrollment),
         revocations: facts.count(Kind::Revocation),
         rosters: facts.count(Kind::Roster),
-        live_facts: facts.valid().filter(|row| row.is_live).count() as u64,
+        live_facts: facts.live,
         pending_facts: facts.count(Kind::Pending),
-        valid_digest: valid_digest.finalize().to_string(),
-        trusted_keys: 0,
-        revoked_keys: 0,
-        teams: 0,
-        conflicts: 0,
-        accepted_digest: String::new(),
-        verdicts_digest: String::new(),
-        disagreements: Vec::new(),
-    };
-    (counted, accepted_digest)
-}
-
-fn summarize_verdicts(
-    counted: Audit,
-    mut accepted_digest: blake3::Hasher,
-    verdicts: &Verdicts,
-    view: &View,
-) -> Result<Audit> {
-    let with = |standing| verdicts.keys().filter(move |known| verdicts.standing(known) == standing);
-    for known in with(Standing::Revoked).filter(|known| known.is_enrolled()) {
-        accepted_digest.update(&known.key.0);
-    }
-
-    let (mut verdicts_digest, trusted_keys) = (blake3::Hasher::new(), with(Standing::Trusted).count() as u64);
-    verdicts_digest.update(&trusted_keys.to_be_bytes());
-    for known in with(Standing::Trusted) {
-        verdicts_digest.update(&known.key.0);
-    }
-    let (mut teams, mut conflicts) = (0, 0);
-    for team in verdicts.teams.ascending() {
-        let verdict = verdicts.team(team, view)?;
-        if verdict.in_force.is_some() || !verdict.conflicts.is_empty() {
-            teams += 1;
-            conflicts += verdict.conflicts.len() as u64;
-            let bytes =
-                postcard::to_stdvec(&(&verdicts.teams[team], verdict)).map_err(std::io::Error::other)?;
-            verdicts_digest.update(&bytes);
-        }
-    }
-
-    Ok(Audit {
-        trusted_keys,
+        trusted_keys: verdicts.trusted_keys,
+        revoked_keys: revoked_keys as u64,
         teams,
         conflicts,
+        valid_digest: facts.valid_digest.finalize().to_string(),
         accepted_digest: accepted_digest.finalize().to_string(),
         verdicts_digest: verdicts_digest.finalize().to_string(),
-        ..counted
+        disagreements,
     })
+}
+
+struct JudgedTeam {
+    /// Its part of the verdicts' digest. Empty if it has no live roster.
+    digested: Vec<u8>,
+    conflicts: u64,
+    disagreements: Vec<String>,
+}
+
+/// Gives `take` each of the `teams`, in the order of their names.
+fn judge_teams(
+    trust: &Trust,
+    teams: &Numbering<Scope>,
+    rosters: &Sorted<{ RosterRow::BYTES }>,
+    verdicts: &Verdicts,
+    threads: usize,
+    take: impl FnMut(JudgedTeam),
+) -> Result<()> {
+    let strangers = cross_check::strangers(verdicts);
+    let judge = |number: Number| -> Result<JudgedTeam> {
+        let rosters: Vec<_> = rosters.rows(&number.to_be_bytes()).map_ok(RosterRow::parse).try_collect()?;
+        let (team, verdict) = (&teams[number], verdicts.team(&rosters, trust.view())?);
+        let digested = match rosters[..] {
+            [] => Vec::new(),
+            _ => postcard::to_stdvec(&(team, &verdict)).map_err(std::io::Error::other)?,
+        };
+        let disagreements = cross_check::team(trust, team, &verdict, &strangers)?;
+        Ok(JudgedTeam { digested, conflicts: verdict.conflicts.len() as u64, disagreements })
+    };
+    pipeline(threads, teams.ascending(), judge, |judged| judged.process_results(|judged| judged.for_each(take)))
 }
 
 /// Runs `here` on this thread and `there` on another.

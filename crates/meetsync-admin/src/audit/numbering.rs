@@ -19,10 +19,6 @@ impl<T: Hash + Ord + Clone> Numbering<T> {
         Self { values: Vec::new(), numbers: HashTable::new(), hasher: RandomState::new() }
     }
 
-    pub fn values(&self) -> &[T] {
-        &self.values
-    }
-
     pub fn find(&self, value: &T) -> Option<Number> {
         self.numbers.find(self.hasher.hash_one(value), |number| self[*number] == *value).copied()
     }

@@ -1,30 +1,42 @@
 //! Which facts are valid, and which live: the table of facts in `docs/trust.md`, applied to records in any order.
 //!
-//! That depends only on a fact's chain and on the revoked keys. So it keeps just those, and judges each fact anew.
+//! That depends only on a fact's chain and on the revoked keys in it. So it keeps just what it needs of the keys that have
+//! signed a fact, and judges each fact anew.
 
 use std::collections::{HashMap, HashSet};
 
+use super::numbering::{Number, Numbering};
 use meetsync::fact::limits::MAX_CHAIN;
 use meetsync::fact::{Body, Charter, Fact, FactId, Key, Proof, Role, Scope};
 use meetsync::store::{Position, Record, Result, View};
 
+/// The number of the empty chain.
+pub const NO_CHAIN: Number = 0;
+
 pub struct ValidSet {
     pub charter: Charter,
     pub network: FactId,
-    /// Whole only once it has [seen](Self::see) every record.
-    pub revoked: HashSet<Key>,
+    pub chains: Numbering<Vec<Key>>,
+    /// Whether each author of a fact with a `via` is revoked.
+    is_revoked: HashMap<Key, bool>,
     /// The ids that any fact has as its `via`.
     named: HashSet<FactId>,
-    /// The valid facts among those.
-    vias: HashMap<FactId, Via>,
+    /// The valid facts among those. Only an enrollment gives anything.
+    vias: HashMap<FactId, Option<Grant>>,
+    roots: Vec<Grant>,
     /// The named facts that wait, by their own `via`.
     waiting: HashMap<FactId, Vec<Position>>,
 }
 
-struct Via {
-    valid: Valid,
-    /// `None` unless it is an enrollment.
-    gives: Option<(Key, Role, Scope)>,
+/// What an enrollment or the charter gives to a key.
+struct Grant {
+    key: Key,
+    role: Role,
+    scope: Scope,
+    /// Of the facts that it signs so.
+    chain: Number,
+    /// Whether the enrollment is.
+    is_live: bool,
 }
 
 pub enum Judgement {
@@ -35,31 +47,39 @@ pub enum Judgement {
 
 pub struct Valid {
     /// The authors from a root down to its own. A revocation has none.
-    pub chain: Vec<Key>,
+    pub chain: Number,
     pub is_live: bool,
 }
 
 impl ValidSet {
-    pub fn new(charter: &Fact) -> Option<Self> {
-        let (revoked, named, vias, waiting) = Default::default();
-        Some(Self {
-            charter: charter.as_charter()?.clone(),
-            network: charter.id(),
-            revoked,
-            named,
-            vias,
-            waiting,
-        })
+    pub fn new(fact: &Fact) -> Option<Self> {
+        let (charter, mut chains) = (fact.as_charter()?.clone(), Numbering::new());
+        assert_eq!(chains.number(&Vec::new()), NO_CHAIN);
+        let of_root = |&key: &Key| {
+            let chain = chains.number(&vec![key]);
+            Grant { key, role: Role::Admin, scope: Scope::ALL, chain, is_live: true }
+        };
+        let roots = charter.roots.iter().map(of_root).collect();
+        let (is_revoked, named, vias, waiting) = Default::default();
+        Some(Self { charter, network: fact.id(), chains, is_revoked, named, vias, roots, waiting })
     }
 
-    /// Takes a well-signed fact, in the first pass. A notice revokes whether or not it is valid.
-    pub fn see(&mut self, fact: &Fact) {
-        self.named.extend(fact.via());
-        let revoked = match fact.body() {
+    /// Takes a well-signed fact, in the first pass, and returns the key that it revokes. A notice does that whether or not
+    /// it is valid.
+    pub fn see(&mut self, fact: &Fact) -> Option<Key> {
+        if let Some(via) = fact.via() {
+            self.named.insert(via);
+            self.is_revoked.insert(fact.author(), false);
+        }
+        match fact.body() {
             Body::Notice(notice) => self.revoked_by(&notice.revocation),
             _ => self.revoked_by(fact).filter(|_| fact.via().is_none()),
-        };
-        self.revoked.extend(revoked);
+        }
+    }
+
+    /// Takes each revoked key, between the passes.
+    pub fn revoke(&mut self, key: Key) {
+        self.is_revoked.entry(key).and_modify(|is_revoked| *is_revoked = true);
     }
 
     /// Takes a well-signed record, in the second pass. `log` is only for reading again those that had to wait.
@@ -81,38 +101,34 @@ impl ValidSet {
                 fact.via().into_iter().for_each(|via| self.waiting.entry(via).or_default().push(*at))
             }
             Judgement::Invalid => {}
-            Judgement::Valid(valid) => {
-                let gives = fact.as_enrollment().map(|new| (new.key, new.role, new.scope.clone()));
-                self.vias.insert(fact.id(), Via { valid, gives });
+            Judgement::Valid(Valid { chain, is_live }) => {
+                let grant = fact.as_enrollment().map(|new| {
+                    let chain = self.chains.number(&[&self.chains[chain][..], &[new.key]].concat());
+                    Grant { key: new.key, role: new.role, scope: new.scope.clone(), chain, is_live }
+                });
+                self.vias.insert(fact.id(), grant);
                 return self.waiting.remove(&fact.id()).unwrap_or_default();
             }
         }
         Vec::new()
     }
 
-    /// For a well-signed fact. It is final once every record has been [offered](Self::offer).
+    /// For a well-signed fact. One that is pending may not stay so, until every record has been [offered](Self::offer).
     pub fn judge(&self, fact: &Fact) -> Judgement {
+        let under = |grant: &Grant| self.valid_under(grant, fact);
         let valid = match fact.via() {
-            None => self.revoked_by(fact).map(|_| Valid { chain: Vec::new(), is_live: false }),
-            Some(via) if via == self.network => {
-                let charter = Valid { chain: Vec::new(), is_live: true };
-                let is_root = self.charter.roots.contains(&fact.author());
-                self.valid_under(&charter, Role::Admin, &Scope::ALL, fact).filter(|_| is_root)
-            }
+            None => self.revoked_by(fact).map(|_| Valid { chain: NO_CHAIN, is_live: false }),
+            Some(via) if via == self.network => self.roots.iter().find_map(under),
             Some(via) => match self.vias.get(&via) {
                 None => return Judgement::Pending,
-                Some(Via { valid, gives: Some((key, role, scope)) }) if *key == fact.author() => {
-                    self.valid_under(valid, *role, scope, fact)
-                }
-                Some(_) => None,
+                Some(grant) => grant.as_ref().and_then(under),
             },
         };
         valid.map_or(Judgement::Invalid, Judgement::Valid)
     }
 
-    /// For a fact whose `via` gives its author that role and scope.
-    fn valid_under(&self, via: &Valid, role: Role, scope: &Scope, fact: &Fact) -> Option<Valid> {
-        let chain = [&via.chain[..], &[fact.author()]].concat();
+    fn valid_under(&self, via: &Grant, fact: &Fact) -> Option<Valid> {
+        let (chain, role, scope) = (&self.chains[via.chain], via.role, &via.scope);
         let is_valid = match fact.body() {
             Body::Charter(_) | Body::Revocation(_) => false,
             Body::Enrollment(new) => {
@@ -127,7 +143,8 @@ impl ValidSet {
             Body::Roster(roster) => role == Role::Admin && scope.holds(&roster.team),
             _ => true,
         };
-        is_valid.then(|| Valid { chain, is_live: via.is_live && !self.revoked.contains(&fact.author()) })
+        let is_live = via.is_live && self.is_revoked.get(&via.key) != Some(&true);
+        (is_valid && via.key == fact.author()).then_some(Valid { chain: via.chain, is_live })
     }
 
     /// The key of a well-signed revocation, if it has one of the valid forms.

@@ -1,67 +1,77 @@
-//! The verdicts of `docs/trust.md`, for all keys and teams at once.
+//! The verdicts of `docs/trust.md`, for all keys and teams.
 
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::distinct::Distinct;
+use super::cross_check::Sample;
 use super::numbering::{Number, Numbering};
-use super::valid_set::{Judgement, ValidSet};
-use super::{Audit, WellSigned};
+use super::sorting::{Sorted, Sorter, field};
+use super::tables::{KeyRow, RosterRow, Says};
 use meetsync::Standing;
-use meetsync::fact::{Body, Key, Role, Scope};
-use meetsync::store::{Position, Result, View};
+use meetsync::fact::{Key, Role};
+use meetsync::store::address::mark_id;
+use meetsync::store::sums::Totals;
+use meetsync::store::{Result, Scratch, View};
 
-pub struct Verdicts<'a> {
-    set: &'a ValidSet,
-    /// In the order of their keys.
-    rows: Vec<KeyRow>,
-    sponsors: Numbering<Key>,
-    /// The places in `rows` of the live `subkey` enrollments, in the order of their sponsors.
-    subkeys: Vec<Number>,
-    /// Those that have a valid roster, live or not.
-    pub teams: Numbering<Scope>,
-    /// By team, then by version.
-    live_rosters: Vec<(Number, u64, Position)>,
-}
-
-/// What one valid fact says of a key.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub struct KeyRow {
-    key: Key,
-    says: Says,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Says {
-    /// It is a root, or has a live `admin` or `device` enrollment.
-    Device,
-    Subkey {
-        sponsor: Number,
-    },
-    CutOffDevice,
-    CutOffSubkey,
-    /// It has signed a revocation, which any key can.
-    Author,
-}
-
-/// All the rows of one key.
-#[derive(Clone, Copy)]
+/// All that valid facts say of one key.
 pub struct KnownKey<'a> {
     pub key: Key,
-    rows: &'a [KeyRow],
+    says: &'a [Says],
 }
 
 impl KnownKey<'_> {
-    /// It is a root or has a live enrollment.
-    pub fn is_enrolled(&self) -> bool {
-        self.rows.iter().any(|row| matches!(row.says, Says::Device | Says::Subkey { .. }))
+    /// Visits the roots, and the keys that valid facts enroll, revoke or have as their authors, in order.
+    pub fn for_each(table: &Sorted<{ KeyRow::BYTES }>, mut visit: impl FnMut(KnownKey)) -> Result<()> {
+        let mut says = Vec::new();
+        table.rows(&[]).map_ok(KeyRow::parse).process_results(|rows| {
+            for (key, rows) in &rows.chunk_by(|row| row.key) {
+                says.clear();
+                says.extend(rows.map(|row| row.says));
+                visit(KnownKey { key, says: &says });
+            }
+        })
     }
 
-    pub fn was_ever_a_device(&self) -> bool {
-        self.rows.iter().any(|row| matches!(row.says, Says::Device | Says::CutOffDevice))
+    pub fn standing(&self) -> Standing {
+        if self.says.contains(&Says::Revoked) {
+            Standing::Revoked
+        } else if self.is_enrolled() {
+            Standing::Trusted
+        } else if self.says.iter().any(|says| *says != Says::Author) {
+            Standing::CutOff
+        } else {
+            Standing::Unknown
+        }
     }
+
+    /// It is a root or has a live enrollment.
+    pub fn is_enrolled(&self) -> bool {
+        self.live().next().is_some()
+    }
+
+    /// Each role and chain of its live enrollments.
+    fn live(&self) -> impl Iterator<Item = (Role, Number)> {
+        self.says.iter().filter_map(|says| if let Says::Live(role, chain) = *says { Some((role, chain)) } else { None })
+    }
+
+    fn was_ever_a_device(&self) -> bool {
+        self.says.iter().any(|says| matches!(says, Says::Live(role, _) | Says::CutOff(role) if *role != Role::Subkey))
+    }
+}
+
+pub struct Verdicts<'a> {
+    pub trusted_keys: u64,
+    /// Of a mark for each root, and each chain and role of a live enrollment, whose key is revoked.
+    pub marks: Totals,
+    /// Of every key that was ever more than a subkey, and of a sample of the rest. They are in order.
+    pub standings: Vec<(Key, Standing)>,
+    /// The trusted keys that are roots or have a live `admin` or `device` enrollment, in order.
+    devices: Vec<Key>,
+    sponsors: Numbering<Key>,
+    /// The trusted keys that have a live `subkey` enrollment, each behind the number of its sponsor.
+    subkeys: Sorted<'a, 36>,
 }
 
 #[derive(Serialize)]
@@ -74,73 +84,48 @@ pub struct TeamVerdict {
 }
 
 impl<'a> Verdicts<'a> {
-    /// Of `counted` it reads only how many facts there are of each kind.
-    pub fn of(set: &'a ValidSet, log: &WellSigned, counted: &Audit) -> Result<Self> {
-        let mut rows = Distinct::expecting((counted.enrollments + counted.revocations) as usize);
-        let mut live_rosters = Vec::with_capacity(counted.rosters as usize);
-        let (mut sponsors, mut teams) = (Numbering::new(), Numbering::new());
-        set.charter.roots.iter().for_each(|root| rows.insert(KeyRow { key: *root, says: Says::Device }));
-        for record in log.records() {
-            let (fact, at) = record.map(|record| (record.fact, record.at))?;
-            let Judgement::Valid(valid) = set.judge(&fact) else { continue };
-            match fact.body() {
-                Body::Enrollment(new) => {
-                    let says = match (new.role, valid.is_live) {
-                        (Role::Admin | Role::Device, true) => Says::Device,
-                        (Role::Admin | Role::Device, false) => Says::CutOffDevice,
-                        (Role::Subkey, true) => Says::Subkey { sponsor: sponsors.number(&fact.author()) },
-                        (Role::Subkey, false) => Says::CutOffSubkey,
-                    };
-                    rows.insert(KeyRow { key: new.key, says });
-                }
-                Body::Revocation(_) => rows.insert(KeyRow { key: fact.author(), says: Says::Author }),
-                Body::Roster(roster) => {
-                    let team = teams.number(&roster.team);
-                    live_rosters.extend(valid.is_live.then_some((team, roster.version, at)));
-                }
-                _ => {}
+    /// `revoked_keys` of the rows say that a key is revoked.
+    pub fn of(
+        keys: &Sorted<{ KeyRow::BYTES }>,
+        revoked_keys: usize,
+        chains: &Numbering<Vec<Key>>,
+        scratch: &'a Scratch,
+    ) -> Result<Self> {
+        let (mut trusted_keys, mut marks) = (0, Totals::default());
+        let (mut devices, mut sponsors, mut subkeys) = (Vec::new(), Numbering::new(), Sorter::new(scratch));
+        let (mut standings, mut of_others, mut of_revoked) =
+            (Vec::new(), Sample::of(keys.inserted() - revoked_keys), Sample::of(revoked_keys));
+        KnownKey::for_each(keys, |known| {
+            let (key, standing) = (known.key, known.standing());
+            standings.extend(known.was_ever_a_device().then_some((key, standing)));
+            if standing == Standing::Revoked {
+                known.live().for_each(|(role, chain)| marks.insert(&mark_id(&chains[chain], role, &key)));
+                return of_revoked.offer((key, standing));
             }
-        }
-        live_rosters.sort_unstable();
-        let rows = rows.ascending();
-        let mut subkeys = Vec::with_capacity(rows.len());
-        subkeys.extend((0..rows.len() as Number).filter(|row| rows[*row as usize].sponsor().is_some()));
-        subkeys.sort_unstable_by_key(|row| rows[*row as usize].sponsor());
-        Ok(Self { set, rows, sponsors, subkeys, teams, live_rosters })
+            of_others.offer((key, standing));
+            trusted_keys += u64::from(standing == Standing::Trusted);
+            for (role, chain) in known.live() {
+                match (role, chains[chain].last()) {
+                    (Role::Subkey, Some(sponsor)) => subkeys.insert(&[&sponsors.number(sponsor).to_be_bytes(), &key.0]),
+                    _ => devices.push(key),
+                }
+            }
+        })?;
+        standings.extend(of_others.items.into_iter().chain(of_revoked.items));
+        standings.sort_unstable_by_key(|(key, _)| *key);
+        standings.dedup();
+        let subkeys = subkeys.finish().merged()?;
+        Ok(Self { trusted_keys, marks, standings, devices, sponsors, subkeys })
     }
 
-    /// The roots, and the keys that valid facts enroll or have as their authors, in order.
-    pub fn keys(&self) -> impl Iterator<Item = KnownKey<'_>> {
-        self.rows.chunk_by(|a, b| a.key == b.key).map(|rows| KnownKey { key: rows[0].key, rows })
-    }
-
-    /// It has no rows if it is not among [`Self::keys`].
-    pub fn find(&self, key: Key) -> KnownKey<'_> {
-        let from_it = &self.rows[self.rows.partition_point(|row| row.key < key)..];
-        KnownKey { key, rows: &from_it[..from_it.partition_point(|row| row.key == key)] }
-    }
-
-    pub fn standing(&self, known: &KnownKey) -> Standing {
-        if self.set.revoked.contains(&known.key) {
-            Standing::Revoked
-        } else if known.is_enrolled() {
-            Standing::Trusted
-        } else if known.rows.iter().any(|row| row.says != Says::Author) {
-            Standing::CutOff
-        } else {
-            Standing::Unknown
-        }
-    }
-
-    /// `log` is only for reading members: those in force, and those of rosters with the same version.
-    pub fn team(&self, team: Number, log: &View) -> Result<TeamVerdict> {
-        let from_it = &self.live_rosters[self.live_rosters.partition_point(|roster| roster.0 < team)..];
-        let rosters = &from_it[..from_it.partition_point(|roster| roster.0 == team)];
+    /// For a team with these live `rosters`. `log` is only for reading members: those in force, and those of rosters with
+    /// the same version.
+    pub fn team(&self, rosters: &[RosterRow], log: &View) -> Result<TeamVerdict> {
         let mut verdict = TeamVerdict { in_force: None, conflicts: Vec::new(), allowed: BTreeSet::new() };
         let members_at = |at| Ok(log.read(at)?.fact.as_roster().map(|roster| roster.members.clone()));
-        for documents in rosters.chunk_by(|a, b| a.1 == b.1).rev() {
-            let (_, version, first) = documents[0];
-            let lists = documents.iter().map(|(.., at)| -> Result<_> { members_at(*at) });
+        for documents in rosters.chunk_by(|a, b| a.version == b.version) {
+            let RosterRow { version, at: first } = documents[0];
+            let lists = documents.iter().map(|roster| -> Result<_> { members_at(roster.at) });
             if documents.len() > 1 && !lists.process_results(|mut lists| lists.all_equal())? {
                 verdict.conflicts.push(version);
             } else if verdict.in_force.is_none() {
@@ -148,23 +133,12 @@ impl<'a> Verdicts<'a> {
             }
         }
         for member in verdict.in_force.iter().flat_map(|(_, members)| members) {
-            let is_device = self.find(*member).rows.iter().any(|row| row.says == Says::Device);
-            let let_in = self.subkeys_of(member).chain(is_device.then_some(*member));
-            verdict.allowed.extend(let_in.filter(|key| !self.set.revoked.contains(key)));
+            verdict.allowed.extend(self.devices.binary_search(member).is_ok().then_some(*member));
+            let Some(sponsor) = self.sponsors.find(member) else { continue };
+            for row in self.subkeys.rows(&sponsor.to_be_bytes()) {
+                verdict.allowed.insert(Key(field(&row?, size_of::<Number>())));
+            }
         }
         Ok(verdict)
-    }
-
-    /// The keys of its live `subkey` enrollments.
-    fn subkeys_of(&self, sponsor: &Key) -> impl Iterator<Item = Key> {
-        let (sponsor, row) = (self.sponsors.find(sponsor), |place: &Number| &self.rows[*place as usize]);
-        let from_it = &self.subkeys[self.subkeys.partition_point(|place| row(place).sponsor() < sponsor)..];
-        from_it.iter().map(row).take_while(move |row| row.sponsor() == sponsor).map(|row| row.key)
-    }
-}
-
-impl KeyRow {
-    fn sponsor(&self) -> Option<Number> {
-        if let Says::Subkey { sponsor } = self.says { Some(sponsor) } else { None }
     }
 }
