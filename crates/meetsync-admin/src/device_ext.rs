@@ -6,9 +6,9 @@ use meetsync::{Device, Error, Intake};
 
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
-    Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportPart, HandoverNeeds, HandoverProgress,
-    Inspector, Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, deputies, explain, export,
-    listing, preview, rescue,
+    Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportFile, ExportPart, HandoverNeeds,
+    HandoverProgress, Inspector, Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, deputies,
+    explain, export, listing, preview, rescue,
 };
 
 /// What an administrator asks of a [`Device`]. All of it works when the device is stale, so never decide by it.
@@ -94,6 +94,11 @@ pub trait DeviceExt: Borrow<Device> {
     /// The next part of a bundle of all accepted facts. Zero is the start.
     fn export(&self, after: u64) -> Result<ExportPart, Error> {
         export::export(self.borrow(), after)
+    }
+
+    /// The same part as bytes, which is faster.
+    fn export_file(&self, after: u64) -> Result<ExportFile, Error> {
+        export::export_file(self.borrow(), after)
     }
 
     /// The last part of a whole bundle: the revocations of keys with no live enrollment, as a meeting offers them. The

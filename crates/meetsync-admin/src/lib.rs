@@ -33,7 +33,7 @@ pub use audit::Audit;
 pub use deputies::HandoverNeeds;
 pub use device_ext::DeviceExt;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
-pub use export::{ExportPart, UrgentChoice, UrgentExport};
+pub use export::{ExportFile, ExportPart, UrgentChoice, UrgentExport};
 pub use inspector::{FoundMembers, Inspector, Placement};
 pub use listing::{Arrivals, ConflictPage};
 #[doc(inline)]

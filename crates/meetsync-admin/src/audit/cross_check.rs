@@ -39,7 +39,13 @@ impl<T> Sample<T> {
 }
 
 /// Checks that the index has `listed`, and sums, exactly the live facts and the marks.
-pub fn index(view: &View, listed: &Counts, facts: &Facts, marks: &Totals, threads: usize) -> Result<Vec<String>> {
+pub fn index(
+    view: &View,
+    listed: &Counts,
+    facts: &Facts,
+    marks: &Totals,
+    threads: usize,
+) -> Result<Vec<String>> {
     let mut totals = marks.clone();
     totals.add(&facts.totals);
 
@@ -86,11 +92,14 @@ pub fn team(trust: &Trust, team: &Scope, expected: &TeamVerdict, strangers: &[Ke
     found.compare(format_args!("the conflicts of {team}"), conflicts, highest);
 
     let members = expected.in_force.as_ref().map_or(&[][..], |(_, members)| members);
-    let ours =
-        sample(members.iter(), SAMPLE_IN_TEAM).chain(sample(expected.allowed.iter(), SAMPLE_IN_TEAM));
+    let ours = sample(members.iter(), SAMPLE_IN_TEAM).chain(sample(expected.allowed.iter(), SAMPLE_IN_TEAM));
     for key in ours.chain(strangers).unique() {
         let allowed = trust.looks_allowed(key, team)?;
-        found.compare(format_args!("whether {key} may act for {team}"), allowed, expected.allowed.contains(key));
+        found.compare(
+            format_args!("whether {key} may act for {team}"),
+            allowed,
+            expected.allowed.contains(key),
+        );
     }
     Ok(found.0)
 }

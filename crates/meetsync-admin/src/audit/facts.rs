@@ -27,7 +27,8 @@ pub struct Facts {
 impl Facts {
     pub fn of(table: &Sorted<{ FactRow::BYTES }>, threads: usize) -> Result<Self> {
         let (counts, live, valid_digest, live_digest, totals) = Default::default();
-        let mut facts = Self { counts, live, valid_digest, live_digest, totals, held: Sample::of(table.inserted()) };
+        let mut facts =
+            Self { counts, live, valid_digest, live_digest, totals, held: Sample::of(table.inserted()) };
         let jobs = table.rows(&[]).map_ok(FactRow::parse).batching(|rows| {
             let job: Result<Vec<_>> = rows.take(ROWS_PER_JOB).collect();
             Some(job).filter(|job| !job.as_ref().is_ok_and(Vec::is_empty))

@@ -85,7 +85,8 @@ pub fn audit(device: &Device, progress: &mut dyn FnMut(u64, u64)) -> Result<Audi
     let (scratch, mut log) = (device.ledger().store().scratch(), LogReader::new(view, threads, progress));
 
     let mut revoked = Sorter::new(&scratch);
-    let mut disagreements = log.verify(|fact| set.see(fact).iter().for_each(|key| revoked.insert(&[&key.0])))?;
+    let mut disagreements =
+        log.verify(|fact| set.see(fact).iter().for_each(|key| revoked.insert(&[&key.0])))?;
     let (mut tables, mut revoked_keys) = (Tables::new(&set, &scratch), 0);
     for key in revoked.finish().rows(&[]) {
         let key = Key(key?);
@@ -165,7 +166,9 @@ fn judge_teams(
         let disagreements = cross_check::team(trust, team, &verdict, &strangers)?;
         Ok(JudgedTeam { digested, conflicts: verdict.conflicts.len() as u64, disagreements })
     };
-    pipeline(threads, teams.ascending(), judge, |judged| judged.process_results(|judged| judged.for_each(take)))
+    pipeline(threads, teams.ascending(), judge, |judged| {
+        judged.process_results(|judged| judged.for_each(take))
+    })
 }
 
 /// Runs `here` on this thread and `there` on another.

@@ -35,7 +35,8 @@ impl<'a, const N: usize> Sorter<'a, N> {
     pub fn insert(&mut self, fields: &[&[u8]]) {
         if self.rows.len() == self.rows.capacity() {
             self.end_run();
-            self.rows = Vec::with_capacity((self.sorted.inserted / 4).clamp(MIN_ROWS_IN_RUN, MAX_ROWS_IN_RUN));
+            self.rows =
+                Vec::with_capacity((self.sorted.inserted / 4).clamp(MIN_ROWS_IN_RUN, MAX_ROWS_IN_RUN));
         }
         let (mut row, mut filled) = ([0; N], 0);
         for field in fields {

@@ -77,7 +77,10 @@ impl<'a> Tables<'a> {
         };
         let kind = match fact.body() {
             Body::Enrollment(new) => {
-                self.add_key(new.key, if is_live { Says::Live(new.role, chain) } else { Says::CutOff(new.role) });
+                self.add_key(
+                    new.key,
+                    if is_live { Says::Live(new.role, chain) } else { Says::CutOff(new.role) },
+                );
                 Kind::Enrollment
             }
             Body::Revocation(_) => {

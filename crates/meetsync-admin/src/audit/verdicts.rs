@@ -53,11 +53,15 @@ impl KnownKey<'_> {
 
     /// Each role and chain of its live enrollments.
     fn live(&self) -> impl Iterator<Item = (Role, Number)> {
-        self.says.iter().filter_map(|says| if let Says::Live(role, chain) = *says { Some((role, chain)) } else { None })
+        self.says
+            .iter()
+            .filter_map(|says| if let Says::Live(role, chain) = *says { Some((role, chain)) } else { None })
     }
 
     fn was_ever_a_device(&self) -> bool {
-        self.says.iter().any(|says| matches!(says, Says::Live(role, _) | Says::CutOff(role) if *role != Role::Subkey))
+        self.says
+            .iter()
+            .any(|says| matches!(says, Says::Live(role, _) | Says::CutOff(role) if *role != Role::Subkey))
     }
 }
 
@@ -106,7 +110,9 @@ impl<'a> Verdicts<'a> {
             trusted_keys += u64::from(standing == Standing::Trusted);
             for (role, chain) in known.live() {
                 match (role, chains[chain].last()) {
-                    (Role::Subkey, Some(sponsor)) => subkeys.insert(&[&sponsors.number(sponsor).to_be_bytes(), &key.0]),
+                    (Role::Subkey, Some(sponsor)) => {
+                        subkeys.insert(&[&sponsors.number(sponsor).to_be_bytes(), &key.0])
+                    }
                     _ => devices.push(key),
                 }
             }

@@ -3,7 +3,7 @@
 use meetsync::Compaction;
 use meetsync::fact::{Consent, Fact, Key};
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
-use meetsync_admin::{ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport, fact_file};
+use meetsync_admin::{ExportFile, ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport};
 
 use super::{Client, ClientError, HttpRequest, Result};
 use crate::api;
@@ -70,13 +70,16 @@ impl Client {
 
     /// The next part of a bundle of all facts.
     pub fn export(&mut self, after: u64) -> Result<ExportPart> {
-        let body = self.exchange(&HttpRequest::get(&format!("/v1/export/file?after={after}")))?;
-        let part = body.split_first_chunk().and_then(|(next, file)| {
-            let facts = fact_file::entries(file).map(|entry| entry.and_then(Fact::decode).ok());
-            let next = Some(u64::from_le_bytes(*next)).filter(|next| *next > 0);
-            Some(ExportPart { facts: facts.collect::<Option<_>>()?, next })
-        });
-        part.ok_or_else(|| ClientError::Unreadable(serde::de::Error::custom("it is no part of an export")))
+        self.get("/v1/export", api::ExportQuery { after })
+    }
+
+    /// The same part as bytes, which is faster.
+    pub fn export_file(&mut self, after: u64) -> Result<ExportFile> {
+        let mut file = self.exchange(&HttpRequest::get(&format!("/v1/export/file?after={after}")))?;
+        let too_short = || ClientError::Unreadable(serde::de::Error::custom("it is too short"));
+        let next = u64::from_le_bytes(*file.first_chunk().ok_or_else(too_short)?);
+        file.drain(..size_of_val(&next));
+        Ok(ExportFile { file, next: (next > 0).then_some(next) })
     }
 
     /// What follows those parts.

@@ -6,6 +6,7 @@ use std::path::Path;
 use indicatif::HumanBytes;
 use itertools::Itertools;
 use meetsync::fact::Fact;
+use meetsync::platform::pipeline;
 use meetsync::ticket::{self, Ticket};
 use meetsync_admin::bundle::{self, Bundle, BundleError, Paper};
 use meetsync_admin::{UrgentChoice, fact_file};
@@ -82,12 +83,17 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
     let urgent = UrgentChoice { keys: Vec::new(), max_bytes: FIRST_PART_BYTES };
     writer.part(&in_order_of_import(&client.export_urgent(&urgent)?.facts)).at(path)?;
     let (mut next, mut facts) = (Some(0), 0);
-    while let Some(after) = next {
-        progress.set(after, end);
-        let part = client.export(after)?;
-        writer.part(&part.facts).at(path)?;
-        (next, facts) = (part.next, facts + part.facts.len() as u64);
-    }
+    let parts =
+        std::iter::from_fn(|| Some(client.export_file(next.take()?).inspect(|part| next = part.next)));
+    // The next parts are fetched while this thread writes.
+    pipeline(2, parts, std::convert::identity, |parts| -> Result<()> {
+        while let Some(part) = parts.next().transpose()? {
+            writer.part_from_file(&part.file).at(path)?;
+            facts += fact_file::entries(&part.file).count() as u64;
+            progress.set(part.next.unwrap_or(end), end);
+        }
+        Ok(())
+    })?;
     // Last, so that it has those of keys that were cut off meanwhile.
     for part in client.export_orphans()?.chunks(ORPHANS_IN_PART) {
         writer.part(part).at(path)?;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
-use meetsync_admin::{DeviceExt, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, fact_file};
+use meetsync_admin::{DeviceExt, ExportFile, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
 use meetsync_cli::api::{
     BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, FactList, KeyList, KeysRequest, PrefixQuery,
     SuccessorQuery, Vouched, VoucherBytes,
@@ -63,8 +63,8 @@ pub async fn export(State(node): Shared, Query(ExportQuery { after }): Query<Exp
 )]
 pub async fn export_file(State(node): Shared, Query(ExportQuery { after }): Query<ExportQuery>) -> Reply {
     let bytes = blocking(node, move |node| {
-        let ExportPart { facts, next, .. } = node.device.export(after)?;
-        Ok([&next.unwrap_or(0).to_le_bytes()[..], &fact_file::encode(facts)].concat())
+        let ExportFile { file, next } = node.device.export_file(after)?;
+        Ok([&next.unwrap_or(0).to_le_bytes()[..], &file].concat())
     });
     Ok(bytes.await?.into_response())
 }
