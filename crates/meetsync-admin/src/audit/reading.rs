@@ -1,6 +1,8 @@
-//! The two passes over the log. Other threads read ahead, and do all that needs nothing but the record.
+//! The two passes over the log. The rules take records in any order, so each thread applies them to the stretch that it has
+//! read, in its turn.
 
 use std::collections::HashSet;
+use std::sync::Mutex;
 
 use itertools::Itertools;
 
@@ -15,6 +17,7 @@ use meetsync::store::{Position, Record, Records, Result, Scratch, View};
 const STRETCH_BYTES: u64 = 192 << 10;
 /// The first pass's share of the progress that is reported.
 const VERIFYING_PERCENT: u64 = 85;
+const NO_PANIC: &str = "no other thread has panicked";
 
 pub struct LogReader<'a> {
     view: &'a View,
@@ -30,23 +33,28 @@ impl<'a> LogReader<'a> {
     }
 
     /// The first pass. It shows every well-signed fact to `see`, and tells of the others.
-    pub fn verify(&mut self, mut see: impl FnMut(&Fact)) -> Result<Vec<String>> {
-        let (network, end, mut disagreements) = (self.view.network(), self.view.end(), Vec::new());
-        let verify = |records: Vec<Record>| {
+    pub fn verify(&mut self, see: impl FnMut(&Fact) + Send) -> Result<Vec<String>> {
+        let (network, end, see) = (self.view.network(), self.view.end(), Mutex::new(see));
+        let verify = |records: &[Record]| {
             let facts = records.iter().map(|record| record.fact.clone()).collect_vec();
-            records.into_iter().zip(fact::verify(network, &facts)).collect_vec()
-        };
-        let report = |done| (self.progress)(done * VERIFYING_PERCENT / 100, end);
-        pass(self.view, self.threads, verify, report, |(record, verified)| {
-            match verified {
-                Ok(fact) => see(&fact),
-                Err(error) => {
-                    self.forged.insert(record.at);
-                    disagreements.push(format!("the stored fact {} is {error}", record.fact.id()));
-                    disagreements.truncate(MAX_DISAGREEMENTS);
+            let (verified, mut forged) = (fact::verify(network, &facts), Vec::new());
+            let mut see = see.lock().expect(NO_PANIC);
+            for (record, verified) in records.iter().zip(&verified) {
+                match verified {
+                    Ok(fact) => see(fact),
+                    Err(error) => {
+                        forged.push((record.at, format!("the stored fact {} is {error}", record.fact.id())))
+                    }
                 }
             }
-            Ok(())
+            Ok(forged)
+        };
+        let mut disagreements = Vec::new();
+        pass(self.view, self.threads, verify, |forged, done| {
+            self.forged.extend(forged.iter().map(|(at, _)| *at));
+            disagreements.extend(forged.into_iter().map(|(_, what)| what));
+            disagreements.truncate(MAX_DISAGREEMENTS);
+            (self.progress)(done * VERIFYING_PERCENT / 100, end);
         })?;
         Ok(disagreements)
     }
@@ -56,23 +64,23 @@ impl<'a> LogReader<'a> {
         self,
         set: &mut ValidSet,
         scratch: &Scratch,
-        mut take: impl FnMut(&Record, Judgement),
+        mut take: impl FnMut(&Record, Judgement) + Send,
     ) -> Result<()> {
         let (view, end, mut undecided) = (self.view, self.view.end(), Sorter::new(scratch));
-        let prepare = |mut records: Vec<Record>| {
-            records.retain(|record| !self.forged.contains(&record.at));
-            // A fact keeps its id.
-            records.iter().for_each(|record| _ = record.fact.id());
-            records
-        };
-        let report = |done: u64| (self.progress)(end - (end - done) * (100 - VERIFYING_PERCENT) / 100, end);
-        pass(view, self.threads, prepare, report, |record| {
-            set.offer(&record, view)?;
-            match set.judge(&record.fact) {
+        let judge = Mutex::new(|record: &Record| {
+            set.offer(record, view).map(|()| match set.judge(&record.fact) {
                 Judgement::Pending => undecided.insert(&[&record.at.to_be_bytes()]),
-                judgement => take(&record, judgement),
-            }
-            Ok(())
+                judgement => take(record, judgement),
+            })
+        });
+        let work = move |records: &[Record]| {
+            // A fact keeps its id, so none is hashed under the lock.
+            records.iter().for_each(|record| _ = record.fact.id());
+            let mut well_signed = records.iter().filter(|record| !self.forged.contains(&record.at));
+            well_signed.try_for_each(&mut *judge.lock().expect(NO_PANIC))
+        };
+        pass(view, self.threads, work, |(), done| {
+            (self.progress)(end - (end - done) * (100 - VERIFYING_PERCENT) / 100, end)
         })?;
         for at in undecided.finish().rows(&[]) {
             let record = view.read(Position::from_be_bytes(at?))?;
@@ -82,24 +90,18 @@ impl<'a> LogReader<'a> {
     }
 }
 
-/// Gives `take` all that `work` makes of the records, in their order. `report` gets the position that it has reached.
+/// Gives `take` what `work` makes of each stretch, and where that ends, in order.
 fn pass<T: Send>(
     view: &View,
     threads: usize,
-    work: impl Fn(Vec<Record>) -> Vec<T> + Sync,
-    mut report: impl FnMut(Position),
-    mut take: impl FnMut(T) -> Result<()>,
+    work: impl Fn(&[Record]) -> Result<T> + Sync,
+    mut take: impl FnMut(T, Position),
 ) -> Result<()> {
     let work = |stretch: Result<Records>| -> Result<_> {
         let mut records = stretch?;
-        Ok((work(records.by_ref().collect::<Result<_>>()?), records.position()))
+        Ok((work(&records.by_ref().collect::<Result<Vec<_>>>()?)?, records.position()))
     };
     pipeline(threads, view.records().in_stretches(STRETCH_BYTES), work, |done| {
-        for stretch in done {
-            let (made, end) = stretch?;
-            made.into_iter().try_for_each(&mut take)?;
-            report(end);
-        }
-        Ok(())
+        done.process_results(|done| done.for_each(|(made, end)| take(made, end)))
     })
 }

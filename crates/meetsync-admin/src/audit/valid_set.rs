@@ -33,9 +33,8 @@ struct Grant {
     key: Key,
     role: Role,
     scope: Scope,
-    /// Of the facts that it signs so.
+    /// Both are of the facts that it signs so.
     chain: Number,
-    /// Whether the enrollment is.
     is_live: bool,
 }
 
@@ -80,6 +79,7 @@ impl ValidSet {
     /// Takes each revoked key, between the passes.
     pub fn revoke(&mut self, key: Key) {
         self.is_revoked.entry(key).and_modify(|is_revoked| *is_revoked = true);
+        self.roots.iter_mut().for_each(|root| root.is_live &= root.key != key);
     }
 
     /// Takes a well-signed record, in the second pass. `log` is only for reading again those that had to wait.
@@ -104,6 +104,7 @@ impl ValidSet {
             Judgement::Valid(Valid { chain, is_live }) => {
                 let grant = fact.as_enrollment().map(|new| {
                     let chain = self.chains.number(&[&self.chains[chain][..], &[new.key]].concat());
+                    let is_live = is_live && self.is_revoked.get(&new.key) != Some(&true);
                     Grant { key: new.key, role: new.role, scope: new.scope.clone(), chain, is_live }
                 });
                 self.vias.insert(fact.id(), grant);
@@ -143,8 +144,7 @@ impl ValidSet {
             Body::Roster(roster) => role == Role::Admin && scope.holds(&roster.team),
             _ => true,
         };
-        let is_live = via.is_live && self.is_revoked.get(&via.key) != Some(&true);
-        (is_valid && via.key == fact.author()).then_some(Valid { chain: via.chain, is_live })
+        (is_valid && via.key == fact.author()).then_some(Valid { chain: via.chain, is_live: via.is_live })
     }
 
     /// The key of a well-signed revocation, if it has one of the valid forms.
