@@ -50,23 +50,35 @@ impl Store {
     /// Also returns held facts whose signatures `facts` may repeat. Anyone may have made `facts`, so each gets only a
     /// few lookups.
     pub fn prefetch(&self, facts: &[Fact]) -> Result<(Prefetch, Vec<Verified>)> {
-        let (is_all_verified, mut view) = (self.unchecked_from().is_none(), self.view()?);
-        view.index.probe(facts.iter().flat_map(hashes_of).collect(), &view.context.filters)?;
-        let may_be_held: Vec<bool> = facts.iter().map(|fact| view.may_hold(fact)).collect::<Result<_>>()?;
+        let is_all_verified = self.unchecked_from().is_none();
+        let (prefetch, held) = self.view()?.prefetch(facts)?;
+        Ok((prefetch, held.into_iter().filter(|_| is_all_verified).map(Verified::read_back).collect()))
+    }
+}
+
+impl View {
+    pub(super) fn prefetch(mut self, facts: &[Fact]) -> Result<(Prefetch, Vec<Fact>)> {
+        self.index.probe(facts.iter().flat_map(hashes_of).collect(), &self.context.filters)?;
+        let may_be_held: Vec<bool> = facts.iter().map(|fact| self.may_hold(fact)).collect::<Result<_>>()?;
         let facts = || facts.iter().zip(may_be_held.iter().copied());
         let ids = facts()
             .filter(|(_, may_be_held)| *may_be_held)
             .map(|(fact, _)| hash(&schema::ids().with(&fact.id())));
-        view.index.probe(ids.collect(), &view.context.filters)?;
+        self.index.probe(ids.collect(), &self.context.filters)?;
         let (found, hashes, held) = Default::default();
-        let mut fetcher = Fetcher { view: &view, found, hashes, held };
+        let mut fetcher = Fetcher { view: &self, found, hashes, held };
         facts().try_for_each(|(fact, may_be_held)| fetcher.fetch(fact, may_be_held))?;
         let Fetcher { found, hashes, held, .. } = fetcher;
-        view.index.probe(hashes, &view.context.filters)?;
+        self.index.probe(hashes, &self.context.filters)?;
 
-        let (generation, probed) = (view.generation(), view.index.probed.unwrap_or_default());
-        let held = held.into_iter().filter(|_| is_all_verified).map(Verified::read_back).collect();
+        let (generation, probed) = (self.generation(), self.index.probed.unwrap_or_default());
         Ok((Prefetch { generation, looked_up: found.into(), probed }, held))
+    }
+
+    /// It must be from this view or an earlier one.
+    pub(super) fn use_prefetch(&mut self, prefetch: Option<&Prefetch>) {
+        (self.looked_up, self.index.probed) =
+            prefetch.map(|it| (it.looked_up.clone(), it.probed.clone())).unzip();
     }
 }
 

@@ -90,6 +90,13 @@ impl Store {
         view.unflushed >= self.options.flush_after_facts.saturating_mul(FLUSH_FACTOR)
     }
 
+    /// The tables to merge now. Maintenance does the long merges afterwards. Until then the tables must stay few, however
+    /// large the store.
+    pub(in crate::store) fn private_merge<'a>(&self, index: &'a Index) -> &'a [Arc<SortedTable>] {
+        let all_bytes: u64 = index.tables.iter().map(|table| table.bytes).sum();
+        self.merge_that_fits(&index.tables, BRIEF_MERGE_BYTES.max(all_bytes / 8))
+    }
+
     /// Flushes and merges. It calls `note` while both the old tables and the new ones are on disk.
     pub(in crate::store) fn flush_privately(
         &self,
@@ -104,9 +111,7 @@ impl Store {
             |index: Index| index.write_table(&*self.disk, self.new_table_number(), view.context.clone());
         let flushed = write(view.index.unflushed())?;
         let mut index = Index::of(view.index.tables.iter().cloned().chain([flushed]));
-        // Maintenance does the long merges afterwards. Until then the tables must stay few, however large the store.
-        let all_bytes: u64 = index.tables.iter().map(|table| table.bytes).sum();
-        let inputs = self.merge_that_fits(&index.tables, BRIEF_MERGE_BYTES.max(all_bytes / 8)).to_vec();
+        let inputs = self.private_merge(&index).to_vec();
         if !inputs.is_empty() {
             index.replace(&numbers(&inputs), &write(Index::of(inputs.clone()))?);
         }

@@ -1,0 +1,117 @@
+//! Decides what a compaction does with each record. That takes only the old store, so any thread can do it.
+
+use super::Keep;
+use crate::fact::Key;
+use crate::platform::pipeline;
+use crate::store::Store;
+use crate::store::error::Result;
+use crate::store::log::{Record, Records};
+use crate::store::view::View;
+
+/// What a usual fact takes in the log.
+const RECORD_BYTES: u64 = 200;
+
+pub enum Fate {
+    Stays(Record),
+    /// Another record has its fact.
+    Repeated,
+    CutOff,
+    /// A notice that is cut off leaves its revocation, unless the key has another.
+    LeavesRevocation {
+        key: Key,
+        revocation: Record,
+        was_held: bool,
+    },
+}
+
+impl Fate {
+    /// What the new log may get.
+    pub fn record(&self) -> Option<&Record> {
+        match self {
+            Self::Stays(record) | Self::LeavesRevocation { revocation: record, .. } => Some(record),
+            Self::Repeated | Self::CutOff => None,
+        }
+    }
+}
+
+/// Returns what gives the fate of a record of `old`.
+pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> {
+    let (took_effect, is_cut_off) = (old.took_effect()?, old.is_cut_off()?);
+    Ok(move |record: Record| {
+        let fact = &record.fact;
+        // Only the index vouches for a record of an earlier format.
+        if record.is_of_earlier_format || !took_effect(&record)? {
+            match old.get(&fact.id())? {
+                // It waits, or has turned out to be invalid.
+                None => {
+                    old.log.check_unindexed(&record)?;
+                    return flagged(old, Record { pending: true, ..record }).map(Fate::Stays);
+                }
+                // A fact that once waited has two records, and the one that took effect says who pays for it.
+                Some(held) if held.at != record.at => return Ok(Fate::Repeated),
+                Some(_) => {}
+            }
+        }
+        let is_dropped = match keep {
+            Keep::AllButCutOff(is_needed) => is_cut_off(fact)? && !is_needed(fact),
+            Keep::All | Keep::AllAndRemnantsOf(_) => false,
+        };
+        if !is_dropped {
+            return flagged(old, record).map(Fate::Stays);
+        }
+        let Some((revocation, key)) = fact.revocation().zip(fact.revoked_key()) else {
+            return Ok(Fate::CutOff);
+        };
+        let was_held = old.get(&revocation.id())?.is_some();
+        Ok(Fate::LeavesRevocation {
+            key,
+            revocation: flagged(old, Record::valid(revocation.clone(), 0))?,
+            was_held,
+        })
+    })
+}
+
+/// Flags the revocation of an admin or a device as such, since the enrollment that shows it may be dropped.
+pub fn flagged(old: &View, record: Record) -> Result<Record> {
+    let is_of_member = record.fact.revoked_key().map_or(Ok(false), |key| old.is_revoked_member(&key))?;
+    Ok(Record { is_of_member, ..record })
+}
+
+impl Store {
+    /// How much of the log one thread reads at once: about 500 facts, unless the settings ask for small flushes.
+    pub(super) fn stretch_bytes(&self) -> u64 {
+        self.options.flush_after_facts.min(512) as u64 * RECORD_BYTES
+    }
+
+    /// Reads up to the first fact that is cut off and not to be kept. It writes nothing.
+    pub(super) fn would_drop_any(
+        &self,
+        old: &View,
+        keep: Keep,
+        mut progress: impl FnMut(u64, u64),
+    ) -> Result<bool> {
+        let (all, fate_of) = (old.log.bytes_before(old.end), sieve(old, keep)?);
+        // Where the stretch ends, if all of it stays.
+        let search = |stretch: Result<Records>| -> Result<_> {
+            let mut records = stretch?;
+            while let Some(record) = records.next().transpose()? {
+                if matches!(fate_of(record)?, Fate::CutOff | Fate::LeavesRevocation { .. }) {
+                    return Ok(None);
+                }
+            }
+            Ok(Some(records.position()))
+        };
+        pipeline(
+            self.options.verify_threads,
+            old.records().in_stretches(self.stretch_bytes()),
+            search,
+            |searched| {
+                for end in searched {
+                    let Some(end) = old.check().and(end)? else { return Ok(true) };
+                    progress(old.log.bytes_before(end), all);
+                }
+                Ok(false)
+            },
+        )
+    }
+}
