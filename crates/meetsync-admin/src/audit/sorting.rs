@@ -3,8 +3,8 @@
 use itertools::Itertools;
 use meetsync::store::{Result, Scratch, ScratchBlock};
 
-/// About 10 MB. The first runs are shorter, so that a small store takes little memory.
-const MAX_ROWS_IN_RUN: usize = 256 << 10;
+/// About 5 MB. The first runs are shorter, so that a small store takes little memory.
+const MAX_ROWS_IN_RUN: usize = 128 << 10;
 const MIN_ROWS_IN_RUN: usize = 64;
 /// A merge holds one block of each run.
 const ROWS_IN_BLOCK: usize = 512;
@@ -35,8 +35,7 @@ impl<'a, const N: usize> Sorter<'a, N> {
     pub fn insert(&mut self, fields: &[&[u8]]) {
         if self.rows.len() == self.rows.capacity() {
             self.end_run();
-            self.rows =
-                Vec::with_capacity((self.sorted.inserted / 4).clamp(MIN_ROWS_IN_RUN, MAX_ROWS_IN_RUN));
+            self.rows.reserve_exact((self.sorted.inserted / 4).clamp(MIN_ROWS_IN_RUN, MAX_ROWS_IN_RUN));
         }
         let (mut row, mut filled) = ([0; N], 0);
         for field in fields {
@@ -54,10 +53,10 @@ impl<'a, const N: usize> Sorter<'a, N> {
     }
 
     fn end_run(&mut self) {
-        let mut rows = std::mem::take(&mut self.rows);
-        rows.sort_unstable_by(|a, b| order(a).cmp(&order(b)));
-        let run = rows.chunks(ROWS_IN_BLOCK).map(|rows| self.sorted.block_of(rows)).collect();
+        self.rows.sort_unstable_by(|a, b| order(a).cmp(&order(b)));
+        let run = self.rows.chunks(ROWS_IN_BLOCK).map(|rows| self.sorted.block_of(rows)).collect();
         self.sorted.runs.push(run);
+        self.rows.clear();
     }
 }
 

@@ -18,6 +18,8 @@ use crate::store::recovery::progress::{Owner, Packed, Progress, Stage};
 use crate::store::view::View;
 use crate::store::{Health, Prefetch, Store, files};
 
+pub const RECORDS_PER_REPORT: usize = 1024;
+
 /// A stretch of the old log that is ready to be taken.
 struct Sieved {
     start: Position,
@@ -98,7 +100,11 @@ impl<'a> NewLog<'a> {
         let (store, all, fate_of) = (self.store, old.log.bytes_before(old.end), sieve(old, keep)?);
         // The new view as of its last flush. Sharing its memtable more often would have that copied.
         let flushed = Mutex::new(self.view.clone());
+        // Freeing a stretch would take a fifth of this thread's time.
+        let spent = Mutex::new(None);
         let prepare = |stretch: Result<Records>| -> Result<Sieved> {
+            let earlier: Option<Sieved> = spent.lock().take();
+            drop(earlier);
             let mut records = stretch?;
             let (start, mut has_unconverted, mut fates) = (records.position(), false, Vec::new());
             while let Some(record) = records.next().transpose()? {
@@ -118,14 +124,18 @@ impl<'a> NewLog<'a> {
         let stretches = old.records_from(self.packed.taken).in_stretches(store.stretch_bytes());
         pipeline(store.options.verify_threads, stretches, prepare, |prepared| {
             std::thread::scope(|scope| {
-                let mut tables = TableWriters::new(store, scope);
+                let (mut tables, mut records, mut reports) = (TableWriters::new(store, scope), 0, 0);
                 let take = |stretch: Result<Sieved>| {
                     // Stop if another thread has found damage, since the repair has to wait for this compaction.
                     let stretch = old.check().and(stretch)?;
-                    progress(old.log.bytes_before(stretch.start), all);
-                    self.take(old, stretch)?;
-                    if store.is_private_flush_due(&self.view) {
-                        self.flush(&mut tables)?;
+                    if records >= reports * RECORDS_PER_REPORT {
+                        progress(old.log.bytes_before(stretch.start), all);
+                        reports += 1;
+                    }
+                    records += stretch.fates.len();
+                    self.take(old, &stretch)?;
+                    *spent.lock() = Some(stretch);
+                    if self.flush_if_due(&mut tables)? {
                         *flushed.lock() = self.view.clone();
                     }
                     Ok(())
@@ -135,6 +145,7 @@ impl<'a> NewLog<'a> {
                 taken.and(tables.finish(&mut self.view))
             })
         })?;
+        self.packed.taken = old.end;
         // So that little is left to sync while commits wait.
         self.finish()
     }
@@ -149,15 +160,15 @@ impl<'a> NewLog<'a> {
         self.packed.taken
     }
 
-    fn take(&mut self, old: &View, stretch: Sieved) -> Result<()> {
+    fn take(&mut self, old: &View, stretch: &Sieved) -> Result<()> {
         self.packed.packs_all |= stretch.has_unconverted;
         self.view.use_prefetch(Some(&stretch.prefetch));
-        for fate in stretch.fates {
+        for fate in &stretch.fates {
             match fate {
-                Fate::Stays(record) => self.append(old, record)?,
-                Fate::LeavesRevocation { key, revocation, was_held } if !self.view.is_revoked(&key)? => {
+                Fate::Stays(record) => self.append(old, record.clone())?,
+                Fate::LeavesRevocation { key, revocation, was_held } if !self.view.is_revoked(key)? => {
                     self.unwrapped += u64::from(!was_held);
-                    self.append(old, revocation)?;
+                    self.append(old, revocation.clone())?;
                 }
                 _ => {}
             }
@@ -167,9 +178,13 @@ impl<'a> NewLog<'a> {
         self.write()
     }
 
-    fn flush(&mut self, tables: &mut TableWriters) -> Result<()> {
-        // A note of progress names only what is on disk.
-        if self.owner.is_some() { self.finish() } else { tables.flush(&mut self.view, self.file.clone()) }
+    fn flush_if_due(&mut self, tables: &mut TableWriters) -> Result<bool> {
+        match self.owner {
+            None => tables.flush_if_due(&mut self.view, &self.file),
+            // A note of progress names only what is on disk, so this waits for its tables.
+            Some(_) if self.store.is_private_flush_due(&self.view) => self.finish().map(|()| true),
+            Some(_) => Ok(false),
+        }
     }
 
     /// Adds a fact that is not there yet, after any enrollments above it that were left out.

@@ -1,6 +1,7 @@
 //! Decides what a compaction does with each record. That takes only the old store, so any thread can do it.
 
 use super::Keep;
+use super::new_log::RECORDS_PER_REPORT;
 use crate::fact::Key;
 use crate::platform::pipeline;
 use crate::store::Store;
@@ -78,9 +79,9 @@ pub fn flagged(old: &View, record: Record) -> Result<Record> {
 }
 
 impl Store {
-    /// How much of the log one thread reads at once: about 500 facts, unless the settings ask for small flushes.
+    /// How much of the log one thread reads at once: about 250 facts, unless the settings ask for small flushes.
     pub(super) fn stretch_bytes(&self) -> u64 {
-        self.options.flush_after_facts.min(512) as u64 * RECORD_BYTES
+        self.options.flush_after_facts.min(256) as u64 * RECORD_BYTES
     }
 
     /// Reads up to the first fact that is cut off and not to be kept. It writes nothing.
@@ -106,9 +107,14 @@ impl Store {
             old.records().in_stretches(self.stretch_bytes()),
             search,
             |searched| {
+                let mut reported = 0;
                 for end in searched {
                     let Some(end) = old.check().and(end)? else { return Ok(true) };
-                    progress(old.log.bytes_before(end), all);
+                    let done = old.log.bytes_before(end);
+                    if done - reported >= RECORDS_PER_REPORT as u64 * RECORD_BYTES {
+                        progress(done, all);
+                        reported = done;
+                    }
                 }
                 Ok(false)
             },

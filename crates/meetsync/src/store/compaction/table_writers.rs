@@ -11,6 +11,9 @@ use crate::store::index::{Index, SortedTable};
 use crate::store::maintenance::numbers;
 use crate::store::view::View;
 
+/// It flushes this many times less often than the store does. Two such memtables are in memory at once.
+const FLUSH_FACTOR: usize = 4;
+
 pub struct TableWriters<'scope, 'env> {
     store: &'env Store,
     scope: &'scope Scope<'scope, 'env>,
@@ -46,7 +49,12 @@ impl<'scope, 'env> TableWriters<'scope, 'env> {
 
     /// Waits for the last flush, and begins the next, and any merge that is due. It syncs the `log` too, so that no sync
     /// is long enough to hold up a commit's.
-    pub fn flush(&mut self, view: &mut View, log: Arc<dyn File>) -> Result<()> {
+    pub fn flush_if_due(&mut self, view: &mut View, log: &Arc<dyn File>) -> Result<bool> {
+        let being_flushed = self.flush.as_ref().map_or(0, |(_, source)| source.unflushed);
+        if view.unflushed - being_flushed < self.store.options.flush_after_facts.saturating_mul(FLUSH_FACTOR)
+        {
+            return Ok(false);
+        }
         self.end_flush(view)?;
         if self.merge.as_ref().is_none_or(|(merge, _)| merge.is_done()) {
             self.end_merge(view)?;
@@ -54,8 +62,8 @@ impl<'scope, 'env> TableWriters<'scope, 'env> {
                 self.merge = Some((self.write(Index::of(inputs.to_vec()), view, None), numbers(inputs)));
             }
         }
-        self.flush = Some((self.write(view.index.unflushed(), view, Some(log)), view.clone()));
-        Ok(())
+        self.flush = Some((self.write(view.index.unflushed(), view, Some(log.clone())), view.clone()));
+        Ok(true)
     }
 
     /// Gives `view` all the tables that are being written.

@@ -184,8 +184,9 @@ impl View {
 
     /// Whether `key` is revoked, and is known to have been an admin or a device.
     pub(in crate::store) fn is_revoked_member(&self, key: &Key) -> Result<bool> {
-        let highest = self.enrollments(key)?.next().transpose()?;
-        let is_member = highest.is_some_and(|link| link.enrollment().role != Role::Subkey);
+        let highest = self.enrollments_among(schema::enrollments().with(key), *key)?.next().transpose()?;
+        let role = highest.and_then(|record| record.fact.as_enrollment().map(|enrollment| enrollment.role));
+        let is_member = role.is_some_and(|role| role != Role::Subkey);
         Ok(self.revoking(key)?.is_some_and(|first| is_member || first.is_of_member))
     }
 

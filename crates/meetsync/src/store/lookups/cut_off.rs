@@ -50,7 +50,12 @@ impl View {
     /// Returns a test of whether a valid fact has a revoked key on its chain. It is not for a write transaction.
     pub fn is_cut_off(&self) -> Result<impl Fn(&Fact) -> Result<bool>> {
         let last_revocation = self.index.scan(&schema::revoked_members())?.next_position()?;
-        let look_up = |fact: &Fact| Ok(self.first_revoked(&self.chain_of(fact)?)?.is_some());
+        let look_up = |fact: &Fact| {
+            let via = fact.via().filter(|via| *via != self.network);
+            let link = via.map(|via| self.link_in_passing(&via)).transpose()?.flatten();
+            let chain = link.map_or_else(|| self.chain_of(fact), |link| Ok(link.subtree()))?;
+            Ok(self.first_revoked(&chain)?.is_some())
+        };
         Ok(move |fact: &Fact| {
             // Only the charter has several keys that sign under it.
             let Some(via) = fact.via().filter(|via| *via != self.network) else { return look_up(fact) };

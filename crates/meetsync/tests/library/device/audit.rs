@@ -1,9 +1,14 @@
 //! The audit can fail, and its digests say what they should. The trust tests check its counts.
 
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use itertools::Itertools;
 use meetsync::fact::Role;
+use meetsync::platform::Disk;
 use meetsync::{DiskError, Error, Standing};
 use meetsync_admin::DeviceExt;
-use meetsync_testkit::roots;
+use meetsync_testkit::{FaultyDisk, Network, roots};
 
 use crate::support::{Phone, tamper};
 
@@ -96,4 +101,27 @@ fn progress_rises_to_the_whole_log() {
     assert_eq!(phone.audit(&mut |done, all| calls.push((done, all))).unwrap().rosters, 300);
     let end = phone.trust().unwrap().view().end();
     assert!(calls.is_sorted() && calls[0].0 < end && calls.last() == Some(&(end, end)), "{calls:?}");
+}
+
+#[test]
+fn it_is_the_same_whether_or_not_the_disk_takes_what_it_sorts() {
+    let (net, disk) = (Network::new(), FaultyDisk::default());
+    let facts = net.filler(20_000);
+    let device = net.device_on(Arc::new(disk.clone()), &net.teams[0][1], &facts);
+    let audit = || {
+        disk.reset_usage();
+        (device.audit(&mut |_, _| {}).unwrap(), disk.usage().bytes_written)
+    };
+    let (names, (with_room, written)) = (disk.list().unwrap(), audit());
+    assert!(with_room.is_sound() && written > 500_000);
+    let ids =
+        facts.iter().chain(&net.enrollments()).chain([device.charter()]).map(|fact| fact.id().0).sorted();
+    assert_eq!(with_room.valid_digest, blake3::hash(ids.as_slice().as_flattened()).to_string());
+
+    disk.fill_up();
+    assert_eq!(audit(), (with_room.clone(), 0));
+    disk.make_room();
+    disk.fail_writes_after(10, ErrorKind::Other);
+    assert!(audit().0 == with_room && disk.has_failed());
+    assert_eq!(disk.list().unwrap(), names);
 }
