@@ -4,10 +4,13 @@
 //! missing. So whenever the store may have lost anything, the copy's revocations are restored before the
 //! device answers or meets. `journal/keeping.md` has the reasons.
 
+pub(super) mod appending;
 mod checking;
+pub(super) mod file;
 mod ledger;
+mod rewritten;
+pub(super) mod skipping;
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,6 +21,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::checking::Check;
+use self::rewritten::Rewritten;
 use super::home::Stake;
 use super::{CopyEntry, CopyFile, HomeRecord, Origin};
 use crate::fact::{Key, NetworkId};
@@ -68,7 +72,7 @@ struct CopyState {
     /// A rewrite could not read the store. It looks up every key in the file, so only maintenance tries again.
     rewrite_has_failed: bool,
     /// The keys that the last rewrite kept, while the rest is filled in, so that they are not copied again.
-    rewritten: HashSet<Key>,
+    rewritten: Rewritten,
 }
 
 impl CopyState {
@@ -95,7 +99,7 @@ impl SecondCopy {
                 unread_before: 0,
                 needs_rewrite: true,
                 rewrite_has_failed: false,
-                rewritten: HashSet::new(),
+                rewritten: Rewritten::default(),
             }
             .into(),
         }
@@ -315,6 +319,7 @@ impl SecondCopy {
     ) -> Result<()> {
         // A repair or a compaction has replaced what could not be read.
         self.note_failed_rewrite(state, None);
+        state.rewritten = Rewritten::default();
         owner.check_seals(view, &mut || {
             let file = state.file_to_read(store);
             let Some(last) = file.read_checkpoint()? else { return Ok(false) };
@@ -360,7 +365,7 @@ impl SecondCopy {
         let unread_before = batch.last().filter(|_| batch.len() == KEYS_PER_BATCH).map_or(0, |(at, _)| *at);
         let written = self.write(store, state, view, &batch, unread_before);
         if unread_before == 0 {
-            state.rewritten = HashSet::new();
+            state.rewritten = Rewritten::default();
         }
         state.unread_before =
             if written.is_ok() { unread_before } else { self.copied_up_to.load(Ordering::Acquire) };
@@ -382,27 +387,25 @@ impl SecondCopy {
         let new = new.iter().map(|(_, key)| *key);
         let end = self.copied_up_to.load(Ordering::Acquire);
         if !std::mem::replace(&mut state.needs_rewrite, true) {
-            let new = new.filter(|key| !state.rewritten.contains(key));
-            let facts: Vec<_> = new.map(|key| entry_of(view, &key)).flatten_ok().try_collect()?;
+            let read =
+                |key| if state.rewritten.contains(view, &key)? { Ok(None) } else { entry_of(view, &key) };
+            let facts: Vec<_> = new.map(read).flatten_ok().try_collect()?;
             state.file.append(&facts, &store.checkpoint(view, end, unread_before)?)?;
         } else {
-            state.rewritten = HashSet::new();
+            state.rewritten = Rewritten::default();
             state.check.forget_place();
             state.file.check_room()?;
-            let keys = keys_in(state.file_to_read(store))?.into_iter().chain(new).unique().collect_vec();
+            let keys = keys_in(state.file_to_read(store))?.chain(new.map(Ok));
             let checkpoint = store.checkpoint(view, end, unread_before)?;
-            let mut has_failed_to_read = false;
-            let mut rewrite = || {
-                let mut rewritten = HashSet::new();
-                let read = |key: &Key| {
-                    let revocation = entry_of(view, key).inspect_err(|_| has_failed_to_read = true)?;
-                    Ok(revocation.inspect(|_| _ = rewritten.insert(*key)))
-                };
-                state.file.replace(keys.iter().map(read).flatten_ok(), &checkpoint).map(|()| rewritten)
-            };
-            let rewritten = rewrite();
+            let (mut rewritten, mut has_failed_to_read) = (Rewritten::default(), false);
+            let mut read = |key| if rewritten.insert(view, &key)? { entry_of(view, &key) } else { Ok(None) };
+            let entries = keys.map(|key| read(key?).inspect_err(|_| has_failed_to_read = true));
+            let replaced = state.file.replace(entries.flatten_ok(), &checkpoint);
             self.note_failed_rewrite(state, has_failed_to_read.then(|| self.clock.uptime()));
-            state.rewritten = rewritten.map(|keys| if unread_before > 0 { keys } else { HashSet::new() })?;
+            replaced?;
+            if unread_before > 0 {
+                state.rewritten = rewritten;
+            }
         }
         state.needs_rewrite = false;
         Ok(())
@@ -415,9 +418,6 @@ fn entry_of(view: &View, key: &Key) -> Result<Option<CopyEntry>> {
     Ok(record.fact.revocation().map(|fact| (fact.clone(), is_quiet)))
 }
 
-fn keys_in(file: &CopyFile) -> Result<Vec<Key>> {
-    file.salvage()?.flatten_ok().filter_map_ok(|(fact, _)| fact.revoked_key()).collect()
+fn keys_in(file: &CopyFile) -> Result<impl Iterator<Item = Result<Key>> + use<>> {
+    Ok(file.salvage()?.flatten_ok().filter_map_ok(|(fact, _)| fact.revoked_key()))
 }
-pub(super) mod appending;
-pub(super) mod file;
-pub(super) mod skipping;

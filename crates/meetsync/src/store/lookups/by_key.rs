@@ -24,7 +24,12 @@ impl View {
     /// Whether `record` is the one that first revoked some key.
     pub fn is_first_to_revoke(&self, record: &Record) -> Result<bool> {
         let Some(key) = record.fact.revoked_key() else { return Ok(false) };
-        Ok(self.index.find(&schema::revocations().with(&key), |at| Ok(Some(at)))? == Some(record.at))
+        Ok(self.revoked_at(&key)? == Some(record.at))
+    }
+
+    /// The position of [`Self::revoking`], from the index alone.
+    pub(crate) fn revoked_at(&self, key: &Key) -> Result<Option<Position>> {
+        self.index.find(&schema::revocations().with(key), |at| Ok(Some(at)))
     }
 
     /// The first valid revocation of `key`. Any other would say the same.
