@@ -59,6 +59,8 @@ pub trait DeviceExt: Borrow<Device> {
 
     /// Verifies every fact, recomputes every verdict, and checks the index against both.
     ///
+    /// It sorts in a temporary file beside the store, or in memory if the disk has no room for that.
+    ///
     /// `progress` gets the bytes of the log done and the bytes in all. Damage that nothing had read yet gives
     /// [`DiskError::Damaged`](meetsync::DiskError::Damaged), and is then repaired like any other.
     fn audit(&self, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {

@@ -32,7 +32,7 @@ pub struct Node {
     pub checked_ahead: CheckedAhead,
     /// How many threads are in [`Device::maintain`].
     pub maintainers: AtomicUsize,
-    /// An audit holds the whole store in memory, so they take turns.
+    /// An audit takes every core and much memory, so they take turns.
     pub audit_turn: Mutex<()>,
     pub audit_progress: Mutex<Option<Progress>>,
     pub compaction_progress: Mutex<Option<Progress>>,

@@ -118,7 +118,7 @@ fn it_is_the_same_whether_or_not_the_disk_takes_what_it_sorts() {
         facts.iter().chain(&net.enrollments()).chain([device.charter()]).map(|fact| fact.id().0).sorted();
     assert_eq!(with_room.valid_digest, blake3::hash(ids.as_slice().as_flattened()).to_string());
 
-    disk.fill_up();
+    disk.leave_free(0);
     assert_eq!(audit(), (with_room.clone(), 0));
     disk.make_room();
     disk.fail_writes_after(10, ErrorKind::Other);
