@@ -275,6 +275,10 @@ impl HomeFile {
         let file = self.handle.as_ref().filter(|_| self.condition == Condition::Sound);
         let file = file.ok_or(StoreError::Full)?;
         let size = file.size()?;
+        // It has been alone, as while a store is provisioned, and so has twice the room.
+        if size == 2 * self.size - FIRST_RECORD && self.end == FIRST_RECORD {
+            _ = file.truncate(self.size);
+        }
         match self.size.saturating_sub(size) {
             0 => Ok(()),
             missing if missing > self.disk.free_bytes()? => Err(StoreError::Full),

@@ -213,3 +213,16 @@ fn nor_with_that_of_the_same_facts_and_an_orphan_however_that_came() {
         assert_eq!(counts_as_caught_up(&whole, &root), [true; 2]);
     }
 }
+
+#[test]
+fn a_provisioned_devices_home_is_no_larger_than_anothers() {
+    let (root, facts) = history(2);
+    let snapshot = snapshot_of(&fill(Phone::caught_up(&root), &facts));
+    let home_bytes = |disk: Arc<dyn Disk>| {
+        Phone::with_copy(disk.clone(), Arc::new(MemoryDisk::default()), &root, settings()).tidy();
+        let files = tamper::contents(&*disk).into_iter();
+        files.filter(|(name, _)| name.starts_with("home-")).map(|(_, bytes)| bytes.len()).max().unwrap()
+    };
+    let provisioned = provisioned(&snapshot, Provenance::Outside, &root).unwrap().disk;
+    assert_eq!(home_bytes(provisioned), home_bytes(Arc::new(MemoryDisk::default())));
+}
