@@ -103,8 +103,6 @@ impl<'a> NewLog<'a> {
         // Freeing a stretch would take a fifth of this thread's time.
         let spent = Mutex::new(None);
         let prepare = |stretch: Result<Records>| -> Result<Sieved> {
-            let earlier: Option<Sieved> = spent.lock().take();
-            drop(earlier);
             let mut records = stretch?;
             let (start, mut has_unconverted, mut fates) = (records.position(), false, Vec::new());
             while let Some(record) = records.next().transpose()? {
@@ -113,13 +111,11 @@ impl<'a> NewLog<'a> {
             }
             let facts = fates.iter().filter_map(Fate::record).map(|record| record.fact.clone()).collect_vec();
             let new = flushed.lock().clone();
-            Ok(Sieved {
-                start,
-                end: records.position(),
-                has_unconverted,
-                fates,
-                prefetch: new.prefetch(&facts)?.0,
-            })
+            let (prefetch, _) = new.prefetch(&facts)?;
+            // Only now, since the temporary filters last only while there is some prefetch.
+            let earlier: Option<Sieved> = spent.lock().take();
+            drop(earlier);
+            Ok(Sieved { start, end: records.position(), has_unconverted, fates, prefetch })
         };
         let stretches = old.records_from(self.packed.taken).in_stretches(store.stretch_bytes());
         pipeline(store.options.verify_threads, stretches, prepare, |prepared| {
@@ -189,7 +185,7 @@ impl<'a> NewLog<'a> {
 
     /// Adds a fact that is not there yet, after any enrollments above it that were left out.
     fn append(&mut self, old: &View, record: Record) -> Result<()> {
-        if self.view.get(&record.fact.id())?.is_some() {
+        if self.view.holds(&record.fact)? {
             return Ok(());
         }
         if let Some(above) = self.view.missing(&record.fact)?.map(|via| old.get(&via)).transpose()?.flatten()
