@@ -26,10 +26,25 @@ Two devices with 3 million facts on the standard link, with 10 ms for a sync. Ea
 | the same on the lab's flash, which does one flush at a time | 30 | 59; 72 ms | 1.44 |
 | a barrier before each round, on that flash | 30 | **48; 64 ms** | **1.33** |
 
-- **A meeting of 300 facts** made 49 syncs, and 30 with the two rounds alone. Its CPU fell from 95 to 84 ms. That is about what had been lost since 0.1.0: each commit wrote both files of the home, looked up whom to charge, and woke a draining that started threads even with nothing to write. We did not separate those three.
+- **A meeting of 300 facts** made 49 syncs, and 30 with the two rounds alone. Its CPU fell from 95 to 84 ms. That is about what had been lost since 0.1.0, probably because each commit wrote both files of the home, looked up whom to charge, and woke a draining that started threads even with nothing to write. We did not separate those three.
 - **A commit of 300 revocations** takes 0.20 ms of CPU for each, by a profile of `revoked-300`, where 0.1.0 took 0.68 ms in all. Making them durable is 0.04 ms of that, and most of the rest is marking the index.
 - **200 carriers at one depot** cost it 440 to 480 syncs, against 1,575. The slowest took 26 to 38 round trips, against 55, and the target of 8 was not shown: the carriers shared the depot's cores, and used over twice its CPU.
   Commits are now 7% of the depot's CPU. Over half goes on handing each caller the others' revocations, with the same lookups in every meeting (`reply_to_announcement` 27%, late facts 27%).
+
+### What still misses
+
+By `scripts/speed`, with all devices and the lab on those same 4 busy cores. All but the first row had 100,000 facts.
+
+| | measured | target |
+| --- | --- | --- |
+| syncs for a meeting of 300 facts | 12, which is two commits' worth | 6 |
+| `meetings` on flash: a revocation in round trips, median; slowest 1% | 1.20; 1.65 | 1.1 |
+| the same: a sync, in times its floor | 1.51 | 1.4 |
+| a revocation during a merge | 1.79; 3.58 | 1.5 |
+| during a backlog | 1.04; 3.45 | 1.5 |
+| a depot's core | 18 meetings a second, at 23 ms of CPU each | 100 |
+
+None of these was profiled, so the load's part in them is unknown. A week's backlog on flash was not measured.
 
 ## Group commit
 
