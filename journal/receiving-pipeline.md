@@ -63,9 +63,21 @@ and wall time says little. The table is of one build, with syncs that only sleep
   The first try ended each range inside the commit's last record, and half of all seeds then reported false damage.
 - Smaller batches are not taken: they cost an eighth more CPU, which is what binds on idle cores.
 
+## Where it stands
+
+With the changes to the sender, the checks and the syncs too, measured as above, but with the machine half as busy. **Every target but the syncs is missed there.**
+
+| | now | target |
+| --- | --- | --- |
+| a week, both sides sharing 4 cores | 5.0 s | 3 s |
+| with syncs of 10 ms; the receiver on one core | 6.2 s; 11.7 s | 4 s; 8 s |
+| CPU of both sides for 0; 30; 300 facts | 3.1; 11; 42 ms | 2; 6; 28 ms |
+| syncs for 300 facts | 6 | 6 |
+| the receiver's peak | 53 to 62 MiB | 64 MiB |
+
 ## What binds now
 
-- **CPU.** The receiver takes about 90 µs a fact here: signatures 30%, lookups ahead of the commit 20%, the commit 14%, unpacking 12%, answering questions 11%, merges 7%.
+- **CPU.** The receiver takes about 80 µs a fact here, and the sender 26. A profile at 90 µs showed signatures 30%, lookups ahead of the commit 20%, the commit 14%, unpacking 12%, answering questions 11%, merges 7%.
   Over half of unpacking is finding a signer or an earlier roster in the store. It got no cheaper.
 - **The send window.** It holds what was acknowledged in 120 ms, and that includes the receiver's check and up to two commits. If those take longer, the two sides fall into lock-step.
   A longer one is faster, but each step of the search for a revocation beside a flood would wait as much longer. So it stays.
