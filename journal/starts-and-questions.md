@@ -7,7 +7,7 @@ All figures are at 3 million facts unless they say otherwise, on a busy machine,
 
 | change | figure | before | after |
 | --- | --- | --- | --- |
-| a start checks one piece of the second copy | MiB of that file read | 60 | 2, with pieces of 2 MiB. They now have 1 |
+| the check of the second copy is put off | MiB of that file read beside the first meeting | 60 | 2, with a sample. Now only its last batch |
 | the home's records are looked up by key | MiB read in a cold start and an idle meeting, with 1,000 records at home | 30 | 19 (1 of that by the smaller piece, and the unflushed facts differed) |
 | upper bounds rule out most admins | CPU ms of `status` after 30 new facts | 285 | 2 |
 | caches of keys and rosters | µs in the library, any team: median; slowest 1% | 48; 119 | 4.9; 90 |
@@ -18,13 +18,8 @@ Its API row asks each only once: 129 µs, against 154 for release 0.1.0 in the s
 
 ## The second copy
 
-Putting the whole check off would leave a phone that is killed every few minutes unchecked for good. A cursor would need a note, two syncs at each start, and room on the disk.
-So a start checks one piece at random, and finds a damaged byte in 60 MB after 60 starts on average. A device that stays up reads all of the file after ten minutes, and hourly as before, but no longer holds the lock throughout.
-Batches can be read only backwards, so the piece ends at the next checkpoint, which is found by the store's id.
-
-This has a price. In a copy of over 1 MiB, damage that a start used to mend at once may wait for ten minutes of uptime, or for many short runs, and a wipe of the store meanwhile loses the revocations that it hit.
-The simulator showed just that with pieces of 1 KiB (seed 5448 at the time), since both its judges expect one start to mend everything. They are unchanged, and its pieces have the usual size again.
-So it does not reach the choice of a piece. `a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any` does.
+At first a start checked one random MiB, and all of the file after ten minutes. That could lose a revocation, and is undone: see [bug 1210](bugs/bug-1210-a-start-checks-a-sample.md).
+**Every start still reads all 60 MiB,** but one to two seconds later, in the background. The figures in this entry leave that out.
 
 A store that had ever lost its past also read the whole file before it opened, to tell whether the copy had forgotten anything. That is needless once the store has passed the copy's checkpoint.
 

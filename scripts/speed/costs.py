@@ -67,7 +67,7 @@ def start(stage: Stage) -> Rows:
     facts = latest_facts(source.start(stage.far), 2 * STARTS * 300)
     taker.start(stage.near).meet(giver.start(stage.far))
 
-    def sample(is_cold: bool) -> tuple[float, float, float]:
+    def sample(is_cold: bool) -> tuple[float, float, float, float]:
         ids, cursor = giver.add(list(islice(facts, 300))), taker.cursor()
         giver.settle()
         taker.settle()
@@ -77,16 +77,17 @@ def start(stage: Stage) -> Rows:
         began = time.monotonic()
         taker.start(stage.near).meet(giver)
         # Work that a start only puts off is still its cost.
-        figures = (time.monotonic() - began) * 1e3, taker.settle(), taker.fetched_mib()
+        figures = (time.monotonic() - began) * 1e3, taker.fetched_mib(), taker.settle(), taker.fetched_mib()
         taker.confirm(cursor, ids)
         return figures
 
-    wall_ms, cpu_ms, _ = map(median, zip(*(sample(False) for _ in range(STARTS)), strict=True))
+    wall_ms, _, cpu_ms, _ = map(median, zip(*(sample(False) for _ in range(STARTS)), strict=True))
     yield "start and meeting, warm, ms", wall_ms, 60
     yield " CPU ms until idle", cpu_ms, None
-    wall_ms, _, fetched = map(median, zip(*(sample(True) for _ in range(STARTS)), strict=True))
+    wall_ms, at_first, _, fetched = map(median, zip(*(sample(True) for _ in range(STARTS)), strict=True))
     require(fetched, "the page cache did not let go: put the cache on a disk")
     yield " cold, ms", wall_ms, None
+    yield " cold, MiB read by then", at_first, 16
     yield " cold, MiB read until idle", fetched, 16
 
 

@@ -40,9 +40,10 @@ impl Background {
         let background = Self { bell: Arc::new(bell), threads: Mutex::default() };
         let bell = background.bell.clone();
         device.on_change(move || bell.ring());
+        let check_at = device.ledger().put_off_copy_check().map(|wait| Instant::now() + wait);
         for number in 0..MAINTAINERS {
             let (device, follower) = (device.clone(), (number == 0).then(Follower::default));
-            background.spawn("meetsync-store", move |bell| maintain(&device, bell, follower))?;
+            background.spawn("meetsync-store", move |bell| maintain(&device, bell, follower, check_at))?;
         }
         Ok(background)
     }
@@ -134,8 +135,12 @@ impl Follower {
     }
 }
 
-fn maintain(device: &meetsync::Device, bell: &Bell, mut follower: Option<Follower>) {
-    let mut retry_at: Option<Instant> = None;
+fn maintain(
+    device: &meetsync::Device,
+    bell: &Bell,
+    mut follower: Option<Follower>,
+    mut retry_at: Option<Instant>,
+) {
     while let Some(rings) = bell.rings() {
         let is_retry = retry_at.take_if(|at| *at <= Instant::now()).is_some();
         if !is_retry && !device.needs_maintenance() {
@@ -149,4 +154,6 @@ fn maintain(device: &meetsync::Device, bell: &Bell, mut follower: Option<Followe
             retry_at = Some(Instant::now() + RETRY_AFTER);
         }
     }
+    // An app may never keep the device open for longer than one question takes.
+    device.ledger().finish_copy_check();
 }

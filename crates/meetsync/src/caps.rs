@@ -41,7 +41,7 @@ pub struct Caps {
     pub kept_spans: usize,
     /// How many meetings' agreements are kept. A device that meets four peers an hour keeps most of a day's.
     pub agreements: usize,
-    /// How much of the second copy is checked at once, and after a start. The rest follows.
+    /// How much of the second copy is checked by one job of maintenance.
     pub copy_check_bytes: usize,
 }
 
@@ -64,7 +64,7 @@ impl Default for Caps {
             agreed_spans: 2048,
             kept_spans: 128,
             agreements: 64,
-            copy_check_bytes: 1 << 20,
+            copy_check_bytes: 4 << 20,
         }
     }
 }

@@ -21,6 +21,14 @@ pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
     let mut workers = JoinSet::new();
     let mut retry_at = None;
+    // The wait counts as a worker, so that the daemon is not taken for idle until the check has ended.
+    if let Some(wait) = node.device.ledger().put_off_copy_check() {
+        node.maintainers.fetch_add(1, SeqCst);
+        workers.spawn(async move {
+            sleep(wait).await;
+            Some(Ok(()))
+        });
+    }
     loop {
         let is_retry = retry_at.take_if(|at| *at <= Instant::now()).is_some();
         if workers.len() < MAX_THREADS && (is_retry || node.device.needs_maintenance()) {

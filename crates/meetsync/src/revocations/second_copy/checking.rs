@@ -1,61 +1,80 @@
 //! The search for damage in the second copy.
 //!
-//! All of the file is read each hour, a piece at a time. A device may never stay up for so long, so each start has one
-//! piece read too. That is chosen at random, which needs no note on a disk that may be full.
+//! All of the file is read after each start, since a device may never stay up for long, and then each hour. That is done a
+//! piece at a time, so that no commit waits for all of it.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use super::CopyFile;
-use crate::store::{Result, StoreId};
+use super::{CopyOwner, CopyState, SecondCopy};
+use crate::store::{Result, Store};
 
 const EVERY: Duration = Duration::from_secs(60 * 60);
-/// Not at the start, when a meeting is most likely.
-const FIRST_AFTER: Duration = Duration::from_secs(10 * 60);
+/// Long enough for a first meeting. Until the check, damage and a wipe together can lose a revocation.
+const PUT_OFF_BY: Duration = Duration::from_secs(2);
 
-/// What is read next. The file is read backwards, since a batch ends in its length.
-#[derive(Clone, Copy)]
-pub(super) enum Check {
-    Sample { random: u64 },
-    FromEnd,
-    Before(u64),
-}
-
-pub(super) struct Checked {
-    pub is_damaged: bool,
-    pub next_in: Duration,
-}
-
-impl Check {
-    /// For a file that is about to be written again.
-    pub fn skip(&mut self) -> Checked {
-        *self = Self::FromEnd;
-        Checked { is_damaged: false, next_in: EVERY }
+impl SecondCopy {
+    /// The uptime at which the copy is next to be checked.
+    pub fn check_at(&self) -> Duration {
+        Duration::from_secs(self.check_at.load(Ordering::Relaxed))
     }
 
-    /// The batches lie elsewhere in the file that has replaced it.
-    pub fn forget_place(&mut self) {
-        if let Self::Before(_) = self {
-            *self = Self::FromEnd;
+    pub(super) fn is_check_due(&self) -> bool {
+        self.clock.uptime() >= self.check_at()
+    }
+
+    fn check_in(&self, time: Duration) {
+        self.check_at.store((self.clock.uptime() + time).as_secs(), Ordering::Relaxed);
+    }
+
+    /// Has maintenance check all of the copy now.
+    pub fn check_soon(&self) {
+        let mut state = self.state.lock();
+        state.checked_from = None;
+        self.check_at.store(0, Ordering::Relaxed);
+    }
+
+    /// Puts off the check of a start, unless that takes one `piece`, and returns for how long at most.
+    pub fn put_off_check(&self, piece: usize) -> Option<Duration> {
+        let state = self.state.try_lock()?;
+        (self.check_at().is_zero() && state.file.size() > piece as u64).then(|| {
+            self.is_check_put_off.store(true, Ordering::Relaxed);
+            self.check_in(PUT_OFF_BY);
+            PUT_OFF_BY
+        })
+    }
+
+    /// Makes a check due that was put off and has not ended, and returns whether there is one.
+    pub fn resume_check(&self) -> bool {
+        let is_put_off = self.is_check_put_off.load(Ordering::Relaxed);
+        if is_put_off {
+            self.check_at.store(0, Ordering::Relaxed);
         }
+        is_put_off
     }
 
-    /// Reads about so many `bytes` of the copy of that `store`.
-    pub fn step(&mut self, file: &CopyFile, store: StoreId, bytes: u64) -> Result<Checked> {
-        let (start, end) = match *self {
-            Self::Sample { random } => {
-                let start = random % file.size().div_ceil(bytes).max(1) * bytes;
-                (start, file.end_of_batch_after(start + bytes, store)?)
+    /// Reads one piece. If that is damaged, the file is written afresh.
+    pub(super) fn check(&self, store: &Store, owner: &dyn CopyOwner, state: &mut CopyState) -> Result<()> {
+        if !state.needs_rewrite {
+            let end = state.checked_from.unwrap_or(state.file.size());
+            let start = end.saturating_sub(store.view()?.caps().copy_check_bytes as u64);
+            match state.file_to_read(store).intact_back_to(start, end)? {
+                Some(0) => {}
+                Some(start) => {
+                    state.checked_from = Some(start);
+                    return Ok(());
+                }
+                None => {
+                    tracing::warn!("the second copy of the revocations is damaged, and is written again");
+                    (state.needs_rewrite, state.unread_before) =
+                        (true, self.copied_up_to.load(Ordering::Acquire));
+                }
             }
-            Self::FromEnd => (file.size().saturating_sub(bytes), file.size()),
-            Self::Before(end) => (end.saturating_sub(bytes), end),
-        };
-        let (next, next_in) = match (file.intact_back_to(start, end)?, *self) {
-            (None, _) => return Ok(Checked { is_damaged: true, ..self.skip() }),
-            (Some(start), Self::Sample { .. }) if end - start < file.size() => (Self::FromEnd, FIRST_AFTER),
-            (Some(0), _) => (Self::FromEnd, EVERY),
-            (Some(start), _) => (Self::Before(start), Duration::ZERO),
-        };
-        *self = next;
-        Ok(Checked { is_damaged: false, next_in })
+        }
+        state.checked_from = None;
+        self.is_check_put_off.store(false, Ordering::Relaxed);
+        owner.note_checked();
+        self.check_in(EVERY);
+        Ok(())
     }
 }

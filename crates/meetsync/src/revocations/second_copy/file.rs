@@ -13,7 +13,7 @@ use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, NetworkId};
 use crate::platform::{Disk, File};
 use crate::store::files::CHECKSUM_BYTES;
-use crate::store::{Checkpoint, Lineage, Result, StoreId, files, unless_damaged};
+use crate::store::{Checkpoint, Lineage, Result, files, unless_damaged};
 
 /// Bounds what is read of a batch whose length is damaged.
 const MAX_BATCH_BYTES: u64 = 64 << 20;
@@ -88,21 +88,6 @@ impl CopyFile {
             end = start;
         }
         Ok((end <= offset && file.size()? == self.size).then_some(end))
-    }
-
-    /// The end of the first checkpoint of `store` behind `offset`, or else of the file. No peer knows a store's id, so
-    /// none can put it in a fact.
-    pub fn end_of_batch_after(&self, offset: u64, store: StoreId) -> Result<u64> {
-        const STEP_BYTES: usize = 32 << 10;
-        let Some(file) = unless_damaged(self.open_to_read())? else { return Ok(self.size) };
-        let id = (store ^ HAS_EVERY_KEY).to_le_bytes();
-        for start in (offset..self.size).step_by(STEP_BYTES) {
-            let bytes = files::read(&*file, start, STEP_BYTES + id.len())?;
-            if let Some(at) = bytes.windows(id.len()).position(|bytes| bytes == id) {
-                return Ok(self.size.min(start + (at + TRAILER_BYTES) as u64));
-            }
-        }
-        Ok(self.size)
     }
 
     /// Every fact that is intact, a chunk of the file at a time. Their signatures are not checked here.

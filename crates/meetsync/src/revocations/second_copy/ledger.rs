@@ -65,6 +65,21 @@ impl Ledger {
         self.store().notify();
     }
 
+    /// For a host that has just opened the device, so that a first meeting does not share the disk with the check of a
+    /// large copy. The host must run maintenance after the time returned, or else [`Self::finish_copy_check`].
+    pub fn put_off_copy_check(&self) -> Option<Duration> {
+        self.second_copy.as_ref()?.put_off_check(self.store().view().ok()?.caps().copy_check_bytes)
+    }
+
+    /// Does the rest of a check that was put off, and mends what it finds.
+    pub fn finish_copy_check(&self) {
+        if self.second_copy.as_ref().is_some_and(SecondCopy::resume_check) {
+            let warn =
+                |error: &_| tracing::warn!(%error, "could not check the second copy of the revocations");
+            while let Ok(true) = self.maintain_second_copy().inspect_err(warn) {}
+        }
+    }
+
     pub(in crate::revocations) fn copy_new_revocations(&self) {
         self.second_copy.iter().for_each(|copy| copy.copy_new(self.store()));
     }

@@ -20,7 +20,6 @@ use std::time::Duration;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use self::checking::Check;
 use self::rewritten::Rewritten;
 use super::home::Stake;
 use super::{CopyEntry, CopyFile, HomeRecord, Origin};
@@ -42,6 +41,8 @@ pub(crate) struct SecondCopy {
     has_work: AtomicBool,
     /// The uptime, in seconds, at which the file is next to be checked.
     check_at: AtomicU64,
+    /// The check of the start was put off, and has not ended.
+    is_check_put_off: AtomicBool,
     /// The last job failed, and trying again at once would only spin.
     stalled: AtomicBool,
     /// The uptime, in seconds, from which a commit ends that stall.
@@ -64,7 +65,8 @@ pub(crate) trait CopyOwner {
 
 struct CopyState {
     file: CopyFile,
-    check: Check,
+    /// The check under way has read the batches from here on. It reads backwards, since a batch ends in its length.
+    checked_from: Option<u64>,
     /// What the log holds before this position is left to maintenance.
     unread_before: Position,
     /// The file does not end in a checkpoint of this store, so nothing can be appended.
@@ -84,18 +86,19 @@ impl CopyState {
 }
 
 impl SecondCopy {
-    pub fn on(disk: Arc<dyn Disk>, network: NetworkId, clock: Arc<dyn Clock>, random: u64) -> Self {
+    pub fn on(disk: Arc<dyn Disk>, network: NetworkId, clock: Arc<dyn Clock>) -> Self {
         Self {
             clock,
             restored: NEVER.into(),
             copied_up_to: 0.into(),
             has_work: false.into(),
             check_at: 0.into(),
+            is_check_put_off: false.into(),
             stalled: false.into(),
             retry_at: 0.into(),
             state: CopyState {
                 file: CopyFile::on(disk, network),
-                check: Check::Sample { random },
+                checked_from: None,
                 unread_before: 0,
                 needs_rewrite: true,
                 rewrite_has_failed: false,
@@ -143,15 +146,6 @@ impl SecondCopy {
 
     fn has_work(&self, view: &View) -> bool {
         self.has_work.load(Ordering::Relaxed) || !self.is_restored(view) || self.is_check_due()
-    }
-
-    /// The uptime at which the copy is next to be checked.
-    pub fn check_at(&self) -> Duration {
-        Duration::from_secs(self.check_at.load(Ordering::Relaxed))
-    }
-
-    fn is_check_due(&self) -> bool {
-        self.clock.uptime().as_secs() >= self.check_at.load(Ordering::Relaxed)
     }
 
     /// Does one job: restores the store from the copy, checks the copy, or fills a part of it from
@@ -202,35 +196,6 @@ impl SecondCopy {
                 break;
             }
         }
-        Ok(())
-    }
-
-    /// Has maintenance check all of the copy now.
-    pub fn check_soon(&self) {
-        let mut state = self.state.lock();
-        state.check = Check::FromEnd;
-        self.check_at.store(0, Ordering::Relaxed);
-    }
-
-    /// If any of the file is damaged, it is written afresh.
-    fn check(&self, store: &Store, owner: &dyn CopyOwner, state: &mut CopyState) -> Result<()> {
-        let file = state.file_to_read(store).clone();
-        let checked = match state.needs_rewrite {
-            true => state.check.skip(),
-            false => state.check.step(
-                &file,
-                store.lineage().store,
-                store.view()?.caps().copy_check_bytes as u64,
-            )?,
-        };
-        if checked.is_damaged {
-            tracing::warn!("the second copy of the revocations is damaged, and is written again");
-            (state.needs_rewrite, state.unread_before) = (true, self.copied_up_to.load(Ordering::Acquire));
-        }
-        if !checked.next_in.is_zero() {
-            owner.note_checked();
-        }
-        self.check_at.store((self.clock.uptime() + checked.next_in).as_secs(), Ordering::Relaxed);
         Ok(())
     }
 
@@ -393,7 +358,7 @@ impl SecondCopy {
             state.file.append(&facts, &store.checkpoint(view, end, unread_before)?)?;
         } else {
             state.rewritten = Rewritten::default();
-            state.check.forget_place();
+            state.checked_from = None;
             state.file.check_room()?;
             let keys = keys_in(state.file_to_read(store))?.chain(new.map(Ok));
             let checkpoint = store.checkpoint(view, end, unread_before)?;

@@ -533,7 +533,7 @@ fn maintenance_rests_while_the_copy_cannot_be_written() {
 }
 
 #[test]
-fn a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any() {
+fn one_short_run_mends_damage_in_any_piece_of_the_copy() {
     let fixture = Fixture::new();
     let (store, copy) = (tamper::disk_with(fixture.store.clone()), tamper::disk_with(fixture.copy.clone()));
     for number in 0..100 {
@@ -546,28 +546,42 @@ fn a_start_reads_one_piece_of_the_copy_and_many_starts_mend_damage_in_any() {
     let mut in_pieces = settings();
     in_pieces.caps.copy_check_bytes = bytes.len() / 8;
 
-    let [whole, piece] = [settings(), in_pieces.clone()].map(|settings| {
+    let [whole, put_off] = [settings(), in_pieces.clone()].map(|settings| {
         let copy = Arc::new(FaultyDisk::holding(image.clone()));
         let phone = Phone::with_copy(tamper::copy_of(&*store), copy.clone(), &fixture.owner, settings);
+        phone.ledger().put_off_copy_check();
         copy.reads_during(|| phone.tidy())
     });
-    assert!(piece * 4 < whole, "{piece} reads, and {whole} for the whole file");
+    assert!(put_off * 4 < whole, "{put_off} reads, and {whole} for the whole file");
 
-    for at in (0..bytes.len()).step_by(bytes.len() / 20) {
+    let runs: [fn(&Phone); 4] = [
+        Phone::tidy,
+        |phone| {
+            let wait = phone.ledger().put_off_copy_check().unwrap();
+            phone.tidy();
+            phone.wait(wait.min(Duration::from_secs(2)));
+            while phone.needs_maintenance() {
+                phone.maintain().unwrap();
+            }
+        },
+        |phone| {
+            phone.ledger().put_off_copy_check().unwrap();
+            phone.ledger().finish_copy_check();
+        },
+        |phone| {
+            phone.ledger().put_off_copy_check().unwrap();
+            phone.audit(&mut |_, _| {}).unwrap();
+            phone.tidy();
+        },
+    ];
+    for (at, (number, run)) in
+        (0..bytes.len()).step_by(bytes.len() / 20).cartesian_product(runs.iter().enumerate())
+    {
         let (store, copy) = (tamper::copy_of(&*store), tamper::disk_with(image.clone()));
         tamper::spoil_byte(&*copy, name, at);
         let damaged = tamper::contents(&*copy).remove(name).unwrap();
-        let audited = tamper::copy_of(&*copy);
-        let phone =
-            Phone::with_copy(tamper::copy_of(&*store), audited.clone(), &fixture.owner, in_pieces.clone());
-        phone.audit(&mut |_, _| {}).unwrap();
-        phone.tidy();
-        assert!(!tamper::contents(&*audited)[name].starts_with(&damaged), "a whole check missed byte {at}");
-        let is_mended = (0..300).any(|_| {
-            Phone::with_copy(store.clone(), copy.clone(), &fixture.owner, in_pieces.clone()).tidy();
-            !tamper::contents(&*copy)[name].starts_with(&damaged)
-        });
-        assert!(is_mended, "byte {at}");
+        run(&Phone::with_copy(store.clone(), copy.clone(), &fixture.owner, in_pieces.clone()));
+        assert!(!tamper::contents(&*copy)[name].starts_with(&damaged), "run {number} missed byte {at}");
         let revoked = |store| {
             fixture.open(store, tamper::without_home(&*copy)).trust().unwrap().view().revoked_digest()
         };
