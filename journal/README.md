@@ -80,6 +80,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [storage](storage.md) | One log, and an index that can add up any range (*partly superseded*) |
 | [format-15](format-15.md) | The migration rewrites nothing, and old files stay until all in them is durable elsewhere |
 | [platforms-and-the-store](platforms-and-the-store.md) | Four assumptions about disks and clocks that did not hold |
+| [bulk-path](bulk-path.md) | Facts are prepared on all cores ahead of a short commit, with filters that last only as long as the backlog |
 | [packing](packing.md) | Records refer to earlier ones, which halves the disk |
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
 | [measuring-speed](measuring-speed.md) | A phone's flash in the lab, and one script that measures this release and the last alike |
