@@ -13,7 +13,7 @@ The sender took 64 µs and 14 reads a fact, and the receiver 12 µs for the sums
 
 **All figures are from a busy machine** (32 cores, a load of 50 to 60), in single runs with both daemons on the same 4 cores and no link-time optimisation.
 The same build had taken 52 µs on a quieter one. Processor time drifts by a tenth from run to run, and the clock by half. Counts do not drift.
-Some runs had their syncs turned off, since other work kept the disk busy. No time by the clock was worth keeping.
+Some runs had their syncs turned off, since other work kept the disk busy.
 After each backlog a second meeting had to move nothing.
 
 ## The choice: no stream, and no new message
@@ -64,6 +64,20 @@ Beside a peer without these changes, a week completes in both roles, and costs t
 
 **One flight for an ordinary meeting.** A first window of 11 KiB cut 300 facts into several flights, and each costs the receiver a commit. A link that has carried the opening and a question in 12 ms now begins with 64 KiB.
 That is a bet, not a bound: such a link is known to carry only about 0.7 Mbit/s. At that rate a revocation that arrives from elsewhere in mid-meeting would wait 0.7 s, once. Those that are held at link-up go first, as before.
+
+## With the receiver's changes
+
+In one series, with real syncs, a week took 17.4 s before and 6.0 s after: 6.8 s if the one behind listens, and 8.5 s with a round trip of 50 ms. The sender's CPU went from 9.2 s to 3.7 s, which is 26 µs a fact.
+
+Against negentropy, by `meetsync-lab bench alternatives --differences 30,300 --repeats 3`, on the standard link. Cells are seconds, and then the CPU of both sides in ms.
+Ours counts the whole daemons, which also answer the benchmark. The rival's counts only its threads that reconcile and store.
+
+| differing facts | meetsync | negentropy | with our packing |
+| --- | --- | --- | --- |
+| 30 recent | 0.17; 23 | 0.43; 50 | 0.39; 35 |
+| 300 recent | 0.48; 122 | 1.70; 263 | 1.11; 105 |
+| 30 scattered | 0.17; 24 | 0.61; 68 | 0.58; 65 |
+| 300 scattered | 0.48; 115 | 3.49; 297 | 2.90; 180 |
 
 ## Tests
 

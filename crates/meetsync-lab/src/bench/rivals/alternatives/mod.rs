@@ -58,6 +58,9 @@ struct Timing {
     /// From link-up until both hold everything durably. With no difference, until the dialer knows that.
     seconds: f64,
     kilobytes: f64,
+    /// Of both sides. For meetsync it is the whole daemons, which also answer this benchmark. For negentropy it is only the
+    /// threads that reconcile and store.
+    cpu_ms: f64,
 }
 
 /// The medians for one kind of difference.
@@ -103,6 +106,7 @@ pub fn run(bench: &Bench, args: &Args) -> Result<Vec<Table>> {
         let [meetsync, negentropy, packed] = [0, 1, 2].map(|way| Timing {
             seconds: median(runs.iter().map(|timings| timings[way].seconds)),
             kilobytes: median(runs.iter().map(|timings| timings[way].kilobytes)),
+            cpu_ms: median(runs.iter().map(|timings| timings[way].cpu_ms)),
         });
 
         Point { age, facts, meetsync, negentropy, packed }
@@ -128,18 +132,21 @@ fn meetsync(bench: &Bench, ground: &Ground, hands: &[Batch; 2]) -> Result<Timing
     let mut pair = Pair::new(bench, ground)?;
     pair.give(ground, hands)?;
     pair.settle()?;
+    let cpu_so_far = |pair: &Pair| pair.0.iter().map(|phone| Ok(phone.usage()?.cpu_ms)).sum::<Result<f64>>();
+    let cpu_before = cpu_so_far(&pair)?;
     let (call, all) = (pair.0[0].call(&pair.0[1], Shape::STANDARD)?, &hands[0].facts | &hands[1].facts);
     let (call, synced) = thread::scope(|scope| {
         let followers = pair.0.each_mut().map(|phone| scope.spawn(|| phone.follow(ground, &all, PATIENCE)));
         (call(), followers.map(crate::join))
     });
     let (call, [a, b]) = (call?, synced);
+    let cpu_ms = cpu_so_far(&pair)? - cpu_before;
     pair.confirm(ground)?;
     let seconds = match all.is_empty() {
         true => call.report.millis as f64 / 1e3,
         false => a?.max(b?).duration_since(call.up).as_secs_f64(),
     };
-    Ok(Timing { seconds, kilobytes: call.traffic.bytes.iter().sum::<u64>() as f64 / 1e3 })
+    Ok(Timing { seconds, kilobytes: call.traffic.bytes.iter().sum::<u64>() as f64 / 1e3, cpu_ms })
 }
 
 fn table(points: &[Point], setting: &str, link: Shape) -> Table {
@@ -159,6 +166,9 @@ fn table(points: &[Point], setting: &str, link: Shape) -> Table {
             "meetsync KB",
             "negentropy KB",
             "packed KB",
+            "meetsync CPU ms",
+            "negentropy CPU ms",
+            "packed CPU ms",
         ],
     );
     for &Point { age, facts, meetsync: ours, negentropy: theirs, packed } in points {
@@ -178,6 +188,9 @@ fn table(points: &[Point], setting: &str, link: Shape) -> Table {
             ours.kilobytes,
             theirs.kilobytes,
             packed.kilobytes,
+            ours.cpu_ms,
+            theirs.cpu_ms,
+            packed.cpu_ms,
         ];
         table.row(format!("{} {age}", number(facts.into())), &figures, target);
     }

@@ -23,6 +23,7 @@ use crate::bench::Bench;
 use crate::bench::embedded::Embedded;
 use crate::bench::ground::{Batch, Ground};
 use crate::bench::phone::PATIENCE;
+use crate::bench::usage::timed;
 use crate::catalog::FactRef;
 use crate::link::{Link, Shape};
 
@@ -55,6 +56,7 @@ struct Side {
 
 /// When a side had no more to find out, and when it last stored a fact.
 type Moments = (Instant, Option<Instant>);
+type CpuMillis = f64;
 
 impl Rival {
     pub fn new(ground: &Ground) -> Result<Self> {
@@ -80,7 +82,7 @@ impl Rival {
             (connection.carry(PATIENCE, [true; 2]), ends.map(crate::join))
         });
         let [a, b] = ends;
-        let ((reconciled, stored_a), (_, stored_b)) = (a?, b?);
+        let (((reconciled, stored_a), cpu_a), ((_, stored_b), cpu_b)) = (a?, b?);
 
         let all = &hands[0].facts | &hands[1].facts;
         for Side { store, .. } in &sides {
@@ -96,7 +98,11 @@ impl Rival {
             }
         }
         let seconds = (stored_a.max(stored_b).unwrap_or(reconciled) - up).as_secs_f64();
-        Ok(Timing { seconds, kilobytes: traffic?.bytes.iter().sum::<u64>() as f64 / 1e3 })
+        Ok(Timing {
+            seconds,
+            kilobytes: traffic?.bytes.iter().sum::<u64>() as f64 / 1e3,
+            cpu_ms: cpu_a + cpu_b,
+        })
     }
 }
 
@@ -116,17 +122,18 @@ fn extend(
 
 impl Side {
     /// Reading, writing and storing each have a thread, so that none waits for another.
-    fn talk(&self, stream: TcpStream, is_dialer: bool) -> Result<Moments> {
+    fn talk(&self, stream: TcpStream, is_dialer: bool) -> Result<(Moments, CpuMillis)> {
         stream.set_nodelay(true)?;
         let ((outbox, to_write), (inbox, to_handle), (facts, to_store)) =
             (mpsc::channel(), mpsc::channel(), mpsc::channel());
         thread::scope(|scope| {
             let reader = scope.spawn(|| read(&stream, inbox, facts));
             let writer = scope.spawn(|| write(&stream, to_write));
-            let storer = scope.spawn(|| store(&self.store.device, self.form, to_store));
-            let reconciled = self.reconcile(is_dialer, to_handle, outbox);
+            let storer = scope.spawn(|| timed(|| store(&self.store.device, self.form, to_store)));
+            let reconciled = timed(|| self.reconcile(is_dialer, to_handle, outbox));
             crate::join(reader).and(crate::join(writer))?;
-            Ok((reconciled?, crate::join(storer)?))
+            let ((reconciled, reconciling), (stored, storing)) = (reconciled?, crate::join(storer)?);
+            Ok(((reconciled, stored), reconciling.cpu_ms + storing.cpu_ms))
         })
     }
 
