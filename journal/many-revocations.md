@@ -43,6 +43,17 @@ In virtual time, with no time for work, the worse of the two directions (`revoca
 | `results/floods/revocation-below-thief.json` | 26.8 | 3.6 | the same |
 | the flood of revocations in `floods`, cut to 100,000 facts: the slowest of 14 real meetings, on a busy machine | 11.2 | 2.5 | the same |
 
+A fresh search for `other-revocation`, of 600 trials from the saved cases and a random start, reached 4.6. That is a short search, and weak evidence.
+
+On real devices with 3 million facts, one run each on a busy machine, together with the other changes to commits of that day:
+
+| | on one side, four meetings | half on each, two meetings | target |
+| --- | --- | --- | --- |
+| 200 | 4.7 to 5.2 | 6.3 and 6.8 | 4.5 |
+| 300 | 5.9 to 6.2; in an earlier run one took 8.7, which was not traced | 8.0 and 8.9 | 6.5 |
+
+The slowest of `revoked-25` took 3.0, on a busier machine. The slowest meeting that we played of `harder-floods` took 4.0: the carrier must first hear of the key's second sponsor, and it spent 24 ms on the first sketches.
+
 ## What it costs
 
 - The side that waits names its keys about half a round trip later. That matters only beside a flood that differs by under 512 revocations, for a revocation that is not among its carrier's latest 13.

@@ -31,4 +31,6 @@ What remains is time. A changed signature is checked, in about 0.1 ms, only if t
 
 In traces of `meetings`, with 3 million facts, the check of the signatures now begins 32 to 38 ms after link-up on a dialer, and 34 to 41 on a listener. Before, it began after 41 and about 48.
 The listener is later because the dialer's handshake goes first, and the two openings share the link packet by packet. That is 0.64 to 0.82 round trips before the commit, so 0.8 at the slowest 1% needs an idle machine and a commit of about 2 ms.
-These runs shared a busy machine and its disk, where the commit took 6 to 15 ms: the median of 64 was 0.92, and the slowest 1.19. In a whole run, a few of 350 took 1.7 to 2.1.
+These runs shared a busy machine and its disk, where the commit took 6 to 15 ms: the median of 64 was 0.92, and the slowest 1.19. In a whole run, a few of 350 took 1.7 to 2.1, which were not traced. The start of `meetings-weak` gave 0.80 and 0.95.
+
+Not measured: taking each packet's revocations at once, now that commits run beside the link. By arithmetic the first three would gain 4 ms on the standard link and 16 on the weak one, and the last two nothing.
