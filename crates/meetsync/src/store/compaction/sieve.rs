@@ -40,8 +40,9 @@ pub fn sieve(old: &View, keep: Keep) -> Result<impl Fn(Record) -> Result<Fate>> 
     let (took_effect, is_cut_off) = (old.took_effect()?, old.is_cut_off()?);
     Ok(move |record: Record| {
         let fact = &record.fact;
-        // Only the index vouches for a record of an earlier format.
-        if record.is_of_earlier_format || !took_effect(&record)? {
+        // Only the long pass of a compaction is spared this lookup, and only the index vouches for an earlier format.
+        let may_skip_index = matches!(keep, Keep::AllButCutOff(_)) && !record.is_of_earlier_format;
+        if !(may_skip_index && took_effect(&record)?) {
             match old.get(&fact.id())? {
                 // It waits, or has turned out to be invalid.
                 None => {
