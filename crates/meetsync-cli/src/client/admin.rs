@@ -3,7 +3,9 @@
 use meetsync::Compaction;
 use meetsync::fact::{Consent, Fact, Key};
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
-use meetsync_admin::{ExportFile, ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync_admin::{
+    ExportFile, ExportPart, Preview, SuccessorRoster, UrgentChoice, UrgentExport, fact_file,
+};
 
 use super::{Client, ClientError, HttpRequest, Result};
 use crate::api;
@@ -75,11 +77,13 @@ impl Client {
 
     /// The same part as bytes, which is faster.
     pub fn export_file(&mut self, after: u64) -> Result<ExportFile> {
-        let mut file = self.exchange(&HttpRequest::get(&format!("/v1/export/file?after={after}")))?;
-        let too_short = || ClientError::Unreadable(serde::de::Error::custom("it is too short"));
-        let next = u64::from_le_bytes(*file.first_chunk().ok_or_else(too_short)?);
-        file.drain(..size_of_val(&next));
-        Ok(ExportFile { file, next: (next > 0).then_some(next) })
+        let body = self.exchange(&HttpRequest::get(&format!("/v1/export/file?after={after}")))?;
+        let part = body.split_first_chunk().and_then(|(next, rest)| {
+            let files = fact_file::entries(rest).map(|file| file.ok().map(Vec::from));
+            let next = Some(u64::from_le_bytes(*next)).filter(|next| *next > 0);
+            Some(ExportFile { files: files.collect::<Option<_>>()?, next })
+        });
+        part.ok_or_else(|| ClientError::Unreadable(serde::de::Error::custom("it is cut short")))
     }
 
     /// What follows those parts.

@@ -88,8 +88,10 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
     // The next parts are fetched while this thread writes.
     pipeline(2, parts, std::convert::identity, |parts| -> Result<()> {
         while let Some(part) = parts.next().transpose()? {
-            writer.part_from_file(&part.file).at(path)?;
-            facts += fact_file::entries(&part.file).count() as u64;
+            for file in &part.files {
+                writer.part_from_file(file).at(path)?;
+                facts += fact_file::entries(file).count() as u64;
+            }
             progress.set(part.next.unwrap_or(end), end);
         }
         Ok(())

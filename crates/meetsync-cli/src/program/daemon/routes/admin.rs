@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use meetsync_admin::bundle::{BundleStart, StoreCheckpoint};
-use meetsync_admin::{DeviceExt, ExportFile, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport};
+use meetsync_admin::{
+    DeviceExt, ExportFile, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, fact_file,
+};
 use meetsync_cli::api::{
     BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, FactList, KeyList, KeysRequest, PrefixQuery,
     SuccessorQuery, Vouched, VoucherBytes,
@@ -56,15 +58,16 @@ pub async fn export(State(node): Shared, Query(ExportQuery { after }): Query<Exp
     answer(node, move |node| Ok(node.device.export(after)?)).await
 }
 
-/// The same part as bytes: `next` as a little-endian `u64`, or zero after the last part, and then a fact file.
+/// The same part as bytes: `next` as a little-endian `u64`, or zero after the last part, and then fact files, each
+/// behind its length as a little-endian `u32`.
 #[utoipa::path(
     get, path = "/v1/export/file", params(ExportQuery),
     responses((status = OK, content_type = "application/octet-stream"))
 )]
 pub async fn export_file(State(node): Shared, Query(ExportQuery { after }): Query<ExportQuery>) -> Reply {
     let bytes = blocking(node, move |node| {
-        let ExportFile { file, next } = node.device.export_file(after)?;
-        Ok([&next.unwrap_or(0).to_le_bytes()[..], &file].concat())
+        let ExportFile { files, next } = node.device.export_file(after)?;
+        Ok([&next.unwrap_or(0).to_le_bytes()[..], &fact_file::encode(files)].concat())
     });
     Ok(bytes.await?.into_response())
 }
