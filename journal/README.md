@@ -619,3 +619,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
 | [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
 | [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
+| [1211](bugs/bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |

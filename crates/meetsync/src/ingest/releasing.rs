@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use crate::fact::Verified;
+use crate::platform::work;
 use crate::store::{Lineage, Result, Store, StoreError, View};
 
 /// About 2,000 facts, which take 3 MB of memory during their commit.
@@ -113,6 +114,7 @@ impl Ledger {
         if !self.is_releasing() {
             return Ok(());
         }
+        work::check_may_read()?;
         let _turn = self.releasing.turn.lock();
         if self.is_releasing() { self.release_all() } else { Ok(()) }
     }

@@ -3,6 +3,7 @@
 use parking_lot::Mutex;
 
 use super::{Intake, Ledger, Refusal};
+use crate::platform::work;
 use crate::store::{Position, RemnantSearch, Result, StoreError, View};
 
 const FACTS_PER_COMMIT: usize = 1024;
@@ -45,6 +46,7 @@ impl Ledger {
         if !seen.may_have_remnants() || !self.store().is_caught_up() {
             return Ok(true);
         }
+        work::check_may_read()?;
         let mut state = self.remnants.lock();
         while self.search_step(&mut state)? {}
         Ok(seen.end() >= state.searched_up_to)

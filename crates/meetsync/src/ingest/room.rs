@@ -133,12 +133,6 @@ impl Ledger {
         self.room.without_room(&self.options.allowances, view)
     }
 
-    /// Whether [`Self::without_room`] would take no read.
-    #[cfg(feature = "internals")]
-    pub(crate) fn knows_room(&self, view: &View) -> bool {
-        self.room.cached(view).is_some()
-    }
-
     /// The widest live subtrees below `top` that have no room, those of devices too.
     pub(super) fn without_room_below(&self, view: &View, top: &Subtree) -> Result<Vec<Subtree>> {
         let allowances = &self.options.allowances;

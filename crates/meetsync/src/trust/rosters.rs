@@ -91,7 +91,7 @@ impl Trust<'_> {
     }
 
     /// What [`Self::apparent_roster`] gives, if that takes no read.
-    pub(crate) fn cached_roster(&self, team: &Scope) -> Option<Option<Arc<InForce>>> {
+    fn cached_roster(&self, team: &Scope) -> Option<Option<Arc<InForce>>> {
         let (point, roster) = self.memos.in_force.get(team)?;
         let topics = [Topic::Rosters(team), Topic::RevokedAdmins];
         let stands = point.generation == self.view.generation()

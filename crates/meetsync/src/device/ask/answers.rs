@@ -31,25 +31,11 @@ impl Device {
         Ok(self.answer_context()?.roster(team)?)
     }
 
-    /// Whether [`Device::verdict`] would now find all that it needs in memory, and has no work to do first. A fact that
-    /// arrives in between can make it slow all the same.
+    /// What [`Device::verdict`] answers, if all that it needs is cached. It waits for no read and does no other work.
     #[cfg(feature = "internals")]
     #[doc(hidden)]
-    pub fn has_verdict_at_hand(&self, key: &Key, team: Option<&Scope>) -> bool {
-        let ledger = &self.0.ledger;
-        let Some(trust) = self.check_process().ok().and_then(|()| ledger.trust().ok()) else { return false };
-        let view = trust.view();
-        view.cached_enrollment(key).flatten().is_some()
-            && team.is_none_or(|team| trust.cached_roster(team).is_some() && ledger.knows_room(view))
-            && ledger.check_restored(view).and_then(|()| ledger.check_home(view)).is_ok()
-            && !(ledger.is_releasing() || view.may_have_remnants())
-            && self
-                .0
-                .agreements
-                .lock()
-                .kept
-                .first()
-                .is_some_and(|last| last.is_complete() && last.shown.gaps(&(0..view.end())).next().is_none())
+    pub fn verdict_at_hand(&self, key: &Key, team: Option<&Scope>) -> Option<Answer<bool>> {
+        crate::platform::work::without_reads(|| self.verdict(key, team)).ok()
     }
 
     /// The verdicts as they stand, and what [`Device::verdict`] says at the same moment.

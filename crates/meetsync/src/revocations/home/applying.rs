@@ -9,6 +9,7 @@ use super::doubts::revoked_name;
 use super::draining::is_worth_emptying;
 use super::{Home, HomeHost};
 use crate::fact::Fact;
+use crate::platform::work;
 use crate::revocations::{HomeRecord, REVOCATIONS};
 use crate::store::{Record, Result, StoreError, Subtree, View};
 
@@ -34,6 +35,7 @@ impl Home {
     /// For a question, which must not wait for a repair or for another call's sync of the home.
     /// It gives the disk's error, if that is why it has failed.
     pub(crate) fn try_to_get_well(&self, host: &impl HomeHost, view: &View) -> Option<StoreError> {
+        work::check_may_read().ok()?;
         let is_due = self.check(host, view).is_err() && view.has_revocations_of(0) && !self.state.is_locked();
         is_due.then(|| self.apply(host))?.err().filter(|error| matches!(error, StoreError::Io(_)))
     }

@@ -82,7 +82,7 @@ impl Index {
         prefix: &IndexKey<Rest>,
         confirm: impl Fn(Position) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
-        work::note_read();
+        work::note_read()?;
         for entry in self.memtable.with_prefix(prefix) {
             if let Some(found) = confirm(entry::split(entry).1)? {
                 return Ok(Some(found));
@@ -111,7 +111,7 @@ impl Index {
 
     /// Adds the entries of `span` to `sum`.
     pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
-        work::note_read();
+        work::note_read()?;
         let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
         let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
         memtable.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
@@ -126,7 +126,7 @@ impl Index {
         let mut postings: Vec<_> = memtable.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
         for table in self.tables.iter().rev() {
             let Some(lacking @ 1..) = enough.checked_sub(postings.len()) else { break };
-            work::note_read();
+            work::note_read()?;
             let mut counts = Counts::default();
             table.add_to(&mut counts, &start, &end, &Counts::default())?;
             if postings.len() as u64 + counts.entries > most as u64 {
@@ -145,7 +145,7 @@ impl Index {
         span: &Span,
         mut visit: impl FnMut(&[u8], Posting) -> ControlFlow<()>,
     ) -> Result<bool> {
-        work::note_read();
+        work::note_read()?;
         let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
         let mut stops_at = |entry: &[u8]| {
             Posting::parse(entry).is_some_and(|(address, posting)| visit(address, posting).is_break())

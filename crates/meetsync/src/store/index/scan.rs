@@ -37,7 +37,7 @@ impl<'a> ScanSource<'a> {
 
 impl<'a> Scan<'a> {
     pub(super) fn new(index: &'a Index, prefix: &[u8], start: &[u8]) -> Result<Self> {
-        work::note_read();
+        work::note_read()?;
         let mut scan = Self { index, prefix: prefix.into(), sources: Vec::new() };
         scan.keep(ScanSource::memtable(index, prefix, start));
         for cursor in index.seek_each(prefix, start) {
@@ -57,7 +57,7 @@ impl<'a> Scan<'a> {
     }
 
     pub fn advance(&mut self) -> Result<()> {
-        work::note_read();
+        work::note_read()?;
         match self.sources.last_mut() {
             Some(ScanSource::SortedTable(cursor)) => cursor.advance()?,
             Some(ScanSource::Memtable(entry, rest)) => *entry = rest.next(),
@@ -75,7 +75,7 @@ impl<'a> Scan<'a> {
 
     /// Passes all entries below `target`.
     pub fn skip_to(&mut self, target: &[u8]) -> Result<()> {
-        work::note_read();
+        work::note_read()?;
         while let Some(mut source) = self.sources.pop_if(|source| source.entry() < Some(target)) {
             match &mut source {
                 ScanSource::SortedTable(cursor) => cursor.advance_to(target)?,

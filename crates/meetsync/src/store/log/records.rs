@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::record::{MAX_RECORD_BYTES, Record, UncheckedRecord};
 use super::{Log, Position, lost};
 use crate::fact::{Fact, verify_on};
+use crate::platform::work;
 use crate::store::error::{Result, StoreError};
 use crate::store::files;
 
@@ -195,6 +196,7 @@ impl Records {
     }
 
     fn parse_here(&mut self) -> Result<Option<Record>> {
+        work::check_may_read()?;
         self.fill_buffer()?;
         let record = self.log.parse(self.position, self.bytes_here())?.ok().map(|found| found.record);
         self.position = record.as_ref().map_or(self.position, Record::end);

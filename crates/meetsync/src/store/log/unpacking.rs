@@ -154,7 +154,7 @@ impl RecordUnpacker<'_> {
     /// The intact fact that ends at `end`. Any part of its card may be damaged, so if the card's id does not
     /// match, the signatures decide.
     fn fact_before(&self, end: Position, card: Option<&Card>) -> Result<Option<Fact>> {
-        work::note_read();
+        work::note_read().map_err(StoreError::from)?;
         let start = end.saturating_sub(MAX_ENROLLMENT_BYTES as u64).max(self.log.segment_of(end));
         let mut buffer = vec![0; (end - start) as usize];
         let bytes = self.log.bytes_at(start, &mut buffer)?;

@@ -44,7 +44,7 @@ impl View {
     }
 
     /// What [`Self::sole_live_enrollment`] gives, if that takes no read.
-    pub(crate) fn cached_enrollment(&self, key: &Key) -> Option<Option<Arc<EnrollmentLink>>> {
+    fn cached_enrollment(&self, key: &Key) -> Option<Option<Arc<EnrollmentLink>>> {
         let (point, link) = self.sole_enrollments.0.get(key)?;
         let above = link.as_ref().map_or(&[][..], |link| &link.chain);
         let stands = above.iter().chain([key]).all(|key| self.has_same(Topic::Key(key), point));

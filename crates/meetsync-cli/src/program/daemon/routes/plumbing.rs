@@ -72,9 +72,10 @@ pub async fn answer_about<T: Serialize>(
     team: Option<Scope>,
     present: impl FnOnce(meetsync::Answer<bool>) -> T + Send + 'static,
 ) -> Reply {
-    let is_at_hand = node.device.has_verdict_at_hand(&key, team.as_ref());
-    let work = move |node: &Node| Ok(present(node.device.verdict(&key, team.as_ref())?));
-    if is_at_hand { respond(&work(&node)?) } else { answer(node, work).await }
+    match node.device.verdict_at_hand(&key, team.as_ref()) {
+        Some(found) => respond(&present(found)),
+        None => answer(node, move |node| Ok(present(node.device.verdict(&key, team.as_ref())?))).await,
+    }
 }
 
 pub fn respond(value: &impl Serialize) -> Reply {
