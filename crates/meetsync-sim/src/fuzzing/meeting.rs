@@ -139,6 +139,7 @@ fn conversations(side: Side) -> impl Iterator<Item = (u8, Vec<Flight>)> {
         news.to_vec(),
         other_twin.cloned().collect(),
         [held, &FIXTURE.bulk].concat(),
+        [held, &FIXTURE.unguessable].concat(),
     ];
     stores.into_iter().cartesian_product(0..PEERS.len()).map(move |(facts, peer)| {
         let time = VirtualClock::default();
