@@ -32,3 +32,7 @@ It also found the simulator's `CutOffSent` looser than the rule: for a key that 
 
 Such a revocation is quiet, and in force. It is still not offered, so a tight disk that dials may not be asked for it. That meeting is cut. See [the home](../home.md).
 The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).
+
+## With a larger first window
+
+After an opening of under 12 ms, all 100 enrollments now cross in the first flight, and the marked test passed in five runs of five. With 400 keys it failed once and passed once. The limit has not gone, so the test keeps its mark and its 100 keys, and its calls get a delay of 20 ms, as on a radio.

@@ -1,10 +1,15 @@
 """A depot with a tight disk has quiet revocations, and calls a tablet that trusts those keys."""
 
+import socket
+import threading
+import time
 import unittest
 
 import test_quiet_revocations
 from known_issues import known_issue
+from test_cut_links import relay
 from test_junk_ahead import make_tight
+from support import GIVE_UP_SECONDS
 from test_passing_on import post, yeses
 
 
@@ -17,7 +22,12 @@ class TightDepot(test_quiet_revocations.Quiet):
         if is_tight:
             make_tight(self.depot)
         for _ in range(6):
-            post(self.depot, "meetings", address=tablet.address)
+            # After a quick opening a whole ordinary meeting leaves in one flight, so on loopback the load would decide.
+            with socket.create_server(("127.0.0.1", 0)) as door:
+                link = threading.Thread(target=relay, args=(door, tablet.address, 1 << 24, lambda: time.sleep(0.02)), daemon=True)
+                link.start()
+                post(self.depot, "meetings", address=f"127.0.0.1:{door.getsockname()[1]}")
+            link.join(GIVE_UP_SECONDS)
         self.assertEqual(yeses(tablet, lost), 0, "a yes for a revoked key")
 
     def test_control_the_disk_has_room(self):
