@@ -13,10 +13,6 @@ use crate::meeting::{Agreement, cap_spans};
 use crate::store::address::{self, Span, Spans, Tier, shifted};
 use crate::store::{Generation, Subtree, SubtreeSet};
 
-/// The most bytes of addresses in one agreement. A thief's addresses can be four times as long as honest
-/// ones, and would stay in memory for a day.
-const MAX_SPAN_BYTES: usize = 32 << 10;
-
 /// Clones are cheap, and never change.
 #[derive(Clone, Default)]
 pub(crate) struct Agreements {
@@ -52,7 +48,7 @@ impl Agreements {
         for span in found_full.entry(agreement.meeting).or_default().iter().flat_map(address::below) {
             agreement.spans.remove(span);
         }
-        cap_spans(&mut agreement.spans, self.caps.kept_spans, MAX_SPAN_BYTES);
+        cap_spans(&mut agreement.spans, self.caps.kept_spans, self.caps.kept_span_bytes);
         self.last = self.last.max(Some((agreement.generation, agreement.as_of)));
         let is_superseded = |old: &Agreement| {
             old.generation < agreement.generation
@@ -112,7 +108,7 @@ impl Agreements {
         for agreement in Arc::make_mut(&mut self.kept).iter_mut().filter(|agreement| is_affected(agreement)) {
             let spans = &mut Arc::make_mut(agreement).spans;
             address::below(subtree).into_iter().for_each(|span| spans.remove(span));
-            cap_spans(spans, self.caps.kept_spans, MAX_SPAN_BYTES);
+            cap_spans(spans, self.caps.kept_spans, self.caps.kept_span_bytes);
         }
     }
 }
@@ -351,7 +347,7 @@ mod tests {
             assert!(
                 kept.len() <= 128
                     && kept.iter().map(|span| span.start.len() + span.end.len()).sum::<usize>()
-                        <= MAX_SPAN_BYTES
+                        <= Caps::default().kept_span_bytes
             );
             assert!(honest.iter().all(|span| kept.gaps(span).next().is_none()));
         }

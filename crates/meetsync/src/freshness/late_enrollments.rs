@@ -10,9 +10,6 @@ use crate::store::address::{self, Tier};
 use crate::store::{EnrollmentLink, Record, Result as StoreResult};
 use crate::trust::InForce;
 
-/// With more records than this since its last complete meeting, the status does not look for an enrollment among them.
-const MAX_READ: usize = 4096;
-
 impl AnswerContext<'_> {
     /// Takes `support` away unless each enrollment from `id` up is agreed on with a witness that has spoken for it.
     pub(super) fn with_chain_shown(&self, id: &FactId, support: Support) -> Result<Support, NoAnswer> {
@@ -112,7 +109,7 @@ impl AnswerContext<'_> {
                     break;
                 }
                 read += 1;
-                if read > MAX_READ {
+                if read > view.caps().status_records {
                     return Ok(Some(Staleness::NotAgreed { subtree: None }));
                 }
                 if record.fact.as_enrollment().is_some()

@@ -7,9 +7,6 @@ use super::Ledger;
 use super::allowance::{AllowanceUse, Overflow};
 use crate::store::{Generation, Result, Subtree, View, Watched, busiest_subtree};
 
-/// A thief can fill any number of subtrees of its own, so only the widest are kept.
-const MAX_WATCHED: usize = 32;
-
 /// In a large store an allowance grows with every fact elsewhere. A full subtree counts as having room again
 /// only once `1 / SLACK_PART` of it is free.
 const SLACK_PART: u64 = 1024;
@@ -91,7 +88,7 @@ impl Ledger {
         }
         let mut kept = Vec::new();
         for one in all.into_iter().sorted_by_key(|one| (one.subtree.len(), one.since, one.subtree.clone())) {
-            if kept.len() < MAX_WATCHED
+            if kept.len() < view.caps().watched_subtrees
                 && view.first_revoked(&one.subtree)?.is_none()
                 && self.options.allowances.level(&view, &one.subtree)?.is_nearly_full()
             {

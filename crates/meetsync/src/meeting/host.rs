@@ -3,6 +3,7 @@ use std::time::Duration;
 
 use super::opening::channel::LinkKey;
 use super::{CutSearches, Failure, Result, SurveyPlaces};
+use crate::Caps;
 use crate::fact::Fact;
 use crate::ingest::{DeadKeys, Delivery, Ledger, OrphanOffer};
 use crate::store::{self, Generation, StoreError, Subtree, View};
@@ -35,6 +36,10 @@ pub trait Share {
 }
 
 impl Host<'_> {
+    pub(super) fn caps(&self) -> &Caps {
+        self.ledger.store().caps()
+    }
+
     pub(super) fn reserve(&self, bytes: usize) -> Result<()> {
         if self.share.reserve(bytes) { Ok(()) } else { Err(Failure::NO_MEMORY) }
     }

@@ -7,8 +7,6 @@ use crate::fact::{Key, Role, Scope};
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::{Result, ScanControl, Subtree};
 
-const USUAL_ADMINS: usize = 12;
-
 impl Trust<'_> {
     /// The slots down the chain of a grant, the root's included.
     #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
@@ -59,8 +57,9 @@ impl Trust<'_> {
                 if let Some(cut) = self.first_revoked(admin)? {
                     return Ok(ScanControl::Past(cut + 1));
                 }
-                for above in
-                    (1..=admin.len()).filter(|_| admins > USUAL_ADMINS).map(|depth| admin.up_to(depth))
+                for above in (1..=admin.len())
+                    .filter(|_| admins > self.view.caps().usual_admins)
+                    .map(|depth| admin.up_to(depth))
                 {
                     if is_settled(&above)? {
                         spans.extend(address::below(&above));
@@ -116,7 +115,7 @@ impl Trust<'_> {
         for grant in self.live_grants(key)?.into_iter().take(MAX_TEAMS) {
             // Skip a team with more admins: only a thief makes that many, and a peer could trigger the long
             // search at will.
-            if self.admins_of(&grant.scope, 2 * USUAL_ADMINS)?.is_some() {
+            if self.admins_of(&grant.scope, 2 * self.view.caps().usual_admins)?.is_some() {
                 let in_force = self.version_lower_bound(&grant.scope)?;
                 spans.extend(self.basis_of_team(&grant.scope, in_force, |_| Ok(false), || Ok(Vec::new()))?);
             }

@@ -7,9 +7,6 @@ use std::hash::{BuildHasher, Hasher, RandomState};
 
 use crate::store::{Listing, Position};
 
-/// More versions than a team's admin can put in conflict within its allowance.
-pub const MAX_VERSIONS: usize = 256 * 1024;
-
 pub struct ConflictFinder {
     size: usize,
     /// Up to `size` distinct versions, highest first, followed by the rosters added since the last sort.

@@ -11,8 +11,6 @@ use crate::store::{Result, RosterScan, Subtree};
 
 /// No admin is shown more versions in conflict than this.
 const MAX_VERSIONS: usize = 8;
-/// A stolen sponsor can enroll a key any number of times.
-const MAX_GRANTS: usize = 256;
 /// Only a thief gives a team more signers than this, and they stay in the store once it is revoked.
 const MAX_SIGNERS: usize = 4096;
 
@@ -103,7 +101,7 @@ impl Trust<'_> {
             }
             Ok(())
         };
-        for grant in self.all_grants(own)?.take(MAX_GRANTS) {
+        for grant in self.all_grants(own)?.take(self.view.caps().enrollments_read) {
             read_all(&mut self.view.rosters_by(team, &grant?.subtree())?)?;
         }
         let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
@@ -120,7 +118,7 @@ impl Trust<'_> {
 
     /// Whether `key` has itself signed a live roster of that version, and none higher.
     pub(crate) fn has_signed_version(&self, key: &Key, team: &Scope, version: u64) -> Result<bool> {
-        for grant in self.all_grants(key)?.take(MAX_GRANTS) {
+        for grant in self.all_grants(key)?.take(self.view.caps().enrollments_read) {
             let chain = grant?.subtree();
             let latest = self.view.rosters_by(team, &chain)?.next_listing()?;
             if latest.is_some_and(|listing| listing.version == version) && self.is_live(&chain)? {

@@ -14,8 +14,6 @@ use super::InForce;
 use crate::fact::Scope;
 use crate::store::{Generation, Position, View};
 
-/// A search of fewer steps is cheaper to repeat than to keep.
-pub const WORTH_KEEPING: usize = 64;
 /// Reading more of the log than this costs about as much as searching again.
 const MAX_LOG_BYTES: u64 = 3 << 20;
 /// A flood that is spread over more teams than this is small in each.

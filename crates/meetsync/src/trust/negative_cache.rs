@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use super::Trust;
-use super::memo::{ConflictFreeRanges, LogPoint, WORTH_KEEPING};
+use super::memo::{ConflictFreeRanges, LogPoint};
 use crate::fact::{Key, Role, RosterEdit, Scope};
 use crate::store::Result;
 
@@ -89,7 +89,7 @@ impl Trust<'_> {
     ) -> Result<()> {
         // A look for undone edits takes as long as the team's history, so the shortest range is worth keeping.
         let (cache, worth_keeping) = match sought {
-            Sought::Conflicts => (&self.memos.conflict_free, WORTH_KEEPING),
+            Sought::Conflicts => (&self.memos.conflict_free, self.view.caps().short_search),
             Sought::Unsettled => (&self.memos.undisputed, 2),
         };
         let kept = cache.lock().clone();

@@ -6,16 +6,11 @@
 //! team in its subtree.
 
 use super::Trust;
-use super::conflict_finder::{ConflictFinder, MAX_VERSIONS};
-use super::memo::{LogPoint, Search, WORTH_KEEPING};
+use super::conflict_finder::ConflictFinder;
+use super::memo::{LogPoint, Search};
 use super::signers::LiveSigners;
 use crate::fact::{Key, Role, Roster, Scope};
 use crate::store::{Position, Record, Result, RosterScan};
-
-/// A key with more admin enrollments than this is assumed to have rosters in its subtree.
-const MAX_GRANTS: usize = 8;
-/// Beyond this many new rosters at once, their versions are only noted for a later pass.
-const MAX_PLACED: usize = 1024;
 
 impl Trust<'_> {
     /// The highest live version that is not in conflict, and a roster of it.
@@ -37,7 +32,7 @@ impl Trust<'_> {
     /// Searches until the highest candidate is known not to be in conflict. Each pass visits every signer. So
     /// it takes a few versions at a time while that is cheap, and then as many as fit in memory.
     fn go_on(&self, team: &Scope, search: &mut Search, may_be_long: bool) -> Result<Option<(u64, Position)>> {
-        let (long_from, mut few) = (search.steps + WORTH_KEEPING, 1);
+        let (long_from, mut few) = (search.steps + self.view.caps().short_search, 1);
         'looks: loop {
             let highest = match (search.candidates.last_key_value(), search.unseen_from) {
                 (Some((version, Some(at))), _) => return Ok(Some((*version, *at))),
@@ -49,7 +44,8 @@ impl Trust<'_> {
             if is_long && !may_be_long {
                 return Ok(None);
             }
-            let mut finder = ConflictFinder::new(if is_long { MAX_VERSIONS } else { few });
+            let mut finder =
+                ConflictFinder::new(if is_long { self.view.caps().versions_per_pass } else { few });
             let mut signers = LiveSigners::new(self, self.view.rosters(team)?);
             while let Some(is_live) = signers.advance()? {
                 search.steps += 1;
@@ -61,10 +57,10 @@ impl Trust<'_> {
                 }
             }
             search.steps += few;
-            few = WORTH_KEEPING.min(few * 8);
+            few = self.view.caps().short_search.min(few * 8);
             let (mut agreed, dropped_from) = finder.finish();
             // Only the highest candidates matter. The others can be found again.
-            let found: Vec<_> = agreed.by_ref().take(WORTH_KEEPING).collect();
+            let found: Vec<_> = agreed.by_ref().take(self.view.caps().short_search).collect();
             let next = agreed.next().map(|(version, _)| version).or(dropped_from);
             search.candidates.retain(|version, _| Some(*version) <= next);
             search.candidates.extend(found.into_iter().map(|(version, at)| (version, Some(at))));
@@ -82,11 +78,11 @@ impl Trust<'_> {
     }
 
     fn keep(&self, team: &Scope, mut search: Search) {
-        while search.candidates.len() > WORTH_KEEPING {
+        while search.candidates.len() > self.view.caps().short_search {
             search.unseen_from = search.candidates.pop_first().map(|(version, _)| version);
         }
         let is_newer = |kept: Box<Search>| kept.as_of > search.as_of;
-        if search.steps < WORTH_KEEPING {
+        if search.steps < self.view.caps().short_search {
             self.memos.rosters.remove_if(team, |kept| kept.as_of <= search.as_of);
         } else if !self.memos.rosters.peek(team).is_some_and(is_newer) {
             self.memos.rosters.insert(team.clone(), Box::new(search));
@@ -114,7 +110,7 @@ impl Trust<'_> {
             if Some(roster.version) <= search.unseen_from {
                 continue;
             }
-            if placed < MAX_PLACED {
+            if placed < self.view.caps().placed_rosters {
                 self.place(search, &record, roster)?;
                 placed += 1;
             } else {
@@ -155,7 +151,9 @@ impl Trust<'_> {
             if grant.role != Role::Admin {
                 break;
             }
-            if seen == MAX_GRANTS || self.view.has_rosters_in(team, &grant.chain.child(*key))? {
+            if seen == self.view.caps().admin_enrollments
+                || self.view.has_rosters_in(team, &grant.chain.child(*key))?
+            {
                 return Ok(true);
             }
         }

@@ -5,10 +5,6 @@ use super::Trust;
 use crate::fact::Key;
 use crate::store::{Result, RosterScan, Subtree};
 
-/// Looking a key up costs about as much as reading a hundred from the list of revoked admins. After so many
-/// signers, that list is read.
-const MAX_LOOKED_UP: usize = 256;
-
 pub struct LiveSigners<'a> {
     trust: &'a Trust<'a>,
     /// Positioned at the current signer's rosters.
@@ -30,7 +26,7 @@ impl<'a> LiveSigners<'a> {
     pub fn advance(&mut self) -> Result<Option<bool>> {
         let Some(chain) = self.rosters.next_chain()? else { return Ok(None) };
         self.passed += 1;
-        if self.passed > MAX_LOOKED_UP && self.revoked_admins.is_none() {
+        if self.passed > self.trust.view.caps().signers_looked_up && self.revoked_admins.is_none() {
             self.revoked_admins = Some(self.trust.view.revoked_admins()?);
         }
         let (last, known) = &self.known_live;

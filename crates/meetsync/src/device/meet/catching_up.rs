@@ -154,14 +154,13 @@ impl Device {
     /// The key below which all other members lie, if this is a root and there is such a key. No witness is known
     /// that could ever vouch for it. Revoked keys count, or a stolen root could revoke its way to being that key.
     fn only_neighbour(&self, trust: &Trust) -> Result<Option<Key>, Error> {
-        const MAX_ENROLLMENTS: usize = 64;
         let (view, own) = (trust.view(), self.key());
         if !view.roots().contains(&own) {
             return Ok(None);
         }
         let mut keys = view.roots().to_vec();
         for (count, record) in view.members_enrolled_by(&own, 0)?.enumerate() {
-            if count == MAX_ENROLLMENTS {
+            if count == view.caps().roots_enrollments {
                 return Ok(None);
             }
             keys.extend(record?.fact.as_enrollment().map(|enrollment| enrollment.key));

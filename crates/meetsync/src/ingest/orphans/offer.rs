@@ -11,17 +11,11 @@ use itertools::Itertools;
 
 use super::Orphan;
 use super::pages::{self, NAMES_IN_PAGE, Page};
-use super::room::UNKNOWN_SIGNERS;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View, in_fair_order};
 
-pub(crate) const IN_GROUP: usize = 512;
-pub(crate) const IN_ALL: usize = 4096;
-
 /// So many of a long offer are named at once, so that no flood makes a lone orphan wait for the pages.
 const NAMED_FIRST: usize = 32;
-/// The pages of all large groups. One group may have half, which is about 5,000 orphans.
-const FURTHER_PAGES: usize = 256;
 /// Of a group that does not fit, the most needed are offered. The second figure fits whatever keys a thief has chosen.
 const PARTS_OF_GROUP: [usize; 2] = [4096, 2048];
 
@@ -92,13 +86,15 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
         let placed = Placed { key, orphan, subtree: above.child(*key) };
         groups.entry(group_of[&above].clone()).or_default().push(placed);
     }
-    let most = |group: &Subtree| if group.is_empty() { UNKNOWN_SIGNERS } else { IN_GROUP };
+    let most = |group: &Subtree| {
+        if group.is_empty() { view.caps().orphans_of_strangers } else { view.caps().orphans_per_group }
+    };
     let chosen = groups.iter().flat_map(|(group, all)| {
         let in_order = choose_in_group(all, most(group)).enumerate();
         in_order.map(move |(place, placed)| (group, place < most(group) / 2, placed.name()))
     });
     let mut fair = in_fair_order(chosen.collect(), 1, |(group, ..)| (group, 1));
-    fair.truncate(IN_ALL);
+    fair.truncate(view.caps().orphans_per_offer);
     let mut offer =
         OrphanOffer { first: fair.iter().map(|(.., name)| *name).collect(), ..Default::default() };
     if fair.len() > NAMES_IN_PAGE {
@@ -113,11 +109,11 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
         }
     }
     let large = groups.iter().filter(|(group, all)| all.len() > most(group)).collect();
-    let mut left = FURTHER_PAGES;
+    let mut left = view.caps().orphan_pages;
     for (_, all) in in_fair_order(large, 1, |(group, _)| (group, 1)) {
         let part = |most| pages::cut(choose_in_group(all, most).map(|placed| placed.name()));
         let whole = std::iter::once(pages::cut(all.iter().map(Placed::name)));
-        let fits = |pages: &Vec<Page>| pages.len() <= left.min(FURTHER_PAGES / 2);
+        let fits = |pages: &Vec<Page>| pages.len() <= left.min(view.caps().orphan_pages / 2);
         if let Some(pages) = whole.chain(PARTS_OF_GROUP.into_iter().map(part)).find(fits) {
             left -= pages.len();
             offer.further.push(pages);

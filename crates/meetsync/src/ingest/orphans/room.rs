@@ -12,13 +12,9 @@ use super::Orphans;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View};
 
-const ONE_SIGNER: usize = 256;
-/// A root's subtree has half of this.
-const NETWORK: usize = 32_768;
-pub(super) const UNKNOWN_SIGNERS: usize = 1024;
-/// The same two for quiet revocations, which have a room of their own: 256 for a tablet, and 512 for a team.
-const QUIET_NETWORK: usize = 4096;
-const QUIET_UNKNOWN_SIGNERS: usize = 256;
+/// Quiet revocations have rooms of their own, so many times smaller: 256 for a tablet, and 512 for a team.
+const QUIET_PART: usize = 8;
+const QUIET_PART_OF_STRANGERS: usize = 4;
 
 pub(super) struct Room<'a> {
     view: &'a View,
@@ -71,10 +67,17 @@ impl<'a> Room<'a> {
                 let has_room = |depth| {
                     self.by_subtree.get(&subtree.up_to(depth)).is_none_or(|used| *used < self.most_at(depth))
                 };
-                self.by_signer.get(&signer).is_none_or(|used| *used < ONE_SIGNER)
+                self.by_signer.get(&signer).is_none_or(|used| *used < self.view.caps().orphans_per_signer)
                     && (1..=subtree.len()).all(has_room)
             }
-            _ => self.by_unknown < if self.is_for_quiet { QUIET_UNKNOWN_SIGNERS } else { UNKNOWN_SIGNERS },
+            _ => {
+                self.by_unknown
+                    < self.view.caps().orphans_of_strangers.div_ceil(if self.is_for_quiet {
+                        QUIET_PART_OF_STRANGERS
+                    } else {
+                        1
+                    })
+            }
         };
         if fits {
             self.charge(subtree, 1);
@@ -83,7 +86,7 @@ impl<'a> Room<'a> {
     }
 
     fn most_at(&self, depth: usize) -> usize {
-        (if self.is_for_quiet { QUIET_NETWORK } else { NETWORK }) >> depth
+        self.view.caps().orphans_in_network.div_ceil(if self.is_for_quiet { QUIET_PART } else { 1 }) >> depth
     }
 
     fn subtree_of(&mut self, signer: Key) -> Result<Option<Subtree>> {
@@ -107,7 +110,7 @@ impl<'a> Room<'a> {
             count = count.min(most - *used);
             *used += count;
         };
-        add(self.by_signer.entry(*key).or_default(), ONE_SIGNER);
+        add(self.by_signer.entry(*key).or_default(), self.view.caps().orphans_per_signer);
         for depth in (1..=subtree.len()).rev() {
             let most = self.most_at(depth);
             add(self.by_subtree.entry(subtree.up_to(depth)).or_default(), most);

@@ -2,6 +2,7 @@
 
 use super::left_behind::{LeftBehind, RevokedIn};
 use super::mark_search::{self, MarkMessage, MarkSearch};
+use crate::Caps;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::transfer::full::FullSubtrees;
 use crate::meeting::{Failure, Host, Result};
@@ -26,8 +27,8 @@ pub enum Reply {
 }
 
 impl Accounts {
-    pub fn new(salt: &[u8; 32]) -> Self {
-        let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt));
+    pub fn new(salt: &[u8; 32], caps: &Caps) -> Self {
+        let (left_behind, mark_search) = (LeftBehind::default(), MarkSearch::new(salt, caps));
         Self { salt: *salt, left_behind, mark_search, asked: None, listed_bytes: 0 }
     }
 

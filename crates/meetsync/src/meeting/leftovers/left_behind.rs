@@ -27,8 +27,7 @@ pub const NUMBER: u8 = 66;
 const MAX_PARTS: usize = 16;
 /// The most that a side sends in a meeting: one for each subtree that either knows to be full, or its peer has declined in.
 const MAX_ACCOUNTS: usize = 3 * MAX_NAMED_SUBTREES;
-/// So many marks are read at once, and so often. Each time but the last, a crowd is set aside.
-const MAX_MARKS: usize = 1024;
+/// The marks are read in so many parts. Each time but the last, a crowd is set aside.
 const MAX_READINGS: usize = 4;
 
 /// All the revoked keys that the sender has in one subtree.
@@ -150,7 +149,7 @@ impl RevokedIn {
     fn of(view: &View, full: &Subtree) -> store::Result<Self> {
         let (marks, mut unnamed) = marks_beside_crowds(view, full)?;
         let marks = in_fair_order(marks, 1, |(sponsor, _)| (sponsor, 1));
-        for (sponsor, _) in marks.iter().skip(MAX_NAMED_KEYS) {
+        for (sponsor, _) in marks.iter().skip(view.caps().named_keys.min(MAX_NAMED_KEYS)) {
             unnamed.insert(sponsor, MAX_PARTS);
         }
         let mut named: BTreeMap<Subtree, Vec<ShortId>> = BTreeMap::new();
@@ -173,24 +172,24 @@ impl RevokedIn {
 /// The sponsor and the enrollment of each mark in `full`, but for those in some subtrees that have too many to read.
 fn marks_beside_crowds(view: &View, full: &Subtree) -> store::Result<(Vec<(Subtree, Position)>, SubtreeSet)> {
     let mut crowds = SubtreeSet::default();
+    let most = view.caps().marks_read.div_ceil(MAX_READINGS);
     for _ in 0..MAX_READINGS {
         let (set_aside, mut marks): (Spans, _) =
             (crowds.iter().flat_map(address::below).collect(), Vec::new());
         for tier in [Tier::RevokedMembers, Tier::RevokedSubkeys] {
             for span in set_aside.gaps(&tier.subtree(full)) {
-                let items = view.items(&span, MAX_MARKS - marks.len())?;
+                let items = view.items(&span, most - marks.len())?;
                 marks.extend(items.iter().map(|item| (address::chain_at(&item.address), item.at)));
             }
         }
-        if marks.len() < MAX_MARKS {
+        if marks.len() < most {
             return Ok((marks, crowds));
         }
         // A subtree that has most of them has the middle one.
         marks.sort();
-        let middle = &marks[MAX_MARKS / 2].0;
-        let has_most = |crowd: &Subtree| {
-            marks.iter().filter(|(sponsor, _)| crowd.holds(sponsor)).count() > MAX_MARKS / 2
-        };
+        let middle = &marks[most / 2].0;
+        let has_most =
+            |crowd: &Subtree| marks.iter().filter(|(sponsor, _)| crowd.holds(sponsor)).count() > most / 2;
         let crowd = (full.len()..=middle.len()).rev().map(|depth| middle.up_to(depth)).find(has_most);
         crowds.insert(crowd.as_ref().unwrap_or(full), MAX_PARTS);
     }

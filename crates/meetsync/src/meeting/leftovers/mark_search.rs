@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Caps;
 use crate::meeting::codec::{Bound, List, ShortId, WireSpan, short};
 use crate::meeting::limits::{MAX_PARTS, USUAL_PARTS};
 use crate::meeting::message::Step;
@@ -20,8 +21,6 @@ use crate::store::{self, Item, Subtree, SubtreeSet, View};
 pub const NUMBER: u8 = 68;
 /// The most marks that are listed, or wanted, at once.
 const MAX_LISTED: usize = 256;
-/// Spans that wait for their turn. Beyond this, the subtree with the most loses one until the next meeting.
-const MAX_QUEUED: usize = 1024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MarkMessage {
@@ -41,6 +40,7 @@ pub enum MarkMessage {
 pub struct MarkSearch {
     salt: [u8; 32],
     queue: FairQueue<QueuedSpan>,
+    most_queued: usize,
     asked: Option<Span>,
     /// A span had no place in the queue.
     pub has_skipped: bool,
@@ -62,8 +62,14 @@ impl Schedulable for QueuedSpan {
 }
 
 impl MarkSearch {
-    pub fn new(salt: &[u8; 32]) -> Self {
-        Self { salt: *salt, queue: FairQueue::new(salt), asked: None, has_skipped: false }
+    pub fn new(salt: &[u8; 32], caps: &Caps) -> Self {
+        Self {
+            salt: *salt,
+            queue: FairQueue::new(salt),
+            most_queued: caps.queued_spans,
+            asked: None,
+            has_skipped: false,
+        }
     }
 
     pub fn add(&mut self, subtree: &Subtree) {
@@ -74,7 +80,7 @@ impl MarkSearch {
         let (chain, Span { start, end }) = (address::subtree_around(&span), span);
         let turn = prefix(blake3::keyed_hash(&self.salt, &start).as_bytes());
         self.queue.push(Step::Rest, &chain, QueuedSpan { tier: Tier::of(&start), turn, start, end });
-        if self.queue.len() > MAX_QUEUED {
+        if self.queue.len() > self.most_queued {
             self.queue.evict();
             self.has_skipped = true;
         }

@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use itertools::Itertools;
 
-use crate::ingest::{HeardPages, ORPHANS_IN_ALL, ORPHANS_IN_GROUP, Offered, OrphanOffer, Page};
+use crate::Caps;
+use crate::ingest::{HeardPages, Offered, OrphanOffer, Page};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{
     MAX_ORPHAN_PAGES, NEAR_PAGES, PAGES_AT_ONCE, PAGES_BLINDLY, PAGES_FOR_PAID_ORPHAN,
@@ -74,12 +75,12 @@ impl Lot {
 
     /// How many more that are not paid for may be asked for, if so many of those `asked` are `unpaid`. A large group gets no
     /// more of one meeting than any other.
-    pub fn most_wanted(&self, asked: &BTreeSet<ShortId>, unpaid: usize) -> usize {
+    pub fn most_wanted(&self, asked: &BTreeSet<ShortId>, unpaid: usize, caps: &Caps) -> usize {
         let asked_here = || self.names.iter().filter(|name| asked.contains(&name.key)).count();
         match self.kind {
-            Kind::Chosen => ORPHANS_IN_ALL.saturating_sub(unpaid),
-            Kind::WholeGroup => ORPHANS_IN_GROUP.saturating_sub(asked_here()),
-            Kind::PartOfGroup => ORPHANS_IN_GROUP.saturating_sub(asked.len()),
+            Kind::Chosen => caps.orphans_per_offer.saturating_sub(unpaid),
+            Kind::WholeGroup => caps.orphans_per_group.saturating_sub(asked_here()),
+            Kind::PartOfGroup => caps.orphans_per_group.saturating_sub(asked.len()),
             Kind::Paid => 0,
         }
     }

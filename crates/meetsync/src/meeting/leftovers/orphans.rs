@@ -531,7 +531,7 @@ impl OrphanSwap {
             let new = lot.names.iter().filter(|name| !self.asked.contains(&name.key));
             let new = new.unique_by(|name| name.key).copied().collect_vec();
             if !new.is_empty() {
-                let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid);
+                let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid, host.caps());
                 // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
                 for orphan in host.ledger.wanted_orphans(&new, &host.pause())? {
                     if orphan.is_paid || self.unpaid < most {

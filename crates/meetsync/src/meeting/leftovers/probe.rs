@@ -8,9 +8,10 @@ use std::collections::{BTreeSet, VecDeque};
 
 use itertools::Itertools;
 
+use crate::Caps;
 use crate::fact::Role;
 use crate::meeting::codec::ShortId;
-use crate::meeting::limits::{PROBES_PER_MEETING, PROBES_PER_SPONSOR, PROBES_PER_SUBTREE};
+use crate::meeting::limits::PROBES_PER_SPONSOR;
 use crate::store::{EnrollmentFilter, Item, Record, Result, Subtree, View, busiest_subtree};
 
 pub struct Probes {
@@ -19,6 +20,7 @@ pub struct Probes {
     started: Vec<Subtree>,
     /// The walks take turns.
     walks: VecDeque<Walk>,
+    most_walks: usize,
     /// Keys that the peer has named as revoked.
     wanted: Vec<ShortId>,
     /// The sponsors whose keys have been asked about.
@@ -38,12 +40,13 @@ struct Walk {
 }
 
 impl Probes {
-    pub fn new(salt: &[u8; 32]) -> Self {
+    pub fn new(salt: &[u8; 32], caps: &Caps) -> Self {
         let seed = u64::from_le_bytes(std::array::from_fn(|i| salt[i]));
         Self {
             seed,
             started: Vec::new(),
             walks: VecDeque::new(),
+            most_walks: caps.probed_subtrees,
             wanted: Vec::new(),
             asked: BTreeSet::new(),
             keys_seen: 0,
@@ -54,7 +57,6 @@ impl Probes {
 
     /// Starts to probe `subtree`, and returns whether it is new.
     pub fn start(&mut self, subtree: &Subtree) -> bool {
-        const MAX_WALKS: usize = PROBES_PER_MEETING / PROBES_PER_SPONSOR;
         if self.started.contains(subtree) {
             return false;
         }
@@ -65,7 +67,7 @@ impl Probes {
             sponsors: [subtree.clone()].into(),
             keys_seen: 0,
         });
-        if self.started.len() > MAX_WALKS {
+        if self.started.len() > self.most_walks {
             let busiest_subtree = busiest_subtree(&self.started);
             let place = self
                 .started
@@ -101,7 +103,7 @@ impl Probes {
         while keys.len() < PROBES_PER_SPONSOR / 2
             && let Some(mut walk) = self.walks.pop_front()
         {
-            if walk.keys_seen > 0 && self.keys_seen >= PROBES_PER_MEETING {
+            if walk.keys_seen > 0 && self.keys_seen >= view.caps().probes_per_meeting {
                 self.has_skipped = true;
                 continue;
             }
@@ -117,8 +119,8 @@ impl Probes {
             // Else a few stolen admins would use up what a wider walk needs to reach its devices.
             self.keys_seen += if is_first_step { 0 } else { seen };
             self.has_skipped |=
-                seen >= view.caps().probes_per_sponsor || walk.keys_seen >= PROBES_PER_SUBTREE;
-            if !walk.sponsors.is_empty() && walk.keys_seen < PROBES_PER_SUBTREE {
+                seen >= view.caps().probes_per_sponsor || walk.keys_seen >= view.caps().probes_per_subtree;
+            if !walk.sponsors.is_empty() && walk.keys_seen < view.caps().probes_per_subtree {
                 self.walks.push_back(walk);
             }
         }
@@ -195,7 +197,7 @@ mod tests {
 
     #[test]
     fn only_so_many_walks_are_kept_and_each_is_counted() {
-        let mut probes = Probes::new(&[0; 32]);
+        let mut probes = Probes::new(&[0; 32], &Caps::default());
         let subtree = |byte| Subtree::from_iter([0, 1, byte].map(|byte| Key([byte; 32])));
         assert_eq!((0..40).filter(|byte| probes.start(&subtree(*byte))).count(), 16);
         // Once as started, and once as the first sponsor of its walk.

@@ -2,6 +2,7 @@
 
 use super::probe::Probes;
 use super::survey::Survey;
+use crate::Caps;
 use crate::meeting::codec::ShortId;
 use crate::meeting::limits::FACT_BYTES_PER_PROBE_BYTE;
 use crate::meeting::parameters::Parameters;
@@ -38,8 +39,13 @@ pub enum Probed {
 }
 
 impl Probing {
-    pub fn new(Parameters { side, peer, salt, .. }: &Parameters) -> Self {
-        Self { side: *side, probes: Probes::new(salt), survey: Survey::new(peer, salt), surveyed_bytes: 0 }
+    pub fn new(Parameters { side, peer, salt, .. }: &Parameters, caps: &Caps) -> Self {
+        Self {
+            side: *side,
+            probes: Probes::new(salt, caps),
+            survey: Survey::new(peer, salt),
+            surveyed_bytes: 0,
+        }
     }
 
     /// Adds a subtree to ask about, and returns whether it is new.

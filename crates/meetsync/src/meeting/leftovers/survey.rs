@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use crate::fact::Key;
 use crate::meeting::codec::ShortId;
-use crate::meeting::limits::{HEAD_START_STEPS, QUIET_PROBES, SURVEY_STEPS, SURVEYS_REMEMBERED, USUAL_PARTS};
+use crate::meeting::limits::{HEAD_START_PART, QUIET_PROBES, USUAL_PARTS};
 use crate::meeting::progress::MeetingProgress;
 use crate::meeting::transfer::prefix;
 use crate::store::address::{self, Address, Span, Spans, Tier};
@@ -40,10 +40,10 @@ impl SurveyPlaces {
         self.0.lock().iter().find(|(key, _)| key == peer).map(|(_, place)| place.clone())
     }
 
-    fn set(&self, peer: Key, place: Address) {
+    fn set(&self, peer: Key, place: Address, most: usize) {
         let mut places = self.0.lock();
         places.retain(|(key, _)| *key != peer);
-        places.truncate(SURVEYS_REMEMBERED - 1);
+        places.truncate(most - 1);
         places.push_front((peer, place));
     }
 }
@@ -119,7 +119,7 @@ impl Survey {
             return Ok((self.unsure > 0).then(Vec::new));
         }
         self.await_answers();
-        self.take_keys(view, places, SURVEY_STEPS).map(Some)
+        self.take_keys(view, places, view.caps().survey_keys).map(Some)
     }
 
     /// A few keys to go with one of the first probes, unless facts are coming. Those probes are the same in every
@@ -128,12 +128,12 @@ impl Survey {
         if std::mem::replace(&mut self.received, received) != received || self.left.is_empty() {
             return Ok(Vec::new());
         }
-        self.take_keys(view, places, HEAD_START_STEPS)
+        self.take_keys(view, places, view.caps().survey_keys.div_ceil(HEAD_START_PART))
     }
 
     /// All that is left, if one probe will hold it. So a small survey costs no round trip.
     pub fn all_at_once(&mut self, view: &View) -> Result<Vec<ShortId>> {
-        let (mut keys, mut steps) = (Vec::new(), SURVEY_STEPS);
+        let (mut keys, mut steps) = (Vec::new(), view.caps().survey_keys);
         for span in self.left.iter() {
             if view.add_trusted_keys(&mut keys, span, &mut steps)? < span.end {
                 return Ok(Vec::new());
@@ -149,7 +149,7 @@ impl Survey {
             None => self.salted_place(view)?,
         };
         // This probe's answers may not come, so the next meeting begins with it.
-        self.peer.into_iter().for_each(|peer| places.set(peer, place.clone()));
+        self.peer.into_iter().for_each(|peer| places.set(peer, place.clone(), view.caps().remembered_peers));
         let mut keys = Vec::new();
         while let Some(first) = self.left.iter().next().filter(|_| steps > 0).cloned() {
             let ahead = self.left.iter().find(|span| place < span.end);

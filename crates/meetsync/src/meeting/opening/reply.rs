@@ -12,7 +12,6 @@ use crate::fact::Key;
 use crate::meeting::codec::{ShortId, short};
 use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
-    MAX_PUSHED_NEW_KEYS,
 };
 use crate::meeting::message::{Announcement, Message};
 use crate::meeting::reconcile::{Difference, EagerPush};
@@ -225,7 +224,7 @@ impl Openings {
         let has_peer_news = !difference.missing.is_empty();
         let marks = difference.mine;
         let is_new = |mark: &&Item| latest.last().is_some_and(|(_, first)| mark.at > *first);
-        let are_keys_new = marks.iter().filter(is_new).count() > MAX_PUSHED_NEW_KEYS;
+        let are_keys_new = marks.iter().filter(is_new).count() > view.caps().pushed_new_keys;
         Ok(Some(Guessed { marks, are_keys_new, has_peer_news }))
     }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 use super::ExchangeContext;
 use super::open::{OpenSpan, SpanState};
 use super::task::Task;
+use crate::Caps;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, GUESSED_SLICE_DIFFERENCE, LOOKAHEAD_WINDOWS, MAX_LOOKAHEAD_BYTES, MIN_LOOKAHEAD_BYTES,
-    SLICE_DIFFERENCE, SLICE_GROWTH, WINDOW_HORIZON,
+    BYTES_PER_ITEM, LOOKAHEAD_WINDOWS, MIN_LOOKAHEAD_BYTES, SLICE_GROWTH, WINDOW_HORIZON,
 };
 use crate::meeting::message::SpanId;
 use crate::meeting::transfer::Throughput;
@@ -61,14 +61,14 @@ impl Lookahead {
 
     /// How many differing items of `tier` make one slice on this link.
     pub fn slice(&self, context: &ExchangeContext, tier: Tier) -> u64 {
-        let (least, most) = SLICE_DIFFERENCE.into_inner();
+        let Caps { least_slice: least, sketched_slice: most, guessed_slice, .. } = *context.caps();
         let in_window = (self.window(context) / BYTES_PER_ITEM).max(least);
         if tier != Tier::Rest || self.has_guessed_wrong {
             return in_window.min(most);
         }
         // Beyond a slow link's rate it is the processors that set the pace, and small slices would keep them slow.
         let growth = if self.is_lopsided { 1 } else { SLICE_GROWTH };
-        (least + growth * (in_window - least)).min(GUESSED_SLICE_DIFFERENCE)
+        (least + growth * (in_window - least)).min(guessed_slice)
     }
 
     /// Returns a test of whether a task fits beside those that are `open`. A flood comes in full slices from
@@ -80,7 +80,10 @@ impl Lookahead {
     ) -> impl Fn(&Task) -> bool + use<> {
         let ahead: Vec<_> = open.values().map(|open| (open.task.depth(), open.expected_bytes)).collect();
         let windows = if self.is_lopsided { LOOKAHEAD_WINDOWS / 2 } else { LOOKAHEAD_WINDOWS };
-        let lookahead = (windows * self.window(context)).clamp(MIN_LOOKAHEAD_BYTES, MAX_LOOKAHEAD_BYTES);
+        // Half of it and the next slice must fit in the sender's queue.
+        let room = (context.caps().queued_facts as u64).saturating_sub(context.caps().guessed_slice);
+        let lookahead =
+            (windows * self.window(context)).min(2 * room * BYTES_PER_ITEM).max(MIN_LOOKAHEAD_BYTES);
         let slice = self.slice(context, Tier::RevokedMembers);
         move |task| {
             let own = if task.size.is_large { usize::MAX } else { task.depth() };
@@ -102,8 +105,11 @@ mod tests {
     use crate::meeting::reconcile::task::SpanSize;
 
     fn task(tier: Tier, depth: usize, difference: u64) -> Task {
-        let size =
-            SpanSize { difference, is_large: difference > *SLICE_DIFFERENCE.end(), ..SpanSize::default() };
+        let size = SpanSize {
+            difference,
+            is_large: difference > Caps::default().sketched_slice,
+            ..SpanSize::default()
+        };
         Task { size, ..Task::new(tier.subtree(&vec![Key([1; 32]); depth].into_iter().collect()), Step::Rest) }
     }
 

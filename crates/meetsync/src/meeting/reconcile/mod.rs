@@ -31,6 +31,7 @@ use super::progress::MeetingProgress;
 use super::transfer::full::FullSubtrees;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
+use crate::Caps;
 use crate::store::address::{self, Address, Span, Tier};
 use crate::store::sums::Digest;
 use crate::store::{self, Item, Named, Subtree, View};
@@ -102,10 +103,10 @@ pub struct PeerState {
 }
 
 impl Reconciler {
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(parameters: &Parameters, caps: &Caps) -> Self {
         match parameters.side {
             Side::Dialer => Self::Follower(Follower::default()),
-            Side::Listener => Self::Leader(Box::new(Leader::new(&parameters.salt))),
+            Side::Listener => Self::Leader(Box::new(Leader::new(&parameters.salt, caps))),
         }
     }
 
@@ -181,6 +182,10 @@ impl Reconciler {
 }
 
 impl ExchangeContext<'_> {
+    fn caps(&self) -> &Caps {
+        self.host.caps()
+    }
+
     fn view(&self) -> store::Result<View> {
         self.host.view()
     }

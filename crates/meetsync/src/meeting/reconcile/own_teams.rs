@@ -5,7 +5,6 @@ use std::collections::HashSet;
 
 use super::ExchangeContext;
 use crate::meeting::Result;
-use crate::meeting::limits::MAX_OWN_TEAM_SPANS;
 use crate::store::Position;
 use crate::store::address::{self, Span, Spans, Tier};
 
@@ -39,11 +38,11 @@ impl OwnTeams {
                 }
             }
         }
-        Ok(self.unasked())
+        Ok(self.unasked(context.caps().own_team_spans))
     }
 
-    fn unasked(&mut self) -> Vec<Span> {
-        let room = MAX_OWN_TEAM_SPANS.saturating_sub(self.asked.len());
+    fn unasked(&mut self, most: usize) -> Vec<Span> {
+        let room = most.saturating_sub(self.asked.len());
         self.needed.iter().filter(|&span| self.asked.insert(span.clone())).take(room).cloned().collect()
     }
 }

@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use itertools::Itertools;
 
 use super::estimator::Estimator;
+use crate::Caps;
 use crate::meeting::Result;
 use crate::meeting::codec::{ShortId, short};
 use crate::meeting::limits::{
-    GUESS_MISSES_ONE_IN, LARGE_GUESS_MISSES_ONE_IN, LEAST_GUESSED, MAX_HINTS, MAX_SPARE_DIFFERENCE,
-    SLICE_DIFFERENCE, STREAMED_CELLS,
+    GUESS_MISSES_ONE_IN, LARGE_GUESS_MISSES_ONE_IN, MAX_HINTS, MAX_SPARE_DIFFERENCE, STREAMED_CELLS,
 };
 use crate::store::View;
 use crate::store::address::{Span, Tier};
@@ -27,7 +27,7 @@ pub struct Portions {
 
 impl Portions {
     /// `mine` does not include the hinted items.
-    pub fn new(span: &Span, theirs: &Estimator, mine: &Counts) -> Self {
+    pub fn new(span: &Span, theirs: &Estimator, mine: &Counts, caps: &Caps) -> Self {
         let (difference, tier) = (theirs.difference(mine), Tier::of(&span.start));
         let usual = Sketch::cells_for(difference);
         if difference == 0 {
@@ -41,12 +41,12 @@ impl Portions {
             let ample = Sketch::cells_for(likely + MAX_SPARE_DIFFERENCE.min(likely / 2 + 8));
             let steps = (likely as usize + STREAMED_CELLS..ample).step_by(STREAMED_CELLS);
             Self::ending_in_reserve(steps.chain([ample]).collect(), None)
-        } else if difference >= LEAST_GUESSED
+        } else if difference >= caps.guessed_from
             && theirs.count() == mine.count + difference
             && !tier.holds_marks()
         {
             // This side is simply behind, so the leader can guess.
-            let is_large = difference > *SLICE_DIFFERENCE.end();
+            let is_large = difference > caps.sketched_slice;
             let misses = difference / if is_large { LARGE_GUESS_MISSES_ONE_IN } else { GUESS_MISSES_ONE_IN };
             Self::ending_in_reserve(vec![Sketch::cells_for(misses)], Some(usual))
         } else {
@@ -84,7 +84,7 @@ impl Portions {
 pub fn hints(view: &View, span: &Span, theirs: &Estimator, mine: &mut Counts) -> Result<Vec<ShortId>> {
     let own = theirs.only_mine(mine);
     // A rough estimate can be fitted by a wrong guess.
-    if own < LEAST_GUESSED || theirs.counters() < Estimator::FINE {
+    if own < view.caps().guessed_from || theirs.counters() < Estimator::FINE {
         return Ok(Vec::new());
     }
     let mut latest = view.latest_facts(span, MAX_HINTS.min(own as usize))?;
@@ -112,7 +112,7 @@ mod tests {
         };
         // Without counters, the estimate is the difference of the counts.
         let theirs = Estimator::of(&counts(0..1000 + only_leader), 0);
-        let portions = Portions::new(&span, &theirs, &counts(0..1000 + only_follower));
+        let portions = Portions::new(&span, &theirs, &counts(0..1000 + only_follower), &Caps::default());
         (portions.unasked, portions.on_request)
     }
 

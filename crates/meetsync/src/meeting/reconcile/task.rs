@@ -3,9 +3,8 @@
 
 use std::cmp::Ordering;
 
-use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVISION_BYTES, SLICE_DIFFERENCE, SMALL_SPAN_BYTES, URGENT_LEVELS,
-};
+use crate::Caps;
+use crate::meeting::limits::{BYTES_PER_ITEM, DIVISION_BYTES, SMALL_SPAN_BYTES, URGENT_LEVELS};
 use crate::meeting::message::Step;
 use crate::meeting::schedule::Schedulable;
 use crate::store::address::{Span, Tier, is_own, subtree_around};
@@ -126,9 +125,9 @@ impl Task {
 
     /// Whether the follower has so little of it that the leader divides it without asking. Where the follower has more,
     /// the leader could not tell which parts differ.
-    pub fn is_divided_alone(&self) -> bool {
+    pub fn is_divided_alone(&self, caps: &Caps) -> bool {
         let SpanSize { mine, theirs, is_large, .. } = self.size;
-        is_large && mine > 2 * theirs && theirs <= *SLICE_DIFFERENCE.start()
+        is_large && mine > 2 * theirs && theirs <= caps.least_slice
     }
 
     /// The tasks for the parts of this one. Neighbours are joined for as long as `fits` accepts their joint
@@ -137,17 +136,17 @@ impl Task {
         &self,
         parts: Vec<(Span, SpanSize)>,
         slice: u64,
+        caps: &Caps,
         fits: impl Fn(SpanSize, usize) -> bool,
     ) -> Vec<Self> {
         let mut tasks: Vec<(Self, usize)> = Vec::new();
         let all = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
         for (span, size) in parts {
             // Only larger slices than these, or else the same span could be divided and joined for ever.
-            let joins_from =
-                (slice + 1).max(SLICE_DIFFERENCE.end() + 1).max(size.difference.saturating_mul(4));
+            let joins_from = (slice + 1).max(caps.sketched_slice + 1).max(size.difference.saturating_mul(4));
             if let Some((last, count)) = tasks.last_mut()
                 && last.tier() == Tier::of(&span.start)
-                && !(size.stands_alone(slice) || (*count == 1 && last.size.stands_alone(slice)))
+                && !(size.stands_alone(slice, caps) || (*count == 1 && last.size.stands_alone(slice, caps)))
                 // Else a subtree's part would be served from its sponsor's share.
                 && subtree_around(&last.span) == subtree_around(&span)
                 && fits(last.size.and(size), *count + 1)
@@ -160,7 +159,7 @@ impl Task {
                 // Answers about others would wait for it, and members seldom differ so much but by a flood.
                 let is_of_members = Tier::of(&span.start) <= Tier::Members && !is_own(&span);
                 let size = SpanSize {
-                    is_large: size.is_large || (is_of_members && size.stands_alone(slice)),
+                    is_large: size.is_large || (is_of_members && size.stands_alone(slice, caps)),
                     ..size
                 };
                 tasks.push((Self { span, size, failures, stands_out, joins_from, ..self.clone() }, 1));
@@ -203,8 +202,8 @@ impl Task {
 
 impl SpanSize {
     /// Most of a slice in one part may be a flood, for which the parts beside it should not wait.
-    fn stands_alone(self, slice: u64) -> bool {
-        self.is_large || self.difference > slice.max(*SLICE_DIFFERENCE.end()) / 4
+    fn stands_alone(self, slice: u64, caps: &Caps) -> bool {
+        self.is_large || self.difference > slice.max(caps.sketched_slice) / 4
     }
 
     fn and(self, other: Self) -> Self {
@@ -263,7 +262,7 @@ mod tests {
     }
 
     fn size(difference: u64) -> SpanSize {
-        SpanSize { mine: 1, theirs: 2, difference, is_large: difference > *SLICE_DIFFERENCE.end() }
+        SpanSize { mine: 1, theirs: 2, difference, is_large: difference > Caps::default().sketched_slice }
     }
 
     fn task(tier: Tier, keys: &[u8], difference: u64) -> Task {
@@ -274,7 +273,7 @@ mod tests {
     fn divided(differences: &[u64], fits: impl Fn(SpanSize, usize) -> bool) -> Vec<Task> {
         let bound = |number: u8| [Tier::Rest.subtree(&chain(&[1])).start, vec![0, number]].concat();
         let parts = (0..).zip(differences).map(|(n, difference)| (bound(n)..bound(n + 1), size(*difference)));
-        task(Tier::Rest, &[1], 0).divide(parts.collect(), 640, fits)
+        task(Tier::Rest, &[1], 0).divide(parts.collect(), 640, &Caps::default(), fits)
     }
 
     fn differences(tasks: Vec<Task>) -> Vec<u64> {
@@ -312,7 +311,12 @@ mod tests {
         let whole = Task::new(crate::store::address::everything(), Step::Rest);
         let subtrees = [1, 2].map(|key| Tier::Rest.subtree(&chain(&[key])));
         for spans in [subtrees, [Tier::RevokedSubkeys.span(), Tier::Rest.span()]] {
-            assert_eq!(whole.divide(spans.map(|span| (span, size(1))).into(), 640, |_, _| true).len(), 2);
+            assert_eq!(
+                whole
+                    .divide(spans.map(|span| (span, size(1))).into(), 640, &Caps::default(), |_, _| true)
+                    .len(),
+                2
+            );
         }
     }
 
@@ -338,7 +342,9 @@ mod tests {
         let whole = task(Tier::Rest, &[1], 0);
         let child = |(key, difference)| (Tier::Rest.subtree(&chain(&[1, key])), size(difference));
         let at_once = |differences: [u64; 5]| {
-            let tasks = whole.divide((0..).zip(differences).map(child).collect(), 640, |_, _| false);
+            let tasks =
+                whole
+                    .divide((0..).zip(differences).map(child).collect(), 640, &Caps::default(), |_, _| false);
             tasks.iter().filter(|task| task.is_small()).count()
         };
         assert_eq!((at_once([9000; 5]), at_once([1000, 1000, 9000, 1000, 1000])), (0, 1));
@@ -357,7 +363,13 @@ mod tests {
     fn the_parts_of_a_span_that_had_to_be_divided_get_one_more_try_and_others_two() {
         let part = vec![(Tier::Rest.subtree(&chain(&[1, 2])), size(1))];
         let of_part = |failures| {
-            Task { failures, ..task(Tier::Rest, &[1], 0) }.divide(part.clone(), 640, |_, _| true)[0].failures
+            Task { failures, ..task(Tier::Rest, &[1], 0) }.divide(
+                part.clone(),
+                640,
+                &Caps::default(),
+                |_, _| true,
+            )[0]
+            .failures
         };
         assert_eq!([0, 1, 2].map(of_part), [0, 0, 1]);
     }
@@ -365,9 +377,14 @@ mod tests {
     #[test]
     fn a_heavy_part_is_divided_further_if_it_is_of_members() {
         let is_large = |tier: Tier| {
-            task(tier, &[1], 0).divide(vec![(tier.subtree(&chain(&[1, 2])), size(200))], 640, |_, _| true)[0]
-                .size
-                .is_large
+            task(tier, &[1], 0).divide(
+                vec![(tier.subtree(&chain(&[1, 2])), size(200))],
+                640,
+                &Caps::default(),
+                |_, _| true,
+            )[0]
+            .size
+            .is_large
         };
         assert_eq!(Tier::ALL.map(is_large), [true, true, false, false]);
     }
@@ -376,7 +393,7 @@ mod tests {
     fn the_leader_divides_alone_where_the_follower_has_little_and_under_half_as_much() {
         let is_alone = |(mine, theirs)| {
             Task { size: SpanSize { mine, theirs, ..size(9000) }, ..task(Tier::Rest, &[1], 0) }
-                .is_divided_alone()
+                .is_divided_alone(&Caps::default())
         };
         assert_eq!([(401, 200), (400, 200), (9000, 257)].map(is_alone), [true, false, false]);
     }

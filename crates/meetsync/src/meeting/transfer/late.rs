@@ -16,9 +16,6 @@ use crate::meeting::opening::eager;
 use crate::meeting::{Result, Side};
 use crate::store::{Position, Record, Subtree, SubtreeSet, View, busiest_subtree};
 
-/// The revocation of a key with more sponsors than this is sent without checking their subtrees.
-const MAX_SLOTS: usize = 64;
-
 pub struct LateFacts {
     /// What came before the log ended here has been dealt with.
     seen_up_to: Position,
@@ -162,7 +159,7 @@ impl LateFacts {
         let Some(key) = revoking.fact.subject() else { return Ok(false) };
         for (seen, slot) in view.enrollments(&key)?.enumerate() {
             let slot = slot?;
-            if seen == MAX_SLOTS {
+            if seen == view.caps().late_sponsors {
                 return Ok(view.is_enrolled(&key)?);
             }
             if view.first_revoked(&slot.chain)?.is_none()

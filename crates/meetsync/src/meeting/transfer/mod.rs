@@ -38,55 +38,63 @@ fn memory_of<T, S>(set: &HashSet<T, S>) -> usize {
 }
 
 /// A set that forgets its older half when it grows large.
-pub struct RecentSet<T>([HashSet<T>; 2]);
+pub struct RecentSet<T> {
+    halves: [HashSet<T>; 2],
+    most_in_half: usize,
+}
 
 impl<T> Default for RecentSet<T> {
     fn default() -> Self {
-        Self(Default::default())
+        Self::new(crate::Caps::default().remembered_items)
+    }
+}
+
+impl<T> RecentSet<T> {
+    fn new(most_in_half: usize) -> Self {
+        Self { halves: Default::default(), most_in_half }
     }
 }
 
 impl<T: Eq + Hash> RecentSet<T> {
     pub fn insert(&mut self, item: T) {
-        if self.0[0].len() == super::limits::MAX_REMEMBERED {
-            self.0.swap(0, 1);
-            self.0[0].clear();
+        if self.halves[0].len() == self.most_in_half {
+            self.halves.swap(0, 1);
+            self.halves[0].clear();
         }
-        self.0[0].insert(item);
+        self.halves[0].insert(item);
     }
 
     fn remove(&mut self, item: &T) {
-        self.0.iter_mut().for_each(|half| {
+        self.halves.iter_mut().for_each(|half| {
             half.remove(item);
         });
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.0.iter().map(memory_of).sum()
+        self.halves.iter().map(memory_of).sum()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(HashSet::is_empty)
+        self.halves.iter().all(HashSet::is_empty)
     }
 
     pub fn contains(&self, item: &T) -> bool {
-        self.0.iter().any(|half| half.contains(item))
+        self.halves.iter().any(|half| half.contains(item))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::meeting::limits::MAX_REMEMBERED;
 
     #[test]
     fn only_the_recent_are_remembered() {
-        let mut recent = RecentSet::default();
-        (0..3 * MAX_REMEMBERED).for_each(|number| recent.insert(number));
-        recent.remove(&MAX_REMEMBERED);
-        let remembered = (0..3 * MAX_REMEMBERED).filter(|number| recent.contains(number));
-        assert!(remembered.eq(MAX_REMEMBERED + 1..3 * MAX_REMEMBERED));
-        assert!(recent.memory_bytes() > 2 * MAX_REMEMBERED * size_of::<usize>());
+        let (mut recent, most) = (RecentSet::default(), crate::Caps::default().remembered_items);
+        (0..3 * most).for_each(|number| recent.insert(number));
+        recent.remove(&most);
+        let remembered = (0..3 * most).filter(|number| recent.contains(number));
+        assert!(remembered.eq(most + 1..3 * most));
+        assert!(recent.memory_bytes() > 2 * most * size_of::<usize>());
     }
 
     #[test]

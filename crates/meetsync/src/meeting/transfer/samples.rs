@@ -13,13 +13,6 @@ use crate::meeting::limits::MAX_NAMED_SUBTREES;
 use crate::store::address::{self, Tier};
 use crate::store::{Item, Position, Record, Result, Subtree, View, in_fair_order};
 
-/// Of how many admins in a subtree the rosters are looked at.
-const MAX_ADMINS: usize = 256;
-/// And once so many have been found, only those of one team for each.
-const MAX_ROSTERS: usize = 512;
-/// How many marks of each tier are looked at.
-const MAX_MARKS: usize = 4096;
-
 #[derive(Clone, Copy)]
 enum Kind {
     RosterOrAdmin,
@@ -83,12 +76,14 @@ impl Samples {
                 let of_team = address::rosters_beside(&admin, &highest.address);
                 rosters.extend(view.items(&of_team, 2)?.into_iter().enumerate());
                 left.start = of_team.end;
-                if rosters.len() >= MAX_ROSTERS {
+                if rosters.len() >= 2 * view.caps().sampled_admins {
                     break;
                 }
             }
             let mut deputies = Vec::new();
-            for item in view.items(&Tier::Members.slots(&admin, Role::Admin), MAX_ADMINS - seen)? {
+            for item in
+                view.items(&Tier::Members.slots(&admin, Role::Admin), view.caps().sampled_admins - seen)?
+            {
                 deputies.extend(view.read(item.at)?.fact.subject().map(|key| admin.child(key)));
             }
             seen += deputies.len();
@@ -109,7 +104,7 @@ impl Samples {
     pub fn unsought_revoked(&self, view: &View, full: &Subtree, most: usize) -> Result<Vec<Item>> {
         let mut marks = Vec::new();
         for tier in [Tier::RevokedMembers, Tier::RevokedSubkeys] {
-            let items = view.items(&tier.subtree(full), MAX_MARKS)?;
+            let items = view.items(&tier.subtree(full), view.caps().marks_read)?;
             marks.extend(items.into_iter().map(|item| (address::chain_at(&item.address), item)));
         }
         let sent = self.0.get(full).map_or(&[][..], |shares| &shares[Kind::Revoked(most).index()].facts);

@@ -11,13 +11,12 @@ use rangemap::RangeSet;
 use crate::fact::FactId;
 use crate::store::{Position, Result, View};
 
-/// Other meetings' commits lie between this one's. Leaving a fact out only makes its key wait for the next meeting.
-const MAX_PARTS: usize = 1024;
-
 #[derive(Default)]
 pub struct Shown {
     /// As parts of the log.
     pub parts: RangeSet<Position>,
+    /// Other meetings' commits lie between this one's.
+    most_parts: usize,
     /// Counts the enrollments that have been added.
     pub changes: u64,
     /// Facts that were pending, and have been sent to the peer.
@@ -25,8 +24,9 @@ pub struct Shown {
 }
 
 impl Shown {
-    pub fn up_to(log_end: Position) -> Self {
-        Self { parts: (log_end > 0).then_some(0..log_end).into_iter().collect(), ..Self::default() }
+    pub fn all_of(view: &View) -> Self {
+        let parts = (view.end() > 0).then_some(0..view.end()).into_iter().collect();
+        Self { parts, most_parts: view.caps().shown_parts, ..Self::default() }
     }
 
     /// Adds an enrollment that the peer has sent, if it is held.
@@ -41,7 +41,7 @@ impl Shown {
     pub fn add(&mut self, records: Range<Position>, has_enrollment: bool) {
         if !records.is_empty()
             && !self.parts.contains(&records.start)
-            && (self.parts.len() < MAX_PARTS || self.parts.contains(&records.start.saturating_sub(1)))
+            && (self.parts.len() < self.most_parts || self.parts.contains(&records.start.saturating_sub(1)))
         {
             self.parts.insert(records);
             self.changes += u64::from(has_enrollment);
@@ -50,7 +50,7 @@ impl Shown {
 
     pub fn add_acknowledged(&mut self) {
         for part in std::mem::take(&mut self.unacknowledged) {
-            if self.parts.len() < MAX_PARTS {
+            if self.parts.len() < self.most_parts {
                 self.parts.insert(part);
                 self.changes += 1;
             }

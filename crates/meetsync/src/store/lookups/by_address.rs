@@ -18,10 +18,6 @@ use crate::store::subtree::{STEP_BYTES, Subtree, split_chain};
 use crate::store::sums::{Counts, Sketch, Sum};
 use crate::store::view::View;
 
-/// A subtree with more children than this is divided by the first byte of their keys.
-const MAX_CHILDREN: usize = 256;
-/// Skipping this many cut-off subtrees one by one costs about as much as dividing a span.
-const MAX_PASSED: usize = 256;
 /// Reading this many entries in order costs a fraction of one lookup by id.
 const STEPS_PER_ITEM: usize = 32;
 /// About what the memtable holds.
@@ -165,7 +161,7 @@ impl View {
     /// itself.
     pub fn items_cheaply(&self, span: &Span, most: usize) -> Result<Option<Vec<Item>>> {
         let count = self.sum(span, &Counts::default())?.count;
-        self.items_passing(span, most.min(count.try_into().unwrap_or(most)), MAX_PASSED)
+        self.items_passing(span, most.min(count.try_into().unwrap_or(most)), self.caps.skipped_subtrees)
     }
 
     /// Gives up after skipping `steps` cut-off subtrees. Each takes one step, whatever its size.
@@ -297,7 +293,7 @@ impl View {
     fn branches(&self, span: &Span, prefix: &[u8]) -> Result<Vec<Address>> {
         let is_subtree = split_chain(&prefix[1..]).1.is_empty();
         let by_child = if is_subtree { self.branches_by(span, prefix, STEP_BYTES)? } else { Vec::new() };
-        if (1..=MAX_CHILDREN).contains(&by_child.len()) {
+        if (1..=self.caps.divided_children).contains(&by_child.len()) {
             return Ok(by_child);
         }
         self.branches_by(span, prefix, if is_subtree { 2 } else { 1 })
@@ -311,7 +307,7 @@ impl View {
         let mut branches = Vec::new();
         while let Some((address, _)) = scan.entry().and_then(Posting::parse)
             && *address < *within.end
-            && branches.len() <= MAX_CHILDREN
+            && branches.len() <= self.caps.divided_children
         {
             // The items that the key signed itself form one branch, which begins with a zero.
             let width = if address.get(prefix.len()) == Some(&0) { 1 } else { width };

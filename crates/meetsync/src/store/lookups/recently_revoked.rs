@@ -18,7 +18,6 @@ use crate::store::error::Result;
 use crate::store::subtree::Subtree;
 use crate::store::view::View;
 
-const KEPT: usize = 256;
 /// This many of the newest entries are reordered by their dates.
 const DATED: usize = 12;
 /// How many of the leading entries may lie under one root, under one of its children, and so on. Below the
@@ -60,11 +59,12 @@ impl RecentlyRevoked {
         &self,
         first_subtree: Subtree,
         at: Position,
+        most: usize,
         enrolled_at: impl Fn(&Key) -> Result<Position>,
     ) -> Result<Self> {
         let newest = Entry { first_subtree, enrolled_at: at.into() };
         let mut list = Self([newest].into_iter().chain(self.0.iter().cloned()).collect());
-        if list.0.len() > KEPT {
+        if list.0.len() > most {
             list.0.remove(list.to_evict(enrolled_at)?);
         }
         Ok(list)
@@ -205,7 +205,9 @@ mod tests {
         /// Keys were enrolled in the order of their first bytes.
         fn add(&mut self, first_subtree: Subtree) {
             let at = first_subtree.last().unwrap().0[0].into();
-            *self = self.with(first_subtree, at, |_| unreachable!()).unwrap();
+            *self = self
+                .with(first_subtree, at, crate::Caps::default().recently_revoked, |_| unreachable!())
+                .unwrap();
         }
 
         fn contains(&self, first_subtree: &Subtree) -> bool {
@@ -243,7 +245,7 @@ mod tests {
         (0..200).for_each(|junk| recent.add(first_subtree(2, 201 + junk % 3, junk)));
         (0..200).for_each(|junk| recent.add(first_subtree(3, junk, 9)));
         assert!(neighbours.iter().all(|first_subtree| recent.contains(first_subtree)));
-        assert_eq!(recent.0.len(), KEPT);
+        assert_eq!(recent.0.len(), crate::Caps::default().recently_revoked);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use itertools::Itertools;
 
 use super::{Leader, cut_off_around};
 use crate::meeting::codec::Bound;
-use crate::meeting::limits::{MAX_AGREED_UNASKED, MAX_PARTS, OWN_TEAMS_FIRST_FROM, PROBED_FROM_DIFFERENCE};
+use crate::meeting::limits::{MAX_AGREED_UNASKED, MAX_PARTS};
 use crate::meeting::message::SpanId;
 use crate::meeting::reconcile::estimator::Estimator;
 use crate::meeting::reconcile::task::{SpanSize, Task};
@@ -59,7 +59,9 @@ impl Leader {
         }
         // The first estimate may have counted a subtree that has been cut off since.
         let difference = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
-        if task.level == 0 && (task.tier() <= Tier::Members || difference > OWN_TEAMS_FIRST_FROM) {
+        if task.level == 0
+            && (task.tier() <= Tier::Members || difference > context.caps().own_teams_first_from)
+        {
             self.own_teams.split_from(&task.span);
         }
         // The parts' estimates are rough, and must not join the whole span together again. After a failure,
@@ -73,7 +75,7 @@ impl Leader {
             task.level.saturating_add(1).max(if is_suspect { Task::FIRST_LEVEL_OF_PARTS } else { 0 });
         // Dividing leaves empty stretches around each subtree, and those need no digest.
         let (mut empty, tasks): (Vec<Task>, Vec<Task>) = task
-            .divide(parts, slice, fits)
+            .divide(parts, slice, context.caps(), fits)
             .into_iter()
             .partition(|task| task.size.mine + task.size.theirs == 0);
         if task.level == 1 && tasks.iter().any(|part| part.stands_out && part.size.is_large) {
@@ -84,7 +86,7 @@ impl Leader {
         for task in empty {
             self.agree(context, task.span, [context.vouches_for(&view), peer_vouches])?;
         }
-        self.push_parts(tasks);
+        self.push_parts(context, tasks);
         Ok(())
     }
 
@@ -92,7 +94,7 @@ impl Leader {
     /// it, since it does not know those children.
     pub(super) fn divide_alone(&mut self, context: &ExchangeContext, task: &Task) -> Result<bool> {
         let (theirs, slice) = (task.size.theirs, self.lookahead.slice(context, task.tier()));
-        if !task.is_divided_alone() {
+        if !task.is_divided_alone(context.caps()) {
             return Ok(false);
         }
         self.divided_alone += 1;
@@ -109,11 +111,14 @@ impl Leader {
             let difference = mine - mine.min(mine.saturating_mul(theirs) / task.size.mine);
             parts.push((span, SpanSize { mine, theirs, difference, is_large: difference > slice }));
         }
-        self.push_parts(task.divide(parts, slice, |size, _| size.difference <= slice));
+        self.push_parts(
+            context,
+            task.divide(parts, slice, context.caps(), |size, _| size.difference <= slice),
+        );
         Ok(true)
     }
 
-    fn push_parts(&mut self, tasks: Vec<Task>) {
+    fn push_parts(&mut self, context: &ExchangeContext, tasks: Vec<Task>) {
         // Probe a sponsor with several large parts of marks, since those that matter may be in any of them.
         // An honest backlog has that many marks of subkeys in every region, so those count only under a
         // single sponsor.
@@ -128,7 +133,7 @@ impl Leader {
             .extend(busiest_subtree.iter().filter(|sponsor| !sponsor.is_empty()).cloned().map(Action::Probe));
         // One slice of marks can take a whole meeting, if it has only a small share of the link.
         let slow =
-            tasks.iter().filter(|task| task.is_urgent() && task.size.difference > PROBED_FROM_DIFFERENCE);
+            tasks.iter().filter(|task| task.is_urgent() && task.size.difference > context.caps().probed_from);
         self.actions.extend(slow.map(|task| address::subtree_around(&task.span)).unique().map(Action::Probe));
         for mut task in tasks {
             task.is_probed |=

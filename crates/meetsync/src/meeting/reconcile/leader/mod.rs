@@ -16,10 +16,10 @@ use super::own_teams::OwnTeams;
 use super::sweeps::Sweeps;
 use super::task::Task;
 use super::{Action, ExchangeContext, PeerState};
+use crate::Caps;
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, MAX_QUEUED_SPANS, MAX_SKETCHED_DIFFERENCE,
-    NEGLIGIBLE_DIFFERENCE, OWN_TEAMS_FIRST_FROM, SLICE_DIFFERENCE, URGENT_ASKS,
+    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, NEGLIGIBLE_DIFFERENCE, URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Schedulable};
@@ -30,6 +30,7 @@ use crate::store::sums::Counts;
 
 pub struct Leader {
     queue: FairQueue<Task>,
+    most_queued: usize,
     open: BTreeMap<SpanId, OpenSpan>,
     /// For each span number, how many `Cells` the follower has yet to send unasked. They may arrive after the
     /// span has ended.
@@ -56,9 +57,10 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(salt: &[u8; 32]) -> Self {
+    pub fn new(salt: &[u8; 32], caps: &Caps) -> Self {
         Self {
             queue: FairQueue::new(salt),
+            most_queued: caps.queued_spans,
             open: BTreeMap::new(),
             cells_to_come: Default::default(),
             own_teams: OwnTeams::default(),
@@ -172,7 +174,7 @@ impl Leader {
             if let SpanState::Found(difference, _) = &open.state
                 && (!(is_searching || is_rechecking) || difference.len() <= NEGLIGIBLE_DIFFERENCE)
             {
-                if open.task.level == 0 && difference.len() as u64 > OWN_TEAMS_FIRST_FROM {
+                if open.task.level == 0 && difference.len() as u64 > context.caps().own_teams_first_from {
                     self.own_teams.split_from(&open.task.span);
                 }
                 self.actions.extend(open.start(id, context, ahead));
@@ -261,7 +263,8 @@ impl Leader {
             // Dividing without asking takes no airtime, so only this cap keeps a thief's many subtrees from
             // taking the processor.
             let is_free = |task: &Task| {
-                task.is_small() && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone())
+                task.is_small()
+                    && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone(context.caps()))
             };
             let may_start = |task: &Task| is_free(task) || has_room(task);
             let Some((flow, mut task)) = self.queue.pop(may_start) else { break };
@@ -321,7 +324,7 @@ impl Leader {
         let counters = if is_fine { Estimator::FINE } else { 2 * Estimator::ROUGH };
         let slice = self.lookahead.slice(context, task.tier());
         let most = match (is_first, task.size.is_large) {
-            (true, _) if task.tier() > Tier::Members => MAX_SKETCHED_DIFFERENCE,
+            (true, _) if task.tier() > Tier::Members => 2 * context.caps().sketched_slice,
             (true, _) | (_, true) => slice,
             // The estimates of its parts were rough.
             (_, false) => 2 * slice,
@@ -342,7 +345,7 @@ impl Leader {
 
     fn push(&mut self, task: Task) {
         self.queue.push(task.step, &address::subtree_around(&task.span), task);
-        if self.queue.len() > MAX_QUEUED_SPANS {
+        if self.queue.len() > self.most_queued {
             self.queue.evict();
         }
     }
@@ -370,7 +373,9 @@ impl Leader {
             End::Failed if context.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
             End::Failed => task.failures.saturating_add(1),
             End::MustDivide => Task::FAILURES_TO_DIVIDE,
-            End::Undecoded if task.size.difference > *SLICE_DIFFERENCE.end() && task.tier() == Tier::Rest => {
+            End::Undecoded
+                if task.size.difference > context.caps().sketched_slice && task.tier() == Tier::Rest =>
+            {
                 self.lookahead.stop_guessing();
                 task.failures
             }

@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 
 use super::Leader;
 use crate::meeting::Host;
-use crate::meeting::limits::{RESUMED_SPANS, SEARCHES_REMEMBERED};
 use crate::meeting::parameters::Parameters;
 use crate::meeting::reconcile::ExchangeContext;
 use crate::meeting::reconcile::open::{OpenSpan, SpanState};
@@ -47,11 +46,11 @@ impl CutSearches {
     }
 
     /// The places are shared down the tree, so that a thief's many keys push out only each other.
-    fn keep(&self, peer: &Subtree, now: Duration, search: CutSearch) {
+    fn keep(&self, peer: &Subtree, now: Duration, search: CutSearch, most: usize) {
         let mut searches = self.0.lock();
         searches.retain(|(other, ..)| other.last() != peer.last());
         searches.push_back((peer.clone(), now, search));
-        if searches.len() > SEARCHES_REMEMBERED {
+        if searches.len() > most {
             let busiest = busiest_subtree(searches.iter().map(|(peer, ..)| peer));
             let may_go = |(peer, at, _): &(Subtree, Duration, _)| {
                 now.saturating_sub(*at) >= OUTDATED_AFTER || busiest.holds(peer)
@@ -101,16 +100,17 @@ impl Leader {
         let lacked_time =
             |open: &OpenSpan| open.task.is_resumed() && !matches!(open.state, SpanState::NeedsCells(_));
         let halvings = match is_stuck && self.open.values().any(lacked_time) {
-            true => RESUMED_SPANS.ilog2().min(self.halvings + 1),
+            true => host.caps().resumed_spans.ilog2().min(self.halvings + 1),
             false => self.halvings.saturating_sub(has_moved.into()),
         };
-        let tasks = in_turn(tasks, &parameters.salt).take(RESUMED_SPANS >> halvings).collect_vec();
+        let tasks =
+            in_turn(tasks, &parameters.salt).take(host.caps().resumed_spans >> halvings).collect_vec();
         let search = match &self.waiting {
             Some(waiting) => CutSearch { is_due: !tasks.is_empty(), ..waiting.clone() },
             None => CutSearch { tasks, halvings, is_due: false },
         };
         if !parameters.peer.is_empty() && !search.tasks.is_empty() {
-            host.searches.keep(&parameters.peer, host.now, search);
+            host.searches.keep(&parameters.peer, host.now, search, host.caps().remembered_peers);
         }
     }
 }
@@ -141,6 +141,7 @@ fn to_resume(open: &OpenSpan, is_stuck: bool) -> Option<Task> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Caps;
     use crate::fact::Key;
 
     fn peer(team: u8, device: u8) -> Subtree {
@@ -151,7 +152,12 @@ mod tests {
     }
 
     fn keep(searches: &CutSearches, peer: Subtree, now: Duration) {
-        searches.keep(&peer, now, CutSearch { tasks: Vec::new(), halvings: 0, is_due: false });
+        searches.keep(
+            &peer,
+            now,
+            CutSearch { tasks: Vec::new(), halvings: 0, is_due: false },
+            Caps::default().remembered_peers,
+        );
     }
 
     #[test]
@@ -159,7 +165,7 @@ mod tests {
         let searches = CutSearches::default();
         keep(&searches, peer(1, 1), Duration::ZERO);
         (1..=200).for_each(|puppet| keep(&searches, peer(2, puppet), Duration::ZERO));
-        assert_eq!(searches.0.lock().len(), SEARCHES_REMEMBERED);
+        assert_eq!(searches.0.lock().len(), Caps::default().remembered_peers);
         assert!(searches.take(&peer(1, 1)).is_some());
     }
 

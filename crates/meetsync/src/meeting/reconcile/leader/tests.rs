@@ -29,7 +29,7 @@ fn start_tasks(leader: &mut Leader) {
 
 #[test]
 fn without_room_on_the_link_only_a_few_dozen_spans_are_divided_alone_but_every_small_one_is_asked_about() {
-    let mut leader = Leader::new(&[0; 32]);
+    let mut leader = Leader::new(&[0; 32], &Caps::default());
     leader.open.insert(0, OpenSpan::new(task(Tier::Rest.span(), 1)));
     leader.open.values_mut().for_each(|open| open.expected_bytes = 1 << 20);
     for key in 0..40 {
@@ -45,7 +45,7 @@ fn without_room_on_the_link_only_a_few_dozen_spans_are_divided_alone_but_every_s
 
 #[test]
 fn a_slices_worth_of_a_child_moves_between_two_divisions() {
-    let mut leader = Leader::new(&[0; 32]);
+    let mut leader = Leader::new(&[0; 32], &Caps::default());
     (0..2).for_each(|number| leader.push(task(slot(Tier::Rest, &[1], number), LARGE)));
     (0..20).for_each(|number| leader.push(task(slot(Tier::Rest, &[1, 2], number), 32)));
     let mut are_large = Vec::new();
@@ -59,7 +59,7 @@ fn a_slices_worth_of_a_child_moves_between_two_divisions() {
 
 /// The follower divides `whole` into parts with so many items.
 fn divided(whole: Task, counts: &[u64]) -> Leader {
-    let (mut leader, start) = (Leader::new(&[0; 32]), whole.span.start.clone());
+    let (mut leader, start) = (Leader::new(&[0; 32], &Caps::default()), whole.span.start.clone());
     leader.open.insert(0, OpenSpan::new(whole));
     let cuts =
         (1..counts.len() as u8).map(|last| Bound::after(&[], &[&start[..], &[last]].concat())).collect_vec();
@@ -127,7 +127,7 @@ fn parts_that_seem_equal_are_halved_and_after_failures_quartered() {
 #[test]
 fn a_leader_vouches_only_if_it_could_when_it_took_its_sums_and_still_can() {
     for (could, can) in itertools::iproduct!([true, false], [true, false]) {
-        let (fixture, mut leader) = (Fixture::new(), Leader::new(&[0; 32]));
+        let (fixture, mut leader) = (Fixture::new(), Leader::new(&[0; 32], &Caps::default()));
         if can {
             fixture.ledger.store().mark_caught_up(&fixture.host().view().unwrap()).unwrap();
         }
@@ -142,7 +142,7 @@ fn a_leader_vouches_only_if_it_could_when_it_took_its_sums_and_still_can() {
 #[test]
 fn a_slice_waits_while_a_whole_tier_is_asked_about_once_more() {
     for (failures, waits) in [(0, false), (1, true)] {
-        let mut leader = Leader::new(&[0; 32]);
+        let mut leader = Leader::new(&[0; 32], &Caps::default());
         leader.open.insert(0, OpenSpan::new(Task { failures, ..task(Tier::Members.span(), 0) }));
         leader.open.insert(1, OpenSpan::new(task(Tier::Rest.span(), 10)));
         let items = Items::Listed((0..10).map(u64::to_be_bytes).collect());

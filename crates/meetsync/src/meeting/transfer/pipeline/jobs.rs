@@ -4,7 +4,6 @@ use parking_lot::MutexGuard;
 
 use super::{Job, Pipeline, State};
 use crate::fact::Fact;
-use crate::meeting::limits::MAX_COMMIT_BYTES;
 use crate::meeting::opening::eager;
 use crate::meeting::transfer::reader::BatchPlan;
 use crate::meeting::{Failure, Fault, Host};
@@ -60,7 +59,7 @@ impl Pipeline {
     /// are held only during a turn.
     pub(crate) fn work(&self, host: &Host, is_alone: impl Fn() -> bool, on_result: impl Fn()) {
         let (mut state, mut may_begin) = (self.state.lock(), true);
-        let commit_bytes = BATCHES_PER_COMMIT * host.ledger.store().caps().batch_bytes;
+        let commit_bytes = BATCHES_PER_COMMIT * host.caps().batch_bytes;
         while let Some(job) = state.next_job(may_begin, commit_bytes) {
             self.run(&mut state, host, job, Pace::Worker);
             let (is_contended, is_alone) = MutexGuard::unlocked(&mut state, || {
@@ -118,8 +117,8 @@ impl Pipeline {
             first_uncommitted: state.first_uncommitted,
             first_unacknowledged: state.first_unacknowledged,
             most_bytes: match pace {
-                Pace::Inline => MAX_COMMIT_BYTES,
-                Pace::Worker => host.ledger.store().caps().batch_bytes,
+                Pace::Inline => host.caps().commit_bytes,
+                Pace::Worker => host.caps().batch_bytes,
             },
         };
         // A message that comes later may have been sent in answer to a later acknowledgement.

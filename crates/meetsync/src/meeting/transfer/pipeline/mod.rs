@@ -15,9 +15,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde_bytes::ByteBuf;
 
 use super::reader::{GroupNumber, Reader, Unpacked};
+use crate::Caps;
 use crate::fact::{Fact, Key};
 use crate::ingest::{Batch, Delivery};
-use crate::meeting::limits::{MAX_COMMIT_BYTES, MAX_UNPACKED_BYTES};
 use crate::meeting::{Failure, Host, Result};
 use crate::store::Generation;
 use jobs::Pace;
@@ -44,6 +44,7 @@ impl Job {
 
 #[derive(Default)]
 struct State {
+    caps: Caps,
     has_workers: bool,
     /// The meeting's. Nothing is committed in another.
     generation: Option<Generation>,
@@ -185,7 +186,7 @@ impl Pipeline {
 
     fn queue(&self, host: &Host, add: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
-        state.generation = host.generation;
+        (state.generation, state.caps) = (host.generation, *host.caps());
         add(&mut state);
         self.call_worker(&state);
     }
@@ -212,7 +213,7 @@ impl State {
                     !self.is_unpacking
                         && (self.reader.is_mid_message() || !self.unread.is_empty())
                         && self.unpacked_bytes
-                            < if self.is_alone { MAX_UNPACKED_BYTES } else { MAX_COMMIT_BYTES }
+                            < if self.is_alone { self.caps.unpacked_bytes } else { self.caps.commit_bytes }
                 }
             }
     }
