@@ -55,6 +55,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | --- | --- |
 | [announcements](announcements.md) | The latest revocations cross before the handshake |
 | [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
+| [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
 | [many-revocations](many-revocations.md) | Only one side names its keys, and a team's oldest keys keep their places in the list |
 | [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |
 | [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |
