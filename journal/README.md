@@ -139,6 +139,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [revoked-keys-in-the-index](revoked-keys-in-the-index.md) | The digest of the revoked keys is a sum, and the orphans wait in a queue, so nothing goes through all revoked keys |
 | [whole-store-jobs](whole-store-jobs.md) | Export, compaction and audit on all cores, an audit that sorts on disk, and why a fact still takes 320 bytes |
 | [starts-and-questions](starts-and-questions.md) | What made a start, a question and `status` grow with the store, what each change gained, and what is left |
+| [check-of-the-caches](check-of-the-caches.md) | An independent check of the caches, the digest of the revoked keys and the cheaper start |
 | [home-check](home-check.md) | An independent check of the home and the migration on real processes: no yes unless every copy was lost, and four ways to stop a device |
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
