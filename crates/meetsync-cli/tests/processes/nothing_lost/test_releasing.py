@@ -18,14 +18,14 @@ def exported(device):
 
 
 class HalfReleased(ProcessTest):
-    def set_up(self, fails=True):
+    def set_up(self, fails=True, suffix=""):
         """The tablet has acknowledged all that an admin has enrolled, and then that admin. The peer knows of neither."""
-        self.root = self.founder().serve()
-        self.tablet, self.peer = map(self.root.sponsor, ["tablet", "peer"])
+        self.root = self.founder(f"root{suffix}").serve()
+        self.tablet, self.peer = map(self.root.sponsor, [f"tablet{suffix}", f"peer{suffix}"])
         for device in self.tablet, self.peer:
             device.serve(log="off").meet(self.root)
         known = set(exported(self.root))
-        admin = self.root.sponsor("admin", "--role", "admin").serve()
+        admin = self.root.sponsor(f"admin{suffix}", "--role", "admin").serve()
         (enrollment,) = set(exported(self.root)) - known
         self.keys = enroll(admin, 3000)
         self.facts = list(set(exported(admin)) - known - {enrollment})
@@ -36,6 +36,15 @@ class HalfReleased(ProcessTest):
         if fails:
             self.assertTrue(comes_to_hold(self.obstruct))
         self.assertEqual(self.tablet.api("POST", "/v1/facts", {"facts": [enrollment]})[0], 200)
+
+    def stop_halfway(self):
+        """A release does not wait for a flush that maintenance has begun, and now and then ends before that one fails."""
+        for attempt in range(6):
+            self.set_up(suffix=attempt)
+            self.tablet.stop()
+            if (self.tablet.dir / "store/releasing").exists():
+                return
+        self.fail("the fault never came in time")
 
     def obstruct(self):
         try:
@@ -73,8 +82,7 @@ class HalfReleased(ProcessTest):
         self.assertEqual(len(set(self.facts) - set(exported(self.tablet.serve()))), 0)
 
     def test_the_status_says_that_a_full_disk_holds_up_the_rest(self):
-        self.set_up()
-        self.tablet.stop()
+        self.stop_halfway()
         self.obstacle.rmdir()
         settings = self.tablet.dir / "config.toml"
         usual = settings.read_text()
