@@ -596,7 +596,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | fixed in part |
 | [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
 | [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
-| [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | open |
+| [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | fixed |
 | [1100](bugs/bug-1100-one-chain-speaks-for-another.md) | A handover waits for a key whose other sponsor was handed over | fixed |
 | [1101](bugs/bug-1101-a-held-chain-fills-the-disk.md) | A failed read beside a peer's chain passes for a full disk | fixed |
 | [1102](bugs/bug-1102-a-search-stops-in-silence.md) | The search for earlier keys stops in silence | fixed |

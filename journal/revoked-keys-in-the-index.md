@@ -43,4 +43,4 @@ Listing still takes time and memory for each real orphan. Bugs 299 and 590 stay 
 | --- | --- |
 | the four earlier tests in `meeting/leftovers/listing_tests.rs` | Their bodies are the same. Their scene needs a search of several pieces, which 5,000 revoked devices no longer give. It now has 7,000, below a revoked admin whose marks are not retired. With 5,000 there, the test of bug 590 no longer showed the second search |
 | `release_0_1_0_gets_a_full_meeting_in_either_role` | Recorded again with that release's program, since the new bit changes the handshake |
-| `shared_keys_cost_no_more_reads_at_another_salt` | It marks [bug 1070](salts.md#keys-shared-between-two-floods-bug-1070), which depends on the salt, and the bit changes every salt. Seed 1 now stays within the limit (3,111 reads), although nothing mends the bug. So it has seed 2, which misses it (3,295) |
+| `shared_keys_cost_no_more_reads_at_another_salt` | It marks [bug 1070](salts.md#keys-shared-between-two-floods-bug-1070), which depends on the salt, and the bit changes every salt. Seed 1 now stays within the limit (3,111 reads), although nothing mends the bug. For a while it had seed 2, which missed it (3,295). The bug has been mended since, and it has seed 1 again |

@@ -50,11 +50,19 @@ Before the pacing it failed at 4 of 7 other salts, always with 7,256 reads again
 So a holder that dials has two outcomes. Sharing costs 3,271 reads or 3,087, which is 2% over the limit or 4% under it. Both are far from a read for each key, and the honest facts cross in both.
 The test's comment said "up to 2,900", which holds at none of these salts. The limit was left as it is.
 
+**It is mended now.** A trace showed four divisions of the floods ahead of the honest facts, each of 32 parts and 1,300 reads. Among one key's own items in the last two tiers, the follower now makes 8 parts.
+
+| tried | extra reads at salt 2 |
+| --- | --- |
+| before | 3,295 |
+| seek 32 cuts, not all 256 branches | 3,305. The sums cost 1,000 of each division, and the meeting with no shared key gained as much |
+| first only set the flood apart, and divide it when the link has room | 3,020. The link has room |
+| **fewer parts** | 2,228, and 1,764 at the salts with the other outcome |
+
 ## What is left
 
-- Keys shared between two live floods cost more reads than their test allows at 5 of 12 other salts. **This is not mended:** it is bug 1070, above.
 - At some salts `huge-facts` has no refusal, and its test would then ask for the known miss to be taken off the list.
 
 ## Tests
 
-`nor_does_it_with_other_salts` replays the two salts that failed. `shared_keys_cost_no_more_reads_at_another_salt` is the test of shared keys at salt 1, marked as bug 1070. For that its helper now takes the network as an argument. The flood search's judge now gives half a region's allowance to an admin whom its coordinator enrolls for the whole region, as [a deputy has](bugs/bug-54-floods-hold-up-honest-facts.md#the-deputys-allowance-is-halved). That is a lower limit than before.
+`nor_does_it_with_other_salts` replays the two salts that failed. `shared_keys_cost_no_more_reads_at_another_salt` is the test of shared keys at salt 1, and `shared_keys_cost_no_more_reads_at_a_third_salt` at salt 2. For that its helper now takes the network as an argument. The flood search's judge now gives half a region's allowance to an admin whom its coordinator enrolls for the whole region, as [a deputy has](bugs/bug-54-floods-hold-up-honest-facts.md#the-deputys-allowance-is-halved). That is a lower limit than before.

@@ -82,7 +82,7 @@ Ours counts the whole daemons, which also answer the benchmark. The rival's coun
 ## Tests
 
 - `converging::fast_links` is new. Its first version bounded the sender's reads at a guessed 4 and 5 a fact. It counted 6.2 and 6.7, with the maintenance after the meeting. It now bounds the bytes, and counts the reads of the search apart.
-- `shared_keys_cost_no_more_reads_at_another_salt` passes, and has lost its mark. **Bug 1070 is not mended:** salts 2 and 5 still fail, with 7,220 reads against 7,125. So `shared_keys_cost_no_more_reads_at_a_third_salt` is new, and marked.
+- `shared_keys_cost_no_more_reads_at_another_salt` passes, and has lost its mark. That did not mend bug 1070: salts 2 and 5 still failed, with 7,220 reads against 7,125. So `shared_keys_cost_no_more_reads_at_a_third_salt` is new. [It passes now](salts.md#keys-shared-between-two-floods-bug-1070).
 - Three unit tests keep their names, and follow the new figures. `slices_grow_with_what_the_link_carries_towards_this_side` keeps the old ones for marks. `its_room_follows_its_nodes_its_work_and_what_that_points_to` counts the list of turns.
   `its_room_holds_the_hints_and_what_each_state_keeps` puts the hints in their new field.
 

@@ -200,10 +200,14 @@ impl Task {
     }
 }
 
+/// A larger difference in one part may be a flood, for which the parts beside it should not wait.
+pub fn most_beside_others(slice: u64, caps: &Caps) -> u64 {
+    slice.max(caps.sketched_slice) / 4
+}
+
 impl SpanSize {
-    /// Most of a slice in one part may be a flood, for which the parts beside it should not wait.
     fn stands_alone(self, slice: u64, caps: &Caps) -> bool {
-        self.is_large || self.difference > slice.max(caps.sketched_slice) / 4
+        self.is_large || self.difference > most_beside_others(slice, caps)
     }
 
     fn and(self, other: Self) -> Self {

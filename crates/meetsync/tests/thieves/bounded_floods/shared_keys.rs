@@ -96,7 +96,7 @@ fn keys_shared_between_two_revoked_floods_are_not_gone_through_in_every_meeting(
     assert_sharing_costs_nothing(Network::new, revocations_of_thieves, Outcome::Complete, KEYS);
 }
 
-/// A slice of each live flood is offered before it is declined, and costs about 3,200 reads more if its keys are
+/// A slice of each live flood is offered before it is declined, and costs up to 2,300 reads more if its keys are
 /// shared. That grows far more slowly than the flood, so it takes a large one to tell it from work for every key.
 #[test]
 fn keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_facts() {
@@ -104,14 +104,13 @@ fn keys_shared_between_two_live_floods_are_not_gone_through_ahead_of_honest_fact
 }
 
 #[test]
-#[should_panic(expected = "with no key shared")] // Known issue: bug 1070.
 fn shared_keys_cost_no_more_reads_at_a_third_salt() {
     assert_sharing_costs_nothing(|| Network::with_seed("2"), |_| Vec::new(), Outcome::Partial, 16 * KEYS);
 }
 
 #[test]
 fn shared_keys_cost_no_more_reads_at_another_salt() {
-    assert_sharing_costs_nothing(|| Network::with_seed("2"), |_| Vec::new(), Outcome::Partial, 16 * KEYS);
+    assert_sharing_costs_nothing(|| Network::with_seed("1"), |_| Vec::new(), Outcome::Partial, 16 * KEYS);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::lookahead::Lookahead;
 use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
 use super::sweeps::Sweeps;
-use super::task::Task;
+use super::task::{Task, most_beside_others};
 use super::{Action, ExchangeContext, PeerState};
 use crate::Caps;
 use crate::meeting::codec::WireSpan;
@@ -325,6 +325,8 @@ impl Leader {
         let slice = self.lookahead.slice(context, task.tier());
         let most = match (is_first, task.size.is_large) {
             (true, _) if task.tier() > Tier::Members => 2 * context.caps().sketched_slice,
+            // Answers about others would wait for a flood of members.
+            (true, _) if task.tier() == Tier::Members => most_beside_others(slice, context.caps()),
             (true, _) | (_, true) => slice,
             // The estimates of its parts were rough.
             (_, false) => 2 * slice,
