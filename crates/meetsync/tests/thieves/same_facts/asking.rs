@@ -41,7 +41,7 @@ fn only_the_first_question_about_ordinary_facts_is_fine_and_takes_a_whole_tier()
     let net = Network::new();
     let call = following(&net, &[subkeys(&net, 1), vec![net.depose(21)]].concat(), settings());
     let terms: Vec<_> = asks(&call).map(|ask| (ask.estimator.counters(), ask.most)).collect();
-    assert_eq!(terms, [(16, 256), (16, 256), (64, 1280)]);
+    assert_eq!(terms, [(16, 256), (16, 160), (64, 1280)]);
 }
 
 #[test]
