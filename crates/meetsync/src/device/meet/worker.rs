@@ -52,6 +52,8 @@ impl Worker {
                 on_result();
             }
         }
+        // A session that was cut for its memory, or is dropped, would not do this itself.
+        self.work_on(Job::CommitPushed);
     }
 
     pub(crate) fn stop(&self) {

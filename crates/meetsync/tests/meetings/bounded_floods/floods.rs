@@ -116,6 +116,21 @@ fn a_flood_of_revocations_does_not_delay_the_latest_real_one() {
 }
 
 #[test]
+fn a_flood_of_which_the_dialer_has_one_item_silences_no_other_team() {
+    let net = Network::new();
+    let ((holder, other), thief) = (net.pair(&net.filler(1000)), &net.teams[0][0]);
+    let keys = (0..430).map(|_| net.enroll(thief, Role::Device));
+    let flood = Vec::from_iter(keys.flat_map(|key| [key.enrollment(), net.revoke(thief, &key)]));
+    give(&holder, &flood);
+    give(&other, &flood[..2]);
+    for device in [&holder, &other] {
+        give(device, &net.filler_in(1..TEAMS, 50));
+    }
+    net.meet_until(&other, &holder, 1.5, || matches!(other.is_trusted(&net.teams[5][3].key()), Ok(true)))
+        .assert_reached_within(13.0);
+}
+
+#[test]
 fn a_flood_that_nearly_fits_one_sketch_silences_no_other_team() {
     for shape in SHAPES {
         both_ways(|order| {

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use meetsync::Outcome;
 use meetsync::store::address::Tier;
-use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::held;
+use meetsync::{Outcome, Session};
+use meetsync_testkit::link::{both_ways, sessions};
+use meetsync_testkit::network::{give, held};
 use meetsync_testkit::{FaultyDisk, Network};
 
 /// 100 Mbit/s.
@@ -53,4 +53,26 @@ fn the_latest_items_are_found_by_their_short_ids_without_a_read_for_each() {
         assert_eq!((named.items.len(), named.others), (shorts.len() - 1, vec![[9; 8]]));
     });
     assert!(reads < shorts.len() / 4, "{reads} reads");
+}
+
+#[test]
+fn a_link_that_opens_quickly_and_then_crawls_still_carries_facts() {
+    /// Three seconds at 30 kbit/s.
+    const CARRIED_BYTES: usize = 11_250;
+    for giver in [0, 1] {
+        let net = Network::new();
+        let devices = <[_; 2]>::from(net.pair(&[]));
+        give(&devices[giver], &net.filler(300));
+        let (mut sessions, mut left) = (sessions(devices.each_ref()), [CARRIED_BYTES; 2]);
+        for from in [0, 1].repeat(5) {
+            net.clock.set(net.clock.now() + Duration::from_millis(1));
+            while let Some(mut bytes) = sessions[from].transmit() {
+                bytes.truncate(left[from]);
+                left[from] -= bytes.len();
+                sessions[1 - from].receive(&bytes);
+            }
+        }
+        let report = &sessions.map(Session::finish)[1 - giver];
+        assert!(report.facts_received >= 30, "{report:?}");
+    }
 }

@@ -181,3 +181,58 @@ fn a_revocation_whose_key_is_cut_off_between_its_check_and_its_commit_is_not_sto
     assert_eq!(link.work_off(Job::Commit), 1);
     assert!(!is_revoked(&taker, &subkey));
 }
+
+#[test]
+fn an_announced_revocation_is_committed_although_strangers_take_the_meetings_memory() {
+    let (net, mut settings) = (Network::new(), settings());
+    settings.meeting_memory_bytes = 1 << 20;
+    let stolen = &net.teams[7][3];
+    let giver = net.device(&net.teams[0][3], &[net.revoke(&net.teams[7][0], stolen)]);
+    let taker = net.device_with(&net.teams[1][3], &[], settings);
+    let mut link = Link::new(&giver, &taker);
+    link.taker.receive(&link.giver.transmit().unwrap());
+    let mut strangers = Vec::new();
+    while !link.taker.is_over() {
+        strangers.push_mut(taker.meet(meetsync::Side::Listener).unwrap()).transmit();
+    }
+    assert_eq!(link.taker.report().fault, Some(meetsync::Fault::Limit));
+    link.work_off(Job::CommitPushed);
+    assert!(is_revoked(&taker, stolen));
+}
+
+#[test]
+fn revocations_are_kept_if_the_commit_ahead_of_them_fails_while_they_are_checked() {
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let device = &net.teams[7][3];
+    let subkeys = [(); 2].map(|()| net.enroll(device, Role::Subkey));
+    let enrollments = subkeys.each_ref().map(|subkey| subkey.enrollment());
+    let giver = net.device(&net.teams[0][3], &enrollments);
+    drop(net.device_on(disk.clone(), &net.teams[1][3], &enrollments));
+    let taker = net.restart(disk.clone(), &net.teams[1][3], in_batches_of(1));
+    give(&giver, &subkeys.each_ref().map(|subkey| net.revoke(device, subkey)));
+    let mut link = Link::new(&giver, &taker);
+    link.talk();
+    assert!(link.work_off(Job::Unpack) == 2 && link.worker.work_on(Job::Check));
+
+    let worker = Arc::new(link.worker);
+    let (other_thread, failing) = (worker.clone(), disk.clone());
+    taker.release_memory().unwrap();
+    disk.after_reads(0, move || {
+        failing.time_out(0, 1 << 20);
+        assert!(other_thread.work_on(Job::Commit));
+        failing.stop_failing();
+    });
+    assert!(worker.work_on(Job::Check));
+    assert_eq!(link.taker.finish().fault, Some(meetsync::Fault::Disk));
+    maintain(&taker);
+    assert_eq!(subkeys.each_ref().map(|subkey| is_revoked(&taker, subkey)), [true; 2]);
+}
+
+#[test]
+fn an_announcement_of_known_revocations_waits_for_no_worker() {
+    let net = Network::new();
+    let (one, other) = net.pair(&[net.revoke(&net.teams[7][0], &net.teams[7][3])]);
+    let mut link = Link::new(&one, &other);
+    link.talk();
+    assert_eq!(link.taker.report().outcome, Outcome::Complete);
+}

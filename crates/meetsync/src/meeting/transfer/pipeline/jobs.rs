@@ -91,6 +91,17 @@ impl Pipeline {
             Job::Check => self.check_batch(state, host, pace),
             Job::Unpack => self.unpack(state, host, pace),
         }
+        // A job that was under way when the disk failed has only now put its batch back.
+        if state.has_disk_failed {
+            let revocations = state.take_uncommitted_revocations();
+            self.keep(state, host, &revocations);
+        }
+    }
+
+    fn keep(&self, state: &mut MutexGuard<State>, host: &Host, revocations: &[Fact]) {
+        if !revocations.is_empty() {
+            self.unlocked(state, || host.ledger.keep_unchecked(revocations, None));
+        }
     }
 
     /// Does the slow part of a job, without the lock.
@@ -182,14 +193,11 @@ impl Pipeline {
             Err(error) => failure = Some(error.into()),
         }
         if let Some(failure) = failure {
-            let checked = state.checked.values().flatten().map(|(batch, _)| batch);
-            let behind =
-                checked.chain(state.unchecked.iter().map(|(_, batch)| batch)).flat_map(|batch| &batch.groups);
-            let revocations = Vec::from_iter(behind.flat_map(|group| &group.revocations).cloned());
-            let is_of_disk = matches!(failure, Failure::Store(_));
+            state.has_disk_failed = matches!(failure, Failure::Store(_));
+            let revocations = state.take_uncommitted_revocations();
             state.abandon(failure);
-            if is_of_disk && !revocations.is_empty() {
-                self.unlocked(state, || host.ledger.keep_unchecked(&revocations, None));
+            if state.has_disk_failed {
+                self.keep(state, host, &revocations);
             }
         }
     }

@@ -53,6 +53,7 @@ struct State {
     running: usize,
     is_committing: bool,
     is_abandoned: bool,
+    has_disk_failed: bool,
     failure: Option<Failure>,
     pushed: Pushed,
     unread: VecDeque<ByteBuf>,
@@ -168,7 +169,7 @@ impl Pipeline {
         }
     }
 
-    /// Drops all that waits. Nothing more is committed.
+    /// Drops all that waits, but for the pushed revocations. They are few, and may not come again.
     pub(crate) fn give_up_memory(&self) {
         self.state.lock().abandon(Failure::NO_MEMORY);
     }
@@ -200,7 +201,7 @@ impl Pushed {
 
 impl State {
     fn can_do(&self, job: Job) -> bool {
-        !self.is_abandoned
+        (!self.is_abandoned || job == Job::CommitPushed)
             && match job {
                 Job::CommitPushed => !self.pushed.is_committing && !self.pushed.queued.is_empty(),
                 Job::Commit => {
@@ -260,10 +261,17 @@ impl State {
         }
     }
 
+    /// Drops the batches that wait, and returns their revocations.
+    fn take_uncommitted_revocations(&mut self) -> Vec<Fact> {
+        let checked = std::mem::take(&mut self.checked).into_values().flatten().map(|(batch, _)| batch);
+        let batches = checked.chain(self.unchecked.drain(..).map(|(_, batch)| batch));
+        batches.flat_map(|batch| batch.groups).flat_map(|group| group.revocations).collect()
+    }
+
     fn abandon(&mut self, why: Failure) {
         if !std::mem::replace(&mut self.is_abandoned, true) {
             self.failure = Some(why);
         }
-        (self.pushed.queued, self.unread, self.reader, self.unchecked, self.checked) = Default::default();
+        (self.unread, self.reader, self.unchecked, self.checked) = Default::default();
     }
 }
