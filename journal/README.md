@@ -63,6 +63,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [scheduler](scheduler.md) | A backlog is searched only as fast as it moves. What each rule of the queue gains |
 | [sketches](sketches.md) | Guess that the peer lacks the latest facts, and let the sketch correct the guess |
 | [sending a backlog](sending-a-backlog.md) | No stream and no new message: larger slices that rest on the guess, read from the newest tables |
+| [meeting-speed-checked](meeting-speed-checked.md) | An independent check of the pipeline, the early reading, bursts and the larger windows |
 | [depot](depot.md) | A busy device allows for what has changed since it asked |
 | [wire](wire.md) | Facts are packed against what the receiver holds (*partly superseded*) |
 | [allowances](allowances.md) | Each subtree has a bounded share of the disk |
@@ -601,6 +602,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1101](bugs/bug-1101-a-held-chain-fills-the-disk.md) | A failed read beside a peer's chain passes for a full disk | fixed |
 | [1102](bugs/bug-1102-a-search-stops-in-silence.md) | The search for earlier keys stops in silence | fixed |
 | [1103](bugs/bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
+| [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
+| [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
+| [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
 
 ### Limits that have no test
 

@@ -66,7 +66,7 @@ The slowest of `revoked-25` took 3.0, on a busier machine. The slowest meeting t
 | Go on announcing until the peer says `Enough` | By arithmetic 4.1 for 100 each way. But junk about keys that the peer trusts keeps it going, and the names that find a buried revocation would wait behind it: from 3.5 to about 7. Junk about unknown keys is dropped, so on a slow link every meeting would spend its airtime on the same bytes |
 | Push 48 marks while the peer is asked to name its keys | On a link of 60 kbit/s the probe waited behind them: 8.0 round trips, where a test allows 5. Eight marks still gave 5.3. So none is pushed |
 | Push all of a longer guess | 430 junk keys with their enrollments held up honest answers for 14.5 round trips, where a test allows 13. Beyond 256 new keys they are now named instead |
-| Push those of the old keys, and name the rest | One pushed mark made that case take 23. A follower with a single item in a span cuts it at that item, so honest subtrees seem to share their parts with the junk. **That weakness of `View::cuts` is still there** |
+| Push those of the old keys, and name the rest | One pushed mark made that case take 23. A follower with a single item in a span cuts it at that item, so honest subtrees seem to share their parts with the junk. That is [bug 1242](bugs/bug-1242-a-flood-in-an-honest-span.md), and mended since |
 | Spare the oldest keys in regions too | A region has about ten places, and nothing else ages its entries, so keys that were revoked years ago would hold five. There it applies only beyond 16 places |
 | Look the enrollments up at each eviction | 600 more reads for 200 revocations. The indexer has the position anyway |
 

@@ -25,7 +25,7 @@ There the facts look like another meeting's, which was always possible. Two thin
 | the peer turns out to be revoked | is committed, as if it had come in one read. Nothing later is. Its own refusal may lie behind those facts, and they may be an honest carrier's revocations |
 | the peer ignores the window | is committed before any more is read |
 | the disk fails | is dropped, but the revocations that were unpacked go to the home |
-| the meeting is cut for its memory | is dropped. None of it was acknowledged |
+| the meeting is cut for its memory | is dropped, but for [the pushed revocations](bugs/bug-1240-revocations-that-wait-for-a-worker.md). None of it was acknowledged |
 
 Workers have turns of their own in [the budget](budget.md), shared by subtree. Unpacked facts exist only while a worker of their meeting has a turn, so the turns bound them.
 One meeting never takes the last turn. An announcement takes none: it is five revocations, once, and a crowd's must share their syncs.

@@ -1,0 +1,11 @@
+# Bug 1240: revocations that waited for a worker were dropped
+
+[An independent check](../meeting-speed-checked.md) found both cases. They came with [the receiving pipeline](../receiving-pipeline.md), and neither was released.
+Nothing had been acknowledged. But the revocation had arrived, and the device went on saying yes on its earlier agreements.
+
+| what went wrong | the fix | its test |
+| --- | --- | --- |
+| A meeting that was cut for its memory dropped the announced revocations. A caller shares its memory with all strangers until it is admitted, so anyone could bring that about | Pushed revocations outlast the pipeline, and a worker commits them before it stops. They are about 64 KiB at most | `an_announced_revocation_is_committed_although_strangers_take_the_meetings_memory` |
+| After a failed commit, the home got the revocations of the batches that waited. One that another thread was unpacking or checking was in no list | Once the disk has failed, each job that ends does the same | `revocations_are_kept_if_the_commit_ahead_of_them_fails_while_they_are_checked` |
+
+A revocation among ordinary facts is still dropped if the meeting is cut for its memory, or if the disk fails before it is unpacked. To the device that is a link that was cut a moment sooner ([bug 78](bug-78-a-cut-meeting.md)).
