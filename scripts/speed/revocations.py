@@ -63,8 +63,15 @@ def revoke(admin: Device, key: str) -> tuple[Device, str, str]:
     return admin, key, admin.ask("revocations", {"key": key})["id"]
 
 
-def deliver(carried: list[tuple[Device, str, str]], taker: Device, cursor: Any) -> list[float | None]:
-    """The carriers all dial at once, each over its own standard link, and leave when the taker has all revocations."""
+def is_revoked(taker: Device, key: str) -> bool:
+    return bool(taker.ask(f"explain?key={key}")["standing"] == "revoked")
+
+
+def deliver(carried: list[tuple[Device, str, str]], taker: Device, cursor: Any = None) -> list[float | None]:
+    """The carriers all dial at once, each over its own standard link, and leave when the taker has all revocations.
+
+    Without a cursor it asks about the keys. That is for a taker whose arrivals list thousands of other facts first.
+    """
     command = [str(HOME / "target/release/meetsync-lab"), "link", taker.address, "--count", str(len(carried))]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as links:
         try:
@@ -73,9 +80,14 @@ def deliver(carried: list[tuple[Device, str, str]], taker: Device, cursor: Any) 
             calls = [carrier.dial(address) for (carrier, _, _), address in zip(carried, next(lines), strict=True)]
             awaited, came, until = {id for _, _, id in carried}, {}, time.monotonic() + 3 * MEETING_S
             while awaited and time.monotonic() < until:
-                page = taker.ask(f"arrivals?after={cursor}&wait_ms=200&limit=65536")
-                now, cursor = time.time(), page["next"]
-                for id in awaited.intersection(page["ids"]):
+                if cursor is None:
+                    time.sleep(0.001)
+                    ids = [id for _, key, id in carried if is_revoked(taker, key)]
+                else:
+                    page = taker.ask(f"arrivals?after={cursor}&wait_ms=200&limit=65536")
+                    ids, cursor = page["ids"], page["next"]
+                now = time.time()
+                for id in awaited.intersection(ids):
                     came[id] = now
                     awaited.remove(id)
             # A call that is over may never have reached its link.
@@ -132,12 +144,12 @@ def during_a_merge(stage: Stage) -> Rows:
     while piece := list(islice(facts, 10_000)):
         carrier.add(piece)
         carrier.settle()
-        cursor, tables = taker.cursor(), taker.index_tables()
+        tables = taker.index_tables()
         with ThreadPoolExecutor(1) as pool:
             # On a connection of its own.
             handed = pool.submit(Device(taker.program, taker.folder).add, piece)
             if has_begun_a_table(taker, tables, handed):
-                samples += deliver([carried], taker, cursor)
+                samples += deliver([carried], taker)
                 handed.result()
                 taker.meet(carrier)
                 carried = revoke(carrier, next(keys))
@@ -159,10 +171,10 @@ def during_a_backlog(stage: Stage) -> Rows:
         backlog = taker.dial(ahead.address)
         for key in islice(keys, 10):
             time.sleep(0.2)
-            carried, cursor = revoke(carrier, key), taker.cursor()
+            carried = revoke(carrier, key)
             if select.select([backlog.sock], [], [], 0)[0]:
                 break
-            samples += deliver([carried], taker, cursor)
+            samples += deliver([carried], taker)
         report = backlog.answer()
         require(report["outcome"] == "complete", f"a backlog's meeting was {report['outcome']}: {report.get('reason')}")
         carrier.stop()
