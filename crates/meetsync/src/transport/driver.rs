@@ -15,6 +15,8 @@ const MAX_READ_BYTES: u64 = 256 << 10;
 const LEAST_READ_BYTES: usize = 4 << 10;
 /// The most that a peer which has not been admitted can make this device buffer.
 const MAX_STRANGER_READ_BYTES: u64 = 16 << 10;
+/// Enough to announce, read the peer's first words, answer them and take their revocations.
+const OPENING_STEPS: usize = 6;
 
 /// Moves one session's bytes both ways, until it is over or the link goes down.
 ///
@@ -122,6 +124,26 @@ impl Driver {
         if self.session.is_inherited() {
             return DriverStep::Over("another process began it");
         }
+        self.step_once(stream, false)
+    }
+
+    /// Takes the steps of the opening in one turn. In a crowd, the wait for a turn is far longer than any of them.
+    fn open(&mut self, stream: &mut (impl Read + Write)) -> DriverStep {
+        let (_turn, mut has_read) = (self.session.keep_turn(), false);
+        for _ in 0..OPENING_STEPS {
+            has_read |= self.reads_first;
+            match self.step_once(stream, true) {
+                step if self.session.is_admitted() => return step,
+                DriverStep::Again => {}
+                // The peer's first words may have come during that wait.
+                DriverStep::Wait { .. } if !has_read => {}
+                step => return step,
+            }
+        }
+        DriverStep::Again
+    }
+
+    fn step_once(&mut self, stream: &mut (impl Read + Write), is_opening: bool) -> DriverStep {
         let mut is_mid_frame = false;
         if self.reads_first {
             let began = self.session.now();
@@ -130,6 +152,11 @@ impl Driver {
             // would send one span's facts at a time, and small commits cost more for each fact.
             let now = self.session.now();
             self.writes_until = now + now.saturating_sub(began);
+            // A listener can then give this caller's place to the next, before the slow work of answering.
+            if is_opening && self.session.is_admitted() {
+                self.reads_first = false;
+                return DriverStep::Again;
+            }
         }
         let has_results = self.tend_workers();
         let said_all = (is_mid_frame && self.has_said_all && !has_results) || self.send(stream);
@@ -178,7 +205,8 @@ impl Driver {
         mut wait: impl FnMut(&S, bool, bool, Duration),
     ) -> Report {
         let why_ended = loop {
-            let step = self.step(stream);
+            let is_opening = !self.session.is_admitted() && !self.session.is_inherited();
+            let step = if is_opening { self.open(stream) } else { self.step(stream) };
             watch(&self.session);
             match step {
                 DriverStep::Again => {}

@@ -72,6 +72,12 @@ struct Turn<'a> {
     holder: Holder,
 }
 
+/// A link's turn that lasts over several calls.
+struct KeptTurn {
+    budget: Arc<Budget>,
+    holder: Holder,
+}
+
 /// Where the workers of one meeting get their turns.
 pub(super) struct WorkerTurns {
     budget: Arc<Budget>,
@@ -110,20 +116,34 @@ impl Budget {
             .wait_while(&mut state, |state| is_running(state) && !state.turns(kind).is_held_by(holder));
         is_running(&state)
     }
+
+    fn end_turn(&self, kind: Kind, holder: Holder) {
+        let now = self.clock.uptime();
+        self.state.lock().turns(kind).leave(holder, now);
+    }
 }
 
 impl BudgetedMeeting {
     /// Does `work` in this meeting's turn, unless it has been cut. `input_bytes` are held meanwhile.
     pub fn work<T>(&self, input_bytes: usize, work: impl FnOnce(&mut Meeting) -> T) -> Option<T> {
-        let (mut meeting, turn) = (self.meeting.lock(), self.turn());
+        let has_turn = self.budget.state.lock().turns(Kind::Link).is_held_by((self.id, 0));
+        let (mut meeting, turn) = (self.meeting.lock(), (!has_turn).then(|| self.turn()));
         // The app's bytes, and a decrypted copy.
-        let may_start = self.reserve(2 * input_bytes) && turn.take();
+        let may_start = self.reserve(2 * input_bytes) && turn.as_ref().is_none_or(Turn::take);
         let result = may_start.then(|| work(&mut meeting));
         drop(turn);
         if !self.hold(meeting.subtree(), meeting.memory_bytes()) {
             meeting.give_up_memory();
         }
         result
+    }
+
+    /// Waits for a turn, in which all [`work`](Self::work) is done until the result is dropped. Long work still yields.
+    pub(super) fn keep_turn(&self) -> impl Sized + use<> {
+        let turn = KeptTurn { budget: self.budget.clone(), holder: (self.id, 0) };
+        // If the meeting is cut meanwhile, its next work finds that out.
+        self.budget.take_turn(Kind::Link, turn.holder);
+        turn
     }
 
     pub(super) fn worker_turns(&self) -> WorkerTurns {
@@ -258,8 +278,13 @@ impl Turn<'_> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let now = self.budget.clock.uptime();
-        self.budget.state.lock().turns(self.kind).leave(self.holder, now);
+        self.budget.end_turn(self.kind, self.holder);
+    }
+}
+
+impl Drop for KeptTurn {
+    fn drop(&mut self) {
+        self.budget.end_turn(Kind::Link, self.holder);
     }
 }
 

@@ -130,6 +130,11 @@ impl Session {
         )
     }
 
+    /// Until the result is dropped, its calls share one turn. Do not wait for the link meanwhile.
+    pub(crate) fn keep_turn(&self) -> impl Sized + use<> {
+        self.budgeted.keep_turn()
+    }
+
     /// Takes back what its worker has finished, and returns whether there was anything.
     pub(crate) fn collect(&mut self) -> bool {
         let has_results = self.budgeted.meeting.lock().has_results();
