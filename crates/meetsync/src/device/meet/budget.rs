@@ -215,9 +215,8 @@ impl Share for BudgetedMeeting {
         while has_grown
             && state.accounts.values().map(|account| account.bytes).sum::<usize>() > self.budget.max_bytes
             && let Some(id) = state.largest()
-            && let Some(account) = state.accounts.remove(&id)
+            && let Some(account) = state.cut(id)
         {
-            account.wake.notify_one();
             if id != self.id {
                 cut.extend(account.meeting.upgrade());
             }
@@ -253,6 +252,11 @@ impl BudgetState {
 
     fn turns(&mut self, kind: Kind) -> &mut Turns {
         &mut self.turns[kind as usize]
+    }
+
+    /// Wakes all of the meeting's threads. The one that serves its link holds the lock that the cutter waits for.
+    fn cut(&mut self, id: Id) -> Option<Account> {
+        self.accounts.remove(&id).inspect(|account| _ = account.wake.notify_all())
     }
 
     /// The meeting that holds the most, in the subtree that holds the most at each level.
@@ -293,5 +297,32 @@ impl Drop for BudgetedMeeting {
         if self.budget.opener.is_current() {
             self.budget.state.lock().accounts.remove(&self.id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Platform;
+    use crate::platform::MemoryDisk;
+
+    #[test]
+    fn a_meeting_that_is_cut_leaves_none_of_its_threads_waiting_for_a_turn() {
+        let budget = &Budget::new(&Settings::default(), Platform::on(Arc::<MemoryDisk>::default()).clock);
+        let wake = Arc::<Condvar>::default();
+        let account =
+            Account { subtree: Subtree::default(), bytes: 0, meeting: Weak::new(), wake: wake.clone() };
+        budget.state.lock().turns = [0, 0].map(Turns::new);
+        budget.state.lock().accounts.insert(1, account);
+        std::thread::scope(|scope| {
+            for kind in [Kind::Worker, Kind::Link] {
+                scope.spawn(move || assert!(!budget.take_turn(kind, (1, 0))));
+                while !budget.state.lock().turns(kind).is_awaited() {
+                    std::thread::yield_now();
+                }
+            }
+            budget.state.lock().cut(1);
+            assert_eq!(wake.notify_all(), 0);
+        });
     }
 }
