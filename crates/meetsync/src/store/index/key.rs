@@ -16,8 +16,8 @@ use crate::store::subtree::Subtree;
 pub const ID_BYTES: usize = 6;
 pub const SHORT_BYTES: usize = 8;
 
-/// Most keys that are looked up are short, and then need no allocation.
-pub type Bytes = SmallVec<[u8; 48]>;
+/// An item's key under a chain of the usual length needs no allocation.
+pub type Bytes = SmallVec<[u8; 192]>;
 
 /// A key, or the prefix of some. `Rest` is the missing fields, as nested pairs: `(Next, (Last, ()))`.
 /// Only a key with none missing can be inserted.

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use smallvec::SmallVec;
 use strum::{EnumCount, IntoEnumIterator};
 
 use super::blocks::{BlockHandle, BlockSink, BlockSource, ReadContext};
@@ -199,7 +200,8 @@ impl SortedTable {
     pub fn add_to<S: Sum>(&self, sum: &mut S, start: &[u8], end: &[u8], empty: &S) -> Result<()> {
         // Most ranges are short, and adding their entries is cheaper than reading a sketch's running totals.
         const SHORT: usize = 96;
-        let first: Vec<Posting> = self.postings(start, end)?.take(SHORT).collect::<Result<_>>()?;
+        let (mut rest, mut first) = (self.postings(start, end)?, SmallVec::<[Posting; SHORT]>::new());
+        itertools::process_results(rest.by_ref().take(SHORT), |postings| first.extend(postings))?;
         if first.len() < SHORT {
             first.iter().for_each(|posting| sum.post(posting));
             return Ok(());
@@ -209,7 +211,7 @@ impl SortedTable {
         let (from, to) = (from?, to?);
         let edges = [from, to].map(steps_to_totals::<S>).map(|[behind, ahead]| behind.min(ahead));
         if to.wrapping_sub(from) <= Counts::STRIDE + edges[0] + edges[1] {
-            return self.insert_range(sum, start, end);
+            return itertools::process_results(rest, |rest| sum.post_all(first.drain(..).chain(rest)));
         }
         sum.add(&self.before(end, to, empty)?);
         sum.subtract(&self.before(start, from, empty)?);
