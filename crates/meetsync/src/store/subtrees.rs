@@ -29,20 +29,37 @@ pub fn busiest_subtree<'a>(entries: impl IntoIterator<Item = &'a Subtree>) -> Su
 /// each of its children, at every level. `share` gives an entry's chain and weight. Within a turn of
 /// `quantum` the entries keep their order.
 pub fn in_fair_order<T>(entries: Vec<T>, quantum: u64, share: impl Fn(&T) -> (&Subtree, u64)) -> Vec<T> {
-    let mut entries = entries.into_iter().enumerate().collect_vec();
-    let deepest = entries.iter().map(|(_, entry)| share(entry).0.len()).max().unwrap_or(0);
+    in_fair_order_by_key(entries, quantum, |entry| {
+        let (chain, weight) = share(entry);
+        (chain.split_last(), weight)
+    })
+}
+
+/// A chain's last key and those above it, or `None` for the empty chain.
+type SplitChain<'a> = Option<(&'a Key, &'a [Key])>;
+
+/// As [`in_fair_order`], for entries that hold no whole chain.
+pub(crate) fn in_fair_order_by_key<T>(
+    entries: Vec<T>,
+    quantum: u64,
+    share: impl Fn(&T) -> (SplitChain<'_>, u64),
+) -> Vec<T> {
+    let mut order = (0..entries.len()).map(|place| (0, place)).collect_vec();
+    let deepest =
+        entries.iter().filter_map(|entry| share(entry).0).map(|(_, above)| above.len()).max().unwrap_or(0);
     for depth in (0..=deepest).rev() {
-        let mut weights: HashMap<Vec<Key>, u64> = HashMap::new();
-        let turn_of = |(place, entry): (usize, T)| {
-            let (chain, weight) = share(&entry);
-            let given = weights.entry(chain[..chain.len().min(depth + 1)].to_vec()).or_default();
+        let mut weights: HashMap<SplitChain, u64> = HashMap::new();
+        for (turn, place) in &mut order {
+            let (chain, weight) = share(&entries[*place]);
+            let branch = chain.and_then(|(_, above)| above.get(..=depth)).map_or(chain, <[Key]>::split_last);
+            let given = weights.entry(branch).or_default();
             *given += weight;
-            (given.div_ceil(quantum), (place, entry))
-        };
-        let turns = entries.into_iter().map(turn_of).sorted_by_key(|(turn, (place, _))| (*turn, *place));
-        entries = turns.map(|(_, entry)| entry).collect();
+            *turn = given.div_ceil(quantum);
+        }
+        order.sort_unstable();
     }
-    entries.into_iter().map(|(_, entry)| entry).collect()
+    let mut entries = entries.into_iter().map(Some).collect_vec();
+    order.into_iter().map(|(_, place)| entries[place].take().expect("each has one place")).collect()
 }
 
 /// A capped union of subtrees that never shrinks. When it has too many entries, some are replaced by one

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use super::Orphan;
 use super::pages::{self, NAMES_IN_PAGE, Page};
 use crate::fact::Key;
-use crate::store::{Result, Subtree, View, in_fair_order};
+use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
 
 /// So many of a long offer are named at once, so that no flood makes a lone orphan wait for the pages.
 const NAMED_FIRST: usize = 32;
@@ -52,8 +52,8 @@ pub(crate) struct Offered {
 struct Placed<'a> {
     key: &'a Key,
     orphan: &'a Orphan,
-    /// Where the key lies in the tree, as far as that is known.
-    subtree: Subtree,
+    /// The keys above it in the tree, as far as those are known.
+    above: Subtree,
 }
 
 impl Placed<'_> {
@@ -83,8 +83,7 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
             let depth = view.first_revoked(&above)?.map_or(above.len(), |cut| cut + 1);
             group_of.insert(above.clone(), above.up_to(depth));
         }
-        let placed = Placed { key, orphan, subtree: above.child(*key) };
-        groups.entry(group_of[&above].clone()).or_default().push(placed);
+        groups.entry(group_of[&above].clone()).or_default().push(Placed { key, orphan, above });
     }
     let most = |group: &Subtree| {
         if group.is_empty() { view.caps().orphans_of_strangers } else { view.caps().orphans_per_group }
@@ -132,7 +131,9 @@ pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<Orp
 /// Half are the admins and devices that have been known longest, which a thief's new keys cannot push out. The others
 /// were revoked last, and so are the likeliest to have been on their way when the sponsor fell.
 fn choose_in_group<'a>(all: &[Placed<'a>], most: usize) -> impl Iterator<Item = Placed<'a>> + use<'a> {
-    let fair = |in_order: Vec<Placed<'a>>| in_fair_order(in_order, 1, |placed| (&placed.subtree, 1));
+    let fair = |in_order: Vec<Placed<'a>>| {
+        in_fair_order_by_key(in_order, 1, |placed| (Some((placed.key, &placed.above[..])), 1))
+    };
     let known_since = |placed: &Placed| match &placed.orphan.enrolled {
         Some(enrolled) => (false, enrolled.at),
         None => (true, placed.orphan.revoked_at),
