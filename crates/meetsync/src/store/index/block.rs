@@ -135,8 +135,12 @@ impl BlockReader {
             return Ok(false);
         }
         let entry = Stored::take(&mut rest, &mut self.pattern).ok_or_else(malformed)?;
-        self.key.truncate(entry.shared);
-        entry.complete(&mut self.key, &self.pattern);
+        if entry.left_out > 0 && self.key.len() == self.pattern.len {
+            entry.overwrite(&mut self.key, &self.pattern);
+        } else {
+            self.key.truncate(entry.shared);
+            entry.complete(&mut self.key, &self.pattern);
+        }
         (self.offset, self.value_len) = (self.block.len() - rest.len(), entry.value_len);
         Ok(true)
     }
@@ -211,6 +215,16 @@ impl<'a> Stored<'a> {
         bytes.split_off(..value_len)?;
         *pattern = pattern_of(shared, new);
         Some(Self { shared, new, left_out, last: &[], value_len })
+    }
+
+    /// Turns the previous key into this one, which is in the short form and as long.
+    #[inline(always)]
+    fn overwrite(&self, key: &mut [u8], pattern: &Pattern) {
+        let (new, rest) = key[self.shared..].split_at_mut(self.new.len());
+        let (left_out, last) = rest.split_at_mut(self.left_out);
+        new.copy_from_slice(self.new);
+        left_out.copy_from_slice(pattern.bytes(self.left_out));
+        last[..LAST_BYTES].copy_from_slice(self.last);
     }
 
     /// Appends all but the shared part.

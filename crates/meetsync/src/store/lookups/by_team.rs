@@ -42,8 +42,7 @@ impl Listing {
 
     /// Encodes [`Self::members`]. Nearly every roster is the first of its version, so one with the same
     /// members as the first gets a flag instead of the whole hash.
-    pub(in crate::store) fn members_of(roster: &Roster, is_like_first: bool) -> Vec<u8> {
-        let hash = roster.members_hash();
+    pub(in crate::store) fn members_of(hash: &[u8; 32], is_like_first: bool) -> Vec<u8> {
         let (prefix, rest) = hash.split_at(Self::HASH_PREFIX_BYTES);
         if is_like_first { [prefix, &[0]].concat() } else { [prefix, &[1], rest].concat() }
     }
