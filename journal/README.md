@@ -88,6 +88,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
 | [measuring-speed](measuring-speed.md) | A phone's flash in the lab, and one script that measures this release and the last alike |
 | [receiving-pipeline](receiving-pipeline.md) | A peer's facts are checked and committed beside the link, and later messages wait for them |
+| [cost-of-receiving](cost-of-receiving.md) | The profiles of a backlog and of short meetings, and why small savings do not reach their targets |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
 | [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
 | [public-api](public-api.md) | The store is private, and what only an administrator needs is a crate of its own |
@@ -629,3 +630,5 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
 | [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
 | [1211](bugs/bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |
+| [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
+| [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

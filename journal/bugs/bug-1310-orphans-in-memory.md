@@ -1,0 +1,28 @@
+# Bug 1310: memory grows with the orphans
+
+**Open.** No answer is wrong, and nothing is lost.
+
+## What happens
+
+The list of orphans has every revoked key with no live enrollment, and is kept in memory. If 12 of 25 regions are cut off at 3 million facts, that is about 140,000.
+The daemon then idles at about 50 MiB, where 16 are allowed. The first list after a start takes seconds.
+
+`status` needs it too, since it asks whom the latest revocations have reached, and takes those from an urgent export.
+A profile of page faults showed two thirds of them in choosing the offer, which the request and maintenance each did.
+
+## What was done
+
+| peak MiB on that store, not compacted | `status` | a daemon that exports its orphans |
+| --- | --- | --- |
+| before | 125 | 116 |
+| a sponsor's orphans share its chain, and the fair order copies no chain | 120 | 113 |
+| and the offer makes no chain for each orphan | 80 | 72 |
+
+The exported orphans were the same, byte for byte. The limit is 64 MiB, and idle memory did not fall. The first guess, that the copies in the list were most of it, was wrong.
+
+## What is left
+
+No entry may just be dropped: two devices compare a digest of them all, and the rooms count them. A bound needs the list in the index, by group, with the offer read from there.
+Making the offer only once at a time would lower the peak, but a meeting would then wait for maintenance.
+
+The test is `test_idle_memory_with_80000_orphans`.
