@@ -73,7 +73,8 @@ pub struct Caps {
     pub recently_revoked: usize,
     /// Guessed revocations are not pushed if more than this would take their enrollments along.
     pub pushed_new_keys: usize,
-    /// How many spans wait in one search. The busiest subtree loses one until the next sweep or meeting.
+    /// How many spans wait in one search. The busiest subtree loses one, which is taken up when all else is done.
+    /// In a search of a full peer's marks, it waits for the next meeting.
     pub queued_spans: usize,
     /// A larger difference is divided into **slices** of about so many items. A cut wastes those under way.
     pub least_slice: u64,

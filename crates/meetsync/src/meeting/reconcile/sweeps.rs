@@ -2,12 +2,16 @@
 //! dropped or given up.
 
 use super::ExchangeContext;
+use super::task::Task;
 use crate::meeting::limits::MAX_DISTURBED_SWEEPS;
+use crate::meeting::message::Step;
 
 #[derive(Default)]
 pub struct Sweeps {
     last: SweepCounts,
     disturbed: usize,
+    /// Of the tasks that this sweep has had no place for, the first by address.
+    first_dropped: Option<Task>,
 }
 
 /// How the meeting stood when the queue ran empty.
@@ -20,12 +24,37 @@ struct SweepCounts {
 }
 
 impl Sweeps {
+    pub fn note_dropped(&mut self, task: Task) {
+        if self.first_dropped.as_ref().is_none_or(|first| task.span.start < first.span.start) {
+            self.first_dropped = Some(task);
+        }
+    }
+
+    /// What to queue next, if anything.
+    ///
+    /// After a sweep that has moved no fact, another would drop the same tasks. So that one first goes on from its
+    /// first dropped task, one task at a time and in order of address, which reaches every span and ends.
+    pub fn next(&mut self, context: &ExchangeContext, facts_held: u64) -> Vec<Task> {
+        let whole = |span| Task { level: 1, ..Task::new(span, Step::Rest) };
+        let mut open = context.progress.open_spans().into_iter();
+        match self.first_dropped.take().filter(|_| facts_moved(context) == self.last.facts_moved) {
+            Some(task) => {
+                let end = &task.span.end;
+                let behind = open.find(|span| span.end > *end);
+                self.first_dropped = behind.map(|span| whole(span.start.max(end.clone())..span.end));
+                vec![task]
+            }
+            None if self.is_due(context, facts_held) => open.map(whole).collect(),
+            None => Vec::new(),
+        }
+    }
+
     /// A sweep is due if anything has changed since the last one.
-    pub fn is_due(&mut self, context: &ExchangeContext, facts_held: u64) -> bool {
+    fn is_due(&mut self, context: &ExchangeContext, facts_held: u64) -> bool {
         let now = SweepCounts {
             changes: context.progress.changes,
             thinnings: context.progress.thinnings,
-            facts_moved: context.inbox.facts + context.outbox.facts_taken(),
+            facts_moved: facts_moved(context),
             facts_held,
         };
         let before = std::mem::replace(&mut self.last, now);
@@ -41,6 +70,10 @@ impl Sweeps {
         self.disturbed += usize::from(was_disturbed);
         has_moved || (now.changes != before.changes && (!is_circling || was_disturbed))
     }
+}
+
+fn facts_moved(context: &ExchangeContext) -> u64 {
+    context.inbox.facts + context.outbox.facts_taken()
 }
 
 #[cfg(test)]

@@ -200,12 +200,14 @@ impl Leader {
         }
         self.start_tasks(context)?;
         if self.open.is_empty() && !self.has_finished && !context.progress.is_complete() {
-            if !self.is_same && self.sweeps.is_due(context, context.view()?.changes()) {
-                for span in context.progress.open_spans() {
-                    self.push(Task { level: 1, ..Task::new(span, Step::Rest) });
+            while !self.is_same && self.open.is_empty() {
+                let tasks = self.sweeps.next(context, context.view()?.changes());
+                if tasks.is_empty() {
+                    break;
                 }
+                tasks.into_iter().for_each(|task| self.push(task));
+                self.start_tasks(context)?;
             }
-            self.start_tasks(context)?;
             // The follower finishes only once it has answered the probes that came before this.
             if self.open.is_empty() && !context.is_probing {
                 self.has_finished = true;
@@ -347,8 +349,10 @@ impl Leader {
 
     fn push(&mut self, task: Task) {
         self.queue.push(task.step, &address::subtree_around(&task.span), task);
-        if self.queue.len() > self.most_queued {
-            self.queue.evict();
+        if self.queue.len() > self.most_queued
+            && let Some(dropped) = self.queue.evict()
+        {
+            self.sweeps.note_dropped(dropped);
         }
     }
 

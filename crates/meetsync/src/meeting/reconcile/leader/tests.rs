@@ -153,3 +153,18 @@ fn a_slice_waits_while_a_whole_tier_is_asked_about_once_more() {
         assert_eq!(actions.unwrap().is_empty(), waits);
     }
 }
+
+/// Another sweep would drop the same spans, and so would the next meeting.
+#[test]
+fn spans_that_had_no_place_in_the_queue_are_asked_about_though_all_others_are_given_up() {
+    let mut leader = Leader::new(&[0; 32], &Caps { queued_spans: 2, ..Caps::default() });
+    let spans = (0..9).map(|number| slot(Tier::RevokedMembers, &[1], number)).collect_vec();
+    spans.iter().for_each(|span| leader.push(task(span.clone(), 1)));
+    let (fixture, mut asked) = (Fixture::new(), address::Spans::default());
+    for _ in 0..20 {
+        fixture.with_context(|context| leader.ask_on(context)).unwrap();
+        asked.extend(std::mem::take(&mut leader.open).into_values().map(|open| open.task.span));
+    }
+    assert!(leader.has_finished);
+    assert_eq!(spans.iter().filter(|span| asked.gaps(span).next().is_some()).count(), 0);
+}
