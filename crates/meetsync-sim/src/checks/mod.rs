@@ -13,7 +13,6 @@ mod verdicts;
 mod work;
 
 pub use crate::question::Question;
-pub use allowances::ORPHANS_BY_ONE_SIGNER;
 pub use catching_up::CatchUp;
 pub use crowding::{crowds, with_crowds};
 pub use news::{Contact, Item, Items, Says};

@@ -133,8 +133,9 @@ impl Encounter {
             let giver = records[1 - taker];
             let is_flooded = LazyCell::new(|| {
                 let has_refused = giver.meetings.iter().any(|met| met.is_refused.get());
-                record.orphans() >= FLOOD
-                    || giver.orphans() >= if has_refused { FLOOD_FROM_REFUSED } else { FLOOD }
+                let flood = records.iter().filter_map(|it| it.terms.orphan_bound).fold(FLOOD, usize::min);
+                record.orphans() >= flood
+                    || giver.orphans() >= if has_refused { FLOOD_FROM_REFUSED.min(flood) } else { flood }
             });
             let lacked = met.peer_held.revoked.difference(&record.held.revoked);
             for key in lacked.filter(|_| *outcome == Outcome::Complete) {

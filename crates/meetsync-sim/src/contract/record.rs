@@ -27,6 +27,8 @@ pub struct Terms {
     pub has_second_disk: bool,
     /// It is built to take so little that ordinary work is to it a flood by many thieves.
     pub is_strained: bool,
+    /// The bound of limit D, below which it is built to carry every revocation. Unless stated, it is the usual one.
+    pub orphan_bound: Option<usize>,
 }
 
 /// What is done to a disk behind a device's back.

@@ -10,7 +10,7 @@ use meetsync_testkit::Model;
 
 use super::{Link, wire};
 use crate::checks::Items;
-use crate::checks::{Checked, Item, ORPHANS_BY_ONE_SIGNER, Question, Says, ensure};
+use crate::checks::{Checked, Item, Observer, Question, Says, ensure};
 use crate::node::Node;
 use crate::world::genesis::GENESIS;
 
@@ -339,9 +339,16 @@ impl Link {
                 !nodes[self.ends[giver].node].observer.quiet.contains(key)
                     || givers.live_grants(**key).next().is_some()
             };
-            let key = unheard
-                .filter(is_offered)
-                .find(|key| is_due(giver, **key) && !is_past_a_bound(givers, &taker.observer.model, **key))?;
+            // Its enrollment may have come to the giver after the offer was made.
+            let is_orphan = |key: Key| {
+                let was_one = self.ends[giver].at_start.model.live_grants(key).next().is_none();
+                givers.live_grants(key).next().is_none() || (was_one && !taker.observer.model.is_trusted(key))
+            };
+            let may_stay = |key: Key| {
+                is_orphan(key)
+                    && is_past_a_bound(&nodes[self.ends[giver].node].observer, &taker.observer, key)
+            };
+            let key = unheard.filter(is_offered).find(|key| is_due(giver, **key) && !may_stay(**key))?;
             Some(format!("{} lacks the revocation of {key:?}", taker.name()))
         })
     }
@@ -372,9 +379,10 @@ impl Link {
 }
 
 /// Whether the orphan of `key` may be one too many for the giver to name, or for the taker's room.
-fn is_past_a_bound(giver: &Model, taker: &Model, key: Key) -> bool {
-    const NAMED: usize = 512;
-    const BY_UNKNOWN_SIGNERS: usize = 1024;
+fn is_past_a_bound(giver: &Observer, taker: &Observer, key: Key) -> bool {
+    let [offered, wanted] = [giver, taker].map(|it| it.caps.orphans_per_group.min(it.caps.orphans_per_offer));
+    let named = offered.min(wanted).min(giver.caps.orphans_of_strangers);
+    let (caps, giver, taker) = (&taker.caps, &giver.model, &taker.model);
     let signers = |model: &Model| {
         let is_orphan =
             |fact: &&Fact| fact.revoked_key().is_some_and(|key| model.live_grants(key).next().is_none());
@@ -382,12 +390,22 @@ fn is_past_a_bound(giver: &Model, taker: &Model, key: Key) -> bool {
     };
     let (held, mut offered) =
         (signers(taker), giver.revocations().filter(|fact| fact.revoked_key() == Some(key)));
-    let is_full = |fact: &Fact| match taker.grants_of(fact.author()).next() {
-        Some(_) => held.iter().filter(|signer| **signer == fact.author()).count() >= ORPHANS_BY_ONE_SIGNER,
-        None => held.len() >= BY_UNKNOWN_SIGNERS,
+    let has_full_subtree = |signer: Key| {
+        let chains = |key: Key| taker.grants_of(key).map(move |grant| grant.chain_to(key));
+        let held_in =
+            |top: &[Key]| held.iter().filter(|it| chains(**it).any(|chain| chain.starts_with(top))).count();
+        chains(signer).any(|chain| {
+            (1..=chain.len()).any(|depth| held_in(&chain[..depth]) >= caps.orphans_in_network >> depth)
+        })
     };
-    giver.live_grants(key).next().is_none()
-        && (signers(giver).len() > NAMED || (taker.grants_of(key).next().is_none() && offered.any(is_full)))
+    let is_full = |fact: &Fact| match taker.grants_of(fact.author()).next() {
+        Some(_) => {
+            held.iter().filter(|signer| **signer == fact.author()).count() >= caps.orphans_per_signer
+                || has_full_subtree(fact.author())
+        }
+        None => held.len() >= caps.orphans_of_strangers,
+    };
+    signers(giver).len() > named || (taker.grants_of(key).next().is_none() && offered.any(is_full))
 }
 
 fn is_among(key: &Key, starts: &BTreeSet<[u8; 8]>) -> bool {

@@ -1,6 +1,7 @@
 //! Tells the contract's judge what has gone into a device and what has come out.
 
 use meetsync::Caps;
+use meetsync::fact::limits::MAX_CHAIN;
 use meetsync_testkit::FaultyDisk;
 
 use super::Node;
@@ -22,6 +23,26 @@ impl From<Corruption> for Harm {
     }
 }
 
+/// The least of the bounds on orphans that are smaller than usual.
+fn shrunk_orphan_bound(caps: &Caps) -> Option<usize> {
+    let bounds = |it: &Caps| {
+        let deepest = it.orphans_in_network >> (MAX_CHAIN + 1);
+        [
+            it.orphans_per_signer,
+            deepest,
+            it.orphans_of_strangers,
+            it.orphans_per_group,
+            it.orphans_per_offer,
+            it.keys_of_fallen + 1,
+        ]
+    };
+    bounds(caps)
+        .into_iter()
+        .zip(bounds(&Caps::default()))
+        .filter_map(|(bound, usual)| (bound < usual).then_some(bound))
+        .min()
+}
+
 impl Node {
     pub(super) fn tell_of_start(&mut self) {
         let Caps { home_bytes, name_bytes, .. } = self.settings.caps;
@@ -32,6 +53,7 @@ impl Node {
             allowances: self.settings.allowances,
             has_second_disk: self.second_disk.is_some(),
             is_strained: self.settings.caps != Caps { home_bytes, name_bytes, ..Caps::default() },
+            orphan_bound: shrunk_orphan_bound(&self.settings.caps),
         });
     }
 
