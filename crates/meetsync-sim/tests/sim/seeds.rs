@@ -180,3 +180,15 @@ fn an_answer_outlasts_the_peers_full_disk() {
 fn naming_orphans_takes_few_reads() {
     assert_eq!(run(351_007_300, false).verdict, Ok(()));
 }
+
+/// Bug 1271. The follower's sketches are shorter than the leader's slices, and it has nothing in the span.
+#[test]
+fn a_span_that_the_follower_can_neither_sketch_nor_divide_is_divided_by_the_leader() {
+    assert_eq!(run_with(1_270_000_690, Damage::AtHome, false).verdict, Ok(()));
+}
+
+/// Bug 1272. Two facts share a short id, and the queue has room for one.
+#[test]
+fn a_request_that_overflows_the_queue_is_served_when_it_comes_again() {
+    assert_eq!(run_with(1_270_000_464, Damage::AtHome, false).verdict, Ok(()));
+}

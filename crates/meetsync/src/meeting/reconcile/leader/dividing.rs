@@ -11,6 +11,7 @@ use crate::meeting::reconcile::task::{SpanSize, Task};
 use crate::meeting::reconcile::{self, Action, ExchangeContext};
 use crate::meeting::schedule::Schedulable;
 use crate::meeting::{Failure, Result};
+use crate::store::View;
 use crate::store::address::{self, Tier};
 use crate::store::sums::Counts;
 
@@ -56,6 +57,15 @@ impl Leader {
                 is_large: difference > slice,
             };
             parts.push((span, size));
+        }
+        // The follower finds it too large, but cannot divide it. Its limit is lower than this side's, so it would say the same again.
+        if let [(_, size)] = parts[..]
+            && task.level > 0
+            && !size.is_large
+            && !task.size.is_large
+            && self.split(&view, &task)?
+        {
+            return Ok(());
         }
         // The first estimate may have counted a subtree that has been cut off since.
         let difference = parts.iter().map(|(_, size)| size.difference).fold(0, u64::saturating_add);
@@ -116,6 +126,14 @@ impl Leader {
             task.divide(parts, slice, context.caps(), |size, _| size.difference <= slice),
         );
         Ok(true)
+    }
+
+    /// Queues the parts into which this side's items divide a span, and says whether they do.
+    pub(super) fn split(&mut self, view: &View, task: &Task) -> Result<bool> {
+        let cuts = reconcile::cuts(view, &task.span)?;
+        let parts = reconcile::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
+        parts.for_each(|span| self.push(task.anew(span)));
+        Ok(!cuts.is_empty())
     }
 
     fn push_parts(&mut self, context: &ExchangeContext, tasks: Vec<Task>) {

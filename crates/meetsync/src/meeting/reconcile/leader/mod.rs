@@ -370,10 +370,7 @@ impl Leader {
                 if cut_off_around(&view, &task)?.is_some() {
                     return Ok(());
                 }
-                let cuts = super::cuts(&view, &task.span)?;
-                let parts = super::parts(&task.span, &cuts).into_iter().filter(|_| !cuts.is_empty());
-                parts.for_each(|span| self.push(task.anew(span)));
-                return Ok(());
+                return self.split(&view, &task).map(drop);
             }
             End::GivenUp => return Ok(()),
             End::Failed if context.progress.outside_full(&task.span) != [task.span.clone()] => task.failures,
