@@ -57,6 +57,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [waiting-for-turns](waiting-for-turns.md) | An opening takes one turn, and what else an announced revocation waits for |
 | [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
 | [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
+| [layout-tried](layout-tried.md) | A newcomer follows a revocation with the architecture page alone |
 | [many-revocations](many-revocations.md) | Only one side names its keys, and a team's oldest keys keep their places in the list |
 | [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |
 | [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |
@@ -607,6 +608,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
 | [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
+| [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
 
 ### Limits that have no test
 
