@@ -609,6 +609,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
 | [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
 | [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
+| [1271](bugs/bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
+| [1272](bugs/bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
 
 ### Limits that have no test
 

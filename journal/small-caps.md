@@ -93,3 +93,57 @@ Two more went with their mechanisms: evidence, and the reserve within an allowan
 
 Two wrong yeses that an attack found meanwhile were beyond the simulator at first. One, a revocation that cuts off marks while they cross, needs more marks than a meeting has in flight, and is caught since there is a pool of 250.
 The other is a revoked key whose slots are not all marked yet. Planted again, it was not caught in 1,500 seeds, although a thief's scheme aims at it. It is not among the planted bugs, and only the library's own tests guard it.
+
+## Every cap
+
+`Caps` had 17 fields, and the library some 300 constants. Another 52 fields now hold those that bear on an answer or a meeting's outcome. No default changed: with the moves alone, 100 seeds kept their fingerprint.
+
+| merged | into |
+| --- | --- |
+| the queues of the leader and of the search for marks | `queued_spans` |
+| the peers whose searches, and whose surveys, are remembered | `remembered_peers` |
+| both limits on colliding ids | `id_collisions` |
+| the marks read for an account (4 times 1,024) and for a sample (4,096) | `marks_read` |
+| three limits on one key's enrollments, in `trust/` | `enrollments_read` |
+| the sampled admins and rosters; a fallen key's oldest and other keys; the longest sketch and slice; a survey's two sizes; the loud and quiet rooms | one field for each pair, in the old ratio |
+
+`late_sponsors` and `admin_enrollments` bound a key's enrollments too, but merging them would change a default.
+
+| left out | why |
+| --- | --- |
+| the limits of facts and of the wire, in `fact/limits.rs` and `meeting/limits.rs` | Both sides must share them. What a side itself names, probes or awaits is in `Caps` |
+| `SAMPLE_FACTS`, `SAMPLE_BYTES`, `MAX_QUEUED_ANSWERS` | The peer relies on them, though no message has them |
+| windows, weights, timeouts, batches, caches, blocks and chunks | They set only the pace |
+| the bounds of an admin's workflows: handover, earlier keys, editing, pages of conflicts | They bear on what is signed or shown, not on an answer or a meeting |
+| **real caps, not moved yet:** a refused peer's final and further revocations, the orphans' inquiries and heard pages, the dead keys' `MOST_READ`, the lists of an account, a datagram's timers | Most are wire limits as well, and each needs a second figure for the sender. Time ran out |
+
+The simulator's list (`fleet/caps.rs`) does not compile without a field, and `every_cap_is_shrunk` fails unless each gets down to an eighth.
+Each new field is drawn from a stream of its own, keyed by seed, node and name. So old seeds keep their draws, but those with small caps tell another story from the first overflow on. That includes seeds that tests pin.
+
+### What they revealed
+
+Three faults of the library: [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md), which left a trusted key's revocation behind, and [1271 and 1272](bugs/bug-1271-two-stalls-under-small-caps.md). No seed gave a wrong yes.
+Each failure was narrowed down by putting caps back to their defaults, which left one to four.
+
+| seeds | failed at first | after the fixes and the judges' changes |
+| --- | --- | --- |
+| 1,500 from 0, and then 2,500 | 32 of 1,500, most for the orphans' rooms | 5 of 2,500 after the first fix |
+| 1,000 from 1270000000, `--at-home` | 9 | 1 |
+| 800 between 1271000000 and 1271000899, `--wide-damage` | 1 | the run of 1,500 was cut short for time |
+
+A seed with a flood and tiny slices, such as 1271000400, takes many times longer than before.
+
+Seeds 1899, and 1270000980 with `--at-home`, fail in the same way without any of this work. Both are refusals, and are [open](../docs/known-issues.md).
+
+### What the judges learned
+
+No test was restated. These changes to the judges have had no independent check yet. The last column says what changes with the usual caps.
+
+| judge | now | with the usual caps |
+| --- | --- | --- |
+| `is_past_a_bound` | reads the orphans' rooms and offers from both sides' caps | also knows a subtree's room, of 64 or more |
+| the same | counts a key that was an orphan at link-up, unless the taker trusts it (seed 1577) | only past those bounds |
+| the contract's limit D | begins at the least shrunk bound. That can be zero, in a tenth of all seeds at most | nothing |
+| `may_miss_below` | knows that too many names or sponsors are awaited as a whole subtree | only past 256 names or 64 sponsors |
+| convergence | has one more sweep for each meeting's worth of orphans | none, below 512 orphans |
+| a ragged agreement | counts `kept_span_bytes` like `kept_spans` | nothing |

@@ -102,12 +102,17 @@ impl Observer {
             self.retracted.iter().filter(|(began, _)| *began <= calls).map(|(_, subtree)| subtree.clone()),
         );
         // Cutting a subtree out of an agreement can leave more spans than are kept.
-        let is_ragged = self.caps.kept_spans < Caps::default().kept_spans;
+        let is_ragged = self.keeps_few_spans();
         full.iter().any(|subtree| is_ragged || self.may_need(question, subtree))
             || self.may_have_alarm
             || self.maybe_doubted.iter().any(|key| self.may_rest_on(question, *key))
             || (!self.maybe_doubted.is_empty()
                 && question.team().is_some_and(|team| self.has_many_admins(team)))
+    }
+
+    pub fn keeps_few_spans(&self) -> bool {
+        let usual = Caps::default();
+        self.caps.kept_spans < usual.kept_spans || self.caps.kept_span_bytes < usual.kept_span_bytes
     }
 
     /// More than are listed singly, live or not.
