@@ -61,6 +61,7 @@ impl Leader {
         // The follower finds it too large, but cannot divide it. Its limit is lower than this side's, so it would say the same again.
         if let [(_, size)] = parts[..]
             && task.level > 0
+            && size.difference > 0
             && !size.is_large
             && !task.size.is_large
             && self.split(&view, &task)?
