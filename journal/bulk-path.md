@@ -78,3 +78,7 @@ Beyond 3 million facts the largest tables go without, and cost one read each for
   A request that only prepares changes no result if it is lost, late or never used.
 
 No existing test was changed.
+
+## AVX-512 is not in the build
+
+The figures above had it by a flag. A `.cargo/config.toml` that sets it is on the branch `tried/avx512`, and no test failed for it. It saves about a tenth of the signatures, so 3% of a backlog, on servers alone. It has had no alternating runs, so it waits for those.

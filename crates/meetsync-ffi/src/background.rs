@@ -40,7 +40,7 @@ impl Background {
         let background = Self { bell: Arc::new(bell), threads: Mutex::default() };
         let bell = background.bell.clone();
         device.on_change(move || bell.ring());
-        let check_at = device.ledger().put_off_copy_check().map(|wait| Instant::now() + wait);
+        let check_at = device.put_off_copy_check().map(|wait| Instant::now() + wait);
         for number in 0..MAINTAINERS {
             let (device, follower) = (device.clone(), (number == 0).then(Follower::default));
             background.spawn("meetsync-store", move |bell| maintain(&device, bell, follower, check_at))?;
@@ -155,5 +155,5 @@ fn maintain(
         }
     }
     // An app may never keep the device open for longer than one question takes.
-    device.ledger().finish_copy_check();
+    device.finish_copy_check();
 }

@@ -22,7 +22,7 @@ pub async fn run(node: Arc<Node>) {
     let mut workers = JoinSet::new();
     let mut retry_at = None;
     // The wait counts as a worker, so that the daemon is not taken for idle until the check has ended.
-    if let Some(wait) = node.device.ledger().put_off_copy_check() {
+    if let Some(wait) = node.device.put_off_copy_check() {
         node.maintainers.fetch_add(1, SeqCst);
         workers.spawn(async move {
             sleep(wait).await;

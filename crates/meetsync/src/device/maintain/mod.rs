@@ -1,5 +1,6 @@
 //! What a device does in the background.
 
+mod copy_check;
 pub(super) mod restoring;
 pub(super) mod scrubbing;
 pub(super) mod warnings;
