@@ -14,6 +14,16 @@ const MOST_BYTES_PER_FACT: u64 = 60;
 
 #[test]
 fn an_audit_keeps_few_bytes_for_each_fact() {
+    assert_few_bytes_are_kept(settings());
+}
+
+#[test]
+#[should_panic(expected = "bytes for each fact")] // Known issue: bug 1290.
+fn so_does_an_audit_with_no_room_to_sort_on_disk() {
+    assert_few_bytes_are_kept(Settings { disk_reserve_bytes: 1 << 60, ..settings() });
+}
+
+fn assert_few_bytes_are_kept(settings: Settings) {
     let net = Network::new();
     // What is written to a disk in memory would be counted, and what other threads allocate would not.
     let (folder, member) = (tempfile::tempdir().unwrap(), &net.teams[20][4]);
@@ -26,7 +36,7 @@ fn an_audit_keeps_few_bytes_for_each_fact() {
         file.read_at(&mut bytes, 0).unwrap();
         disk.create(&name).unwrap().write_at(&bytes, 0).unwrap();
     }
-    let device = net.restart(disk, member, Settings { verify_threads: 1, ..settings() });
+    let device = net.restart(disk, member, Settings { verify_threads: 1, ..settings });
     let audit = || assert!(device.audit(&mut |_, _| {}).unwrap().is_sound());
     let per_fact = allocation_counter::measure(audit).bytes_max / FACTS as u64;
     assert!(per_fact <= MOST_BYTES_PER_FACT, "{per_fact} bytes for each fact");

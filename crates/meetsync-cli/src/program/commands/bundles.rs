@@ -10,9 +10,9 @@ use meetsync::platform::pipeline;
 use meetsync::ticket::{self, Ticket};
 use meetsync_admin::bundle::{self, Bundle, BundleError, Paper};
 use meetsync_admin::{UrgentChoice, fact_file};
-use meetsync_cli::Client;
-use meetsync_cli::api::{BundleEnd, VoucherBytes};
+use meetsync_cli::api::{BundleEnd, ErrorCode, VoucherBytes};
 use meetsync_cli::folder::AtPath;
+use meetsync_cli::{Client, ClientError};
 use serde_json::json;
 
 use super::describe::{self, MAX_SHOWN, count};
@@ -76,6 +76,19 @@ struct Written {
     vouched: bool,
 }
 
+/// The daemon's own words speak of a cursor and a path, which the user has not given.
+fn why_export_stopped(error: ClientError) -> Failure {
+    match error.code() {
+        Some(ErrorCode::UnknownCursor) => {
+            Failure::usage("the store was compacted or repaired during the export; export it again")
+        }
+        Some(ErrorCode::NoSuchEndpoint) => Failure::usage(
+            "the daemon is of an earlier release; stop it and start `meetsync serve` with this one",
+        ),
+        _ => error.into(),
+    }
+}
+
 fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Result<Written> {
     let (progress, start) = (ProgressDisplay::start("Exporting"), client.start_bundle()?);
     let mut writer = bundle::Writer::new(to).at(path)?;
@@ -87,7 +100,7 @@ fn write_all(client: &mut Client, end: u64, to: impl Write, path: &Path) -> Resu
         std::iter::from_fn(|| Some(client.export_file(next.take()?).inspect(|part| next = part.next)));
     // The next parts are fetched while this thread writes.
     pipeline(2, parts, std::convert::identity, |parts| -> Result<()> {
-        while let Some(part) = parts.next().transpose()? {
+        while let Some(part) = parts.next().transpose().map_err(why_export_stopped)? {
             for file in &part.files {
                 writer.part_from_file(file).at(path)?;
                 facts += fact_file::entries(file).count() as u64;

@@ -44,6 +44,8 @@ class HalfReleased(ProcessTest):
             self.tablet.stop()
             if (self.tablet.dir / "store/releasing").exists():
                 return
+            self.obstacle.rmdir()
+            self.assertEqual(len(set(self.facts) - set(exported(self.tablet.serve()))), 0, "it stopped, and left no mark")
         self.fail("the fault never came in time")
 
     def obstruct(self):
