@@ -59,6 +59,8 @@ The test's comment said "up to 2,900", which holds at none of these salts. The l
 | first only set the flood apart, and divide it when the link has room | 3,020. The link has room |
 | **fewer parts** | 2,228, and 1,764 at the salts with the other outcome |
 
+Salts 0 to 12 all pass.
+
 ## What is left
 
 - At some salts `huge-facts` has no refusal, and its test would then ask for the known miss to be taken off the list.
