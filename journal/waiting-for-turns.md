@@ -24,6 +24,7 @@ Each waited behind up to 127 other strangers, for a fraction of a millisecond of
 | before | 13; 31, and 11; 36, and 18; 46, and 19; 42 |
 | after | 8; 19, and 10; never, and 13; 26, and 10; 21. Two of these showed [bug 1260](bugs/bug-1260-a-cut-for-memory-stops-all-meetings.md) |
 | with that fixed, seven runs | 7 to 15; 15 to 31, and 21 in the middle. One more run of the old build among them gave 12; 36 |
+| the final code, eight runs, on a machine half as busy | 7 to 15; 17 to 28, and 19 in the middle |
 
 **The target of 8 was not shown.** The depot got about 1.2 cores, since the carriers took twice as much. What is left is the wait for the first turn.
 Of the depot's CPU until the last revocation, late facts take 40%, nearly all to find out whether a revoked key had signed anything. Replies to announcements take 23%, first questions 6%, accepting 6%, and workers 5%.
@@ -51,6 +52,7 @@ reconciling 18%, workers 18%, sending facts 16%, and the API and accepting 16%. 
 
 We had expected a lock. But half of the merge's figure was the benchmark, which read through 10,000 other arrivals first. Those two rows now ask about the key each millisecond.
 **That makes the product no faster,** and an app that follows the arrivals still waits as long. Against the target of 75 ms, what remains is the disk: the revocation's own syncs, and those of a backlog's commit that had begun.
+Timed that way, one run gave 0.94; 1.14 round trips beside a merge, and 1.03; 1.49 beside a backlog. After a start it was 0.98; 1.60, with one round of syncs of 44 ms.
 
 ## One meeting on the standard link
 

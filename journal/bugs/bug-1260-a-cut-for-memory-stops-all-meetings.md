@@ -17,4 +17,4 @@ The causes were read from the traces and the code: we took no stack of the stopp
 A cut wakes all of the meeting's threads. `a_meeting_that_is_cut_leaves_none_of_its_threads_waiting_for_a_turn` guards that.
 
 The second fault is [bug 1240](bug-1240-revocations-that-wait-for-a-worker.md), which an independent check found at the same time. Our own fix had the session commit the spared revocations when it was finished.
-Seven more crowds with that one lost none. We dropped it for the other, which needs no second list, and ran no crowd with that.
+Seven more crowds with that one lost none. We dropped it for the other, which needs no second list. Eight crowds with that lost none either.
