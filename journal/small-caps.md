@@ -131,7 +131,8 @@ Each failure was narrowed down by putting caps back to their defaults, which lef
 | 1,000 from 1270000000, `--at-home` | 9 | 1 |
 | 800 between 1271000000 and 1271000899, `--wide-damage` | 1 | the run of 1,500 was cut short for time |
 
-A seed with a flood and tiny slices, such as 1271000400, takes many times longer than before.
+On the final code, a run of 1,600 seeds from 0 was stopped after 200 s on a busy machine, with no result. Run again in pieces, 1025 of them finished in the time that was left, and 0 failed.
+A seed with a flood and a tiny `queued_spans` can be very slow. 1271000400 with `--wide-damage` passes in 142 s, and in under 45 s with that cap at its default. The cause is not traced.
 
 Seeds 1899, and 1270000980 with `--at-home`, fail in the same way without any of this work. Both are refusals, and are [open](../docs/known-issues.md).
 
