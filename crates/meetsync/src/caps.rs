@@ -166,6 +166,11 @@ pub struct Caps {
     // Files.
     /// How much of the second copy is checked by one job of maintenance.
     pub copy_check_bytes: usize,
+    /// The largest Bloom filter that a sorted table stores for a keyspace. A larger keyspace gets a temporary one.
+    pub stored_filter_bytes: usize,
+    /// How many revocations a commit appends to the second copy, in one batch that a start may have to read. With more, it
+    /// writes the home.
+    pub copied_per_commit: usize,
 }
 
 impl Default for Caps {
@@ -241,6 +246,8 @@ impl Default for Caps {
             orphan_pages: 256,
             keys_of_fallen: 32,
             copy_check_bytes: 4 << 20,
+            stored_filter_bytes: 192 << 10,
+            copied_per_commit: 2048,
         }
     }
 }

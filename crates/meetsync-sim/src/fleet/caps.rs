@@ -100,6 +100,8 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             named_keys in 1..=4,
             sampled_admins in 1..=4,
             awaited_facts in 1..=4,
+            stored_filter_bytes in 1..=16,
+            copied_per_commit in 1..=4,
         }
     }
 }

@@ -35,13 +35,18 @@ fn a_probe_hides_nothing_whatever_is_inserted_flushed_or_merged_after_it() {
                 0 if !unflushed.is_empty() => {
                     let source: Index = rng.choice(std::mem::take(&mut unflushed)).unwrap();
                     index.flush(
-                        source.unflushed().write_table(&disk, step, context.clone()).unwrap(),
+                        source
+                            .unflushed()
+                            .write_table(&disk, step, context.clone(), &Default::default())
+                            .unwrap(),
                         &source,
                     );
                 }
                 1 if index.tables.len() > 1 => {
                     let inputs = index.tables[rng.usize(..index.tables.len() - 1)..][..2].to_vec();
-                    let merged = Index::of(inputs.clone()).write_table(&disk, step, context.clone()).unwrap();
+                    let merged = Index::of(inputs.clone())
+                        .write_table(&disk, step, context.clone(), &Default::default())
+                        .unwrap();
                     index.replace(&[inputs[0].number, inputs[1].number], &merged);
                 }
                 2 => {
@@ -73,7 +78,7 @@ fn a_large_table_has_a_filter_only_while_a_backlog_is_under_way() {
     let (disk, context, mut memory) =
         (MemoryDisk::default(), ReadContext::new(Arc::default()), Index::default());
     (0..ENTRIES).for_each(|number| memory.insert(key(number), number.into()));
-    let mut index = Index::of([memory.write_table(&disk, 1, context.clone()).unwrap()]);
+    let mut index = Index::of([memory.write_table(&disk, 1, context.clone(), &Default::default()).unwrap()]);
 
     index.probe(hashes(0..300), &context.filters).unwrap();
     assert_eq!(context.filters.bytes(), 0);

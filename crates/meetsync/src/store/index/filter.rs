@@ -43,11 +43,11 @@ pub struct Filter(pub Vec<u8>);
 
 impl Filter {
     /// An empty filter, unless this keyspace is not looked up by hash or has too many entries.
-    pub fn for_keyspace(keyspace: Keyspace, entries: u64) -> Option<Self> {
+    pub fn for_keyspace(keyspace: Keyspace, entries: u64, most_bytes: usize) -> Option<Self> {
         let most = match keyspace {
-            // Every fact asks whether each key on its chain is revoked. This is room for 520,000 revocations.
-            Keyspace::Revocations => 768 << 10,
-            _ => 192 << 10,
+            // Every fact asks whether each key on its chain is revoked. This is usually room for 520,000 revocations.
+            Keyspace::Revocations => 4 * most_bytes,
+            _ => most_bytes,
         };
         let bytes = entries.saturating_mul(BITS_PER_ENTRY).div_ceil(u64::BITS.into()) as usize * WORD_BYTES;
         (keyspace.is_hashed() && bytes <= most).then(|| Self(vec![0; bytes]))

@@ -25,11 +25,15 @@ pub struct KeyspaceWriter {
 }
 
 impl KeyspaceWriter {
-    pub fn new(keyspace: Keyspace, entries: u64) -> Self {
+    pub fn new(keyspace: Keyspace, entries: u64, filter_bytes: usize) -> Self {
         // Each leaf stores its first key in full, and an item's key is long. Other leaves are read for a
         // single entry, so they are small.
         let leaf_bytes = if keyspace == Keyspace::Items { 4096 } else { 960 };
-        Self { tree: TreeWriter::new(leaf_bytes), filter: Filter::for_keyspace(keyspace, entries), entries }
+        Self {
+            tree: TreeWriter::new(leaf_bytes),
+            filter: Filter::for_keyspace(keyspace, entries, filter_bytes),
+            entries,
+        }
     }
 
     pub fn push(&mut self, sink: &mut BlockSink, entry: &[u8]) -> Result<()> {

@@ -31,6 +31,7 @@ use super::address::Span;
 use super::error::Result;
 use super::log::Position;
 use super::sums::{Counts, Sum};
+use crate::Caps;
 use crate::platform::{Disk, work};
 pub(super) use blocks::ReadContext;
 pub(super) use card_file::{CARD_FILES, CardFile, Cards};
@@ -184,11 +185,14 @@ impl Index {
         disk: &dyn Disk,
         number: u64,
         context: Arc<ReadContext>,
+        caps: &Caps,
     ) -> Result<Arc<SortedTable>> {
         let write = || {
             let tables = self.tables.iter().map(|table| Arc::new(table.in_order())).collect();
-            let (all, mut writer) =
-                (Self { tables, ..self.unflushed() }, SortedTableWriter::create(disk, number)?);
+            let (all, mut writer) = (
+                Self { tables, ..self.unflushed() },
+                SortedTableWriter::create(disk, number, caps.stored_filter_bytes)?,
+            );
             for keyspace in Keyspace::iter() {
                 let in_memory = self.memtable.with_prefix(&[keyspace as u8]).count() as u64;
                 let entries = self

@@ -287,11 +287,12 @@ pub struct SortedTableWriter {
     unsketched: Vec<Posting>,
     usage: Usage,
     tier: u8,
+    filter_bytes: usize,
     fingerprint: u64,
 }
 
 impl SortedTableWriter {
-    pub fn create(disk: &dyn Disk, number: u64) -> Result<Self> {
+    pub fn create(disk: &dyn Disk, number: u64, filter_bytes: usize) -> Result<Self> {
         Ok(Self {
             sink: BlockSink::new(disk.create(&TABLE_FILES.name(number))?, salt(number)),
             keyspaces: [None; _],
@@ -300,13 +301,14 @@ impl SortedTableWriter {
             unsketched: Vec::new(),
             usage: Usage::default(),
             tier: 0,
+            filter_bytes,
             fingerprint: 0,
         })
     }
 
     /// `scan` must yield exactly `entries` entries.
     pub fn push_keyspace(&mut self, keyspace: Keyspace, entries: u64, mut scan: Scan) -> Result<()> {
-        let mut writer = KeyspaceWriter::new(keyspace, entries);
+        let mut writer = KeyspaceWriter::new(keyspace, entries, self.filter_bytes);
         while let Some(entry) = scan.entry() {
             self.count(entry)?;
             writer.push(&mut self.sink, entry)?;

@@ -116,7 +116,7 @@ proptest! {
         let (mut index, mut all) = (Index::default(), BTreeSet::new());
         for (number, batch) in (0..).zip(&batches) {
             let at = all.len() as u64;
-            index.flush(index.unflushed().write_table(&disk, number, context.clone()).unwrap(), &index.clone());
+            index.flush(index.unflushed().write_table(&disk, number, context.clone(), &Default::default()).unwrap(), &index.clone());
             for (at, key) in (at..).zip(batch) {
                 index.insert(any_key(key), at);
                 all.insert(any_key(key).at(at).to_vec());

@@ -107,8 +107,9 @@ impl Store {
         if view.index.entries_in_memory() == 0 {
             return note(view);
         }
-        let write =
-            |index: Index| index.write_table(&*self.disk, self.new_table_number(), view.context.clone());
+        let write = |index: Index| {
+            index.write_table(&*self.disk, self.new_table_number(), view.context.clone(), view.caps())
+        };
         let flushed = write(view.index.unflushed())?;
         let mut index = Index::of(view.index.tables.iter().cloned().chain([flushed]));
         let inputs = self.private_merge(&index).to_vec();
