@@ -81,6 +81,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | entry | the decision |
 | --- | --- |
 | [syncs](syncs.md) | A commit takes two rounds of syncs, and commits that wait together share them |
+| [durability-checked](durability-checked.md) | An independent check of group commit and the bulk path, with many callers at once |
 | [storage](storage.md) | One log, and an index that can add up any range (*partly superseded*) |
 | [format-15](format-15.md) | The migration rewrites nothing, and old files stay until all in them is durable elsewhere |
 | [platforms-and-the-store](platforms-and-the-store.md) | Four assumptions about disks and clocks that did not hold |
@@ -635,5 +636,8 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
 | [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
 | [1211](bugs/bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |
+| [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md) | A revocation is listed while only the log has it | fixed, but for a full home |
+| [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
+| [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | partly fixed |
 | [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

@@ -40,7 +40,7 @@ A repair gains from the index and the larger batches, but does not run in the pi
 | a memtable of layers, each with a Bloom filter | rebuilding it under the lock after a flush | 0.9 | under 0.4 |
 | probing by batch, and temporary filters | searches of tables that find nothing | 11.5, of which 3.2 under the lock | 1.8, none under the lock |
 | only admins' enrollments go into the cache | finding each `via` | 5.2 | 3.7 |
-| a snapshot's revocations go to the log alone | working out their shares of the home | 2.5, and 5 MB | 0 |
+| a snapshot's revocations go to the log alone, [if there is no second disk](bugs/bug-1222-provisioned-beside-a-full-disk.md) | working out their shares of the home | 2.5, and 5 MB | 0 |
 | a new revocation's mark is looked for in memory only | a search of all tables, under the lock | 0.8 | under 0.3 |
 | dalek's AVX-512 back end | the batch equation less its square roots, as a multiple of those | 1.0 | 0.77, in smaller batches |
 
@@ -62,8 +62,7 @@ A meeting of 300 facts gains least: it is too short to pay for a filter, and spe
 | each table's cache of absent hashes, as before | with thousands of facts in flight, the commit repeated half of the searches |
 | **a filter made by reading the keyspace, once the searches have cost as much** | no bytes on disk, no change of format, 6 MiB at most, and nothing when idle |
 
-Beyond 3 million facts the largest tables go without, and cost one read each for a lookup. That was not measured. The simulator's tables are too small to lack a filter on disk, so only
-`store/index/batch_tests.rs` reaches a temporary one.
+Beyond 3 million facts the largest tables go without, and cost one read each for a lookup. That was not measured. The simulator reaches the temporary ones through `Caps::stored_filter_bytes`.
 
 ## What failed, and wrong guesses
 

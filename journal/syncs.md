@@ -71,7 +71,7 @@ A transaction that has been staged joins a group and gives up the lock (`store/g
 | the name of the store's seal | beside the log's | The rename still comes before the write, so a kill leaves what it did. A power cut in that round can leave the commit with the old seal. It was not acknowledged, and the start that finds it renews the seals before it shows it |
 | the bytes of the store's seal | dropped, unless it names sources or the second seal cannot be written | A power cut may leave it blank, which counts as a boot, as the cut does anyway. Its name is durable, so an old seal written into it does not fit. A copy made after the cut shows by the second seal, which is never blank. A cut could leave it blank before too |
 | the second seal | its bytes in the first round, its name in the second | The order is as before: bytes, the first old seal spoilt, rename, name, the second old seal spoilt, acknowledgement |
-| the home's two, after a commit with other facts | dropped | The second copy gets the revocations instead, and before they are visible. That is the state in which the home's draining left them. If the copy is busy or damaged, the home takes them as before |
+| the home's two, after a commit with other facts | dropped | The second copy gets the revocations instead, and before they are visible. That is the state in which the home's draining left them. If the copy is busy or damaged, the home takes them, [also before they are visible](bugs/bug-1220-seen-while-only-the-log-has-it.md) |
 | the second copy | beside the head's | The log is durable by then, and a start keeps whole commits beyond the head, so the checkpoint is not ahead of the log. If the head fails, the batch is cut off again |
 | the log's, for revocations alone | moved forward, beside the home's | They are in force on the strength of the home, as before. If the log is busy, fails or would need the reserve, they wait in its tail |
 

@@ -133,8 +133,8 @@ impl Ledger {
             }
         }
         let is_cut_short = commit_builder.is_cut_short;
-        if *are_of_snapshot {
-            // None is acknowledged before the whole snapshot is in, and the second copy is filled then.
+        if *are_of_snapshot && self.second_copy.is_none() {
+            // With no copy to wait for, the home would let them go as soon as the log has them.
             commit_builder.commit_with(0)?;
         } else {
             commit_builder.commit()?;

@@ -62,10 +62,10 @@ pub(crate) fn write(
 
 /// The second round, for revocations that are in force. What it leaves undone, the home's maintenance does.
 fn follow_home(ledger: &Ledger, view: &View) {
-    let mut copying = (view.durable_end() == view.end()).then(|| ledger.try_copying(view)).flatten();
+    let mut copying = ledger.try_copying(view);
     let copy = copying.as_mut().map(Copying::job);
     ledger.seals().second_round(Vec::from_iter(copy), || ledger.store().try_to_catch_up_head());
-    copying.map(|copying| copying.end(true));
+    copying.into_iter().for_each(|copying| copying.end(true));
 }
 
 fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Result<()> {
@@ -76,17 +76,21 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
     let mut copying = (appended.is_ok() && !new.is_empty()).then(|| ledger.try_copying(&after)).flatten();
     let copy = copying.as_mut().map(Copying::job);
     let confirmed = ledger.seals().second_round(Vec::from_iter(copy), || appended?.confirm());
+    let is_copied = new.is_empty() || copying.as_ref().is_some_and(Copying::is_copied);
+    // The log has them already, so a key that cannot be looked up must not keep them out of the home.
+    let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
+    // Once they are visible, any other caller may list or acknowledge them.
+    let at_home = (confirmed.is_ok() && !is_copied).then(|| {
+        let new: NewRecords = new.into_iter().map(with_stake).collect();
+        (ledger.home.bring(&new), new)
+    });
     if confirmed.is_ok() {
         commit.publish();
     }
-    let is_copied = copying.is_some_and(|copying| copying.end(confirmed.is_ok()));
+    copying.into_iter().for_each(|copying| copying.end(confirmed.is_ok()));
     confirmed?;
     store.changed();
-    if !new.is_empty() && !is_copied {
-        // They are in force already, so a key that cannot be looked up must not keep them out of the home.
-        let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
-        let new: NewRecords = new.into_iter().map(with_stake).collect();
-        let copies = ledger.home.bring(&new);
+    if let Some((copies, new)) = at_home {
         if copies < Some(2) && !ledger.copy_now(&new) && copies.is_none() {
             ledger.home.keep_names_of_stored(&new);
         }

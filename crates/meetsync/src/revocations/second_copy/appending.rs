@@ -5,13 +5,10 @@ use std::sync::atomic::Ordering;
 use itertools::Itertools;
 use parking_lot::MutexGuard;
 
-use super::{CopyEntry, CopyState, KEYS_PER_BATCH, SecondCopy, entry_of};
+use super::{CopyEntry, CopyState, SecondCopy, entry_of};
 use crate::ingest::Ledger;
 use crate::platform::Job;
 use crate::store::{Checkpoint, View};
-
-/// They go in one batch, which a start may have to read.
-const MAX_KEYS: usize = 4 * KEYS_PER_BATCH;
 
 /// It holds the copy's lock until the commit is visible. A rewrite from an earlier view would drop what it has added.
 pub(crate) struct Copying<'a> {
@@ -32,10 +29,13 @@ impl Ledger {
         let uncopied = copy.copied_up_to.load(Ordering::Acquire)..view.end();
         let needs_mending =
             state.needs_rewrite || state.rewrite_has_failed || copy.stalled.load(Ordering::Relaxed);
-        if needs_mending || !copy.is_restored(view) || uncopied.is_empty() {
+        // Nothing behind the log's tail can be read, so the checkpoint would be wrong.
+        let has_tail = view.durable_end() < view.end();
+        if needs_mending || has_tail || !copy.is_restored(view) || uncopied.is_empty() {
             return None;
         }
-        let new = view.revoked_keys(uncopied, MAX_KEYS + 1).ok().filter(|new| new.len() <= MAX_KEYS)?;
+        let most = view.caps().copied_per_commit;
+        let new = view.revoked_keys(uncopied, most + 1).ok().filter(|new| new.len() <= most)?;
         let entries = new.iter().map(|(_, key)| entry_of(view, key)).flatten_ok().try_collect().ok()?;
         let checkpoint = self.store().checkpoint(view, view.end(), state.unread_before).ok()?;
         Some(Copying { copy, size_before: state.file.size(), state, entries, checkpoint, is_copied: false })
@@ -49,18 +49,20 @@ impl Copying<'_> {
         Box::new(|| *is_copied = file.append(entries, checkpoint).is_ok())
     }
 
-    /// Returns whether the copy has the revocations. They are taken back if their commit has failed, or a start would
-    /// conclude that the store has lost them.
-    pub fn end(mut self, is_committed: bool) -> bool {
+    pub fn is_copied(&self) -> bool {
+        self.is_copied
+    }
+
+    /// The revocations are taken back if their commit has failed, or a start would conclude that the store has lost them.
+    pub fn end(mut self, is_committed: bool) {
         if self.is_copied && is_committed {
             self.copy.copied_up_to.store(self.checkpoint.end, Ordering::Release);
-            return true;
+            return;
         }
         if !self.is_copied || self.state.file.cut_back(self.size_before).is_err() {
             let copied_up_to = self.copy.copied_up_to.load(Ordering::Acquire);
             (self.state.needs_rewrite, self.state.unread_before) = (true, copied_up_to);
         }
         self.copy.note_work(&self.state);
-        false
     }
 }

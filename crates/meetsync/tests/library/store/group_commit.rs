@@ -1,12 +1,12 @@
 //! Commits that come while the disk is busy share its next syncs, and none is seen or acknowledged before them.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::{Disk, File};
-use meetsync::{Device, Platform, Settings};
+use meetsync::{Device, Platform, Provenance, Settings, provision};
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, is_revoked, maintain, settings};
 use meetsync_testkit::{FaultyDisk, Member, roots};
@@ -143,6 +143,14 @@ impl Depot {
         Device::open(platform, self.root.identity(), settings()).unwrap()
     }
 
+    fn without_log(&self, disk: Arc<dyn Disk>) -> Device {
+        disk.remove("facts-000000000000").unwrap();
+        let platform = Platform { second_disk: Some(self.second.durable()), ..Platform::on(disk) };
+        let device = Device::open(platform, self.root.identity(), settings()).unwrap();
+        maintain(&device);
+        device
+    }
+
     /// An admin's enrollment, and then facts that are valid only after that.
     fn team(&self, name: &str) -> Vec<Fact> {
         let admin = self.root.enroll(name, Role::Admin, name);
@@ -215,6 +223,65 @@ fn a_revocation_does_not_wait_for_the_homes_draining() {
     let view = depot.device.ledger().store().view().unwrap();
     assert_eq!(view.durable_end(), view.end());
     assert_eq!(count_held(&depot.after_power_cut(), &revocations), CROWD);
+}
+
+#[test]
+fn a_revocation_that_the_second_copy_has_not_taken_is_not_seen_before_it_is_in_two_files() {
+    let depot = Depot::new();
+    depot.second.fail_writes_after(0, io::ErrorKind::StorageFull);
+    let (when_seen, key) = (Arc::new(OnceLock::new()), depot.members[0].key());
+    let (device, disk, image) = (depot.device.clone(), depot.disk.0.clone(), when_seen.clone());
+    depot.device.on_change(move || {
+        if device.trust().unwrap().is_revoked(&key).unwrap() {
+            image.get_or_init(|| disk.durable());
+        }
+    });
+    depot.device.add_facts(&[&depot.team("a")[0], &depot.revocations()[0]]).unwrap();
+    assert!(is_revoked(&depot.without_log(when_seen.wait().clone()), &depot.members[0]));
+}
+
+#[test]
+fn a_commit_behind_the_logs_tail_leaves_a_second_copy_that_the_next_start_accepts() {
+    let depot = Depot::new();
+    let revocations = depot.revocations();
+    depot.set(Gate::FailsOnce);
+    depot.device.add_facts(&revocations[..1]).unwrap();
+    give(&depot.device, &[&depot.team("a"), &revocations[1..]].concat());
+    let copy = |disk: &FaultyDisk| disk.image().into_iter().find(|(name, _)| name.starts_with("revocations"));
+    let second = FaultyDisk::holding(depot.second.image());
+    let platform =
+        Platform { second_disk: Some(Arc::new(second.clone())), ..Platform::on(depot.disk.0.durable()) };
+    maintain(&Device::open(platform, depot.root.identity(), settings()).unwrap());
+    assert!(copy(&second) == copy(&depot.second), "the start wrote the whole copy again");
+}
+
+#[test]
+fn a_snapshots_revocations_outlast_the_log_although_the_second_disk_was_full() {
+    provision_beside_a_full_disk_and_lose_the_log(Provenance::Outside);
+}
+
+#[test]
+#[should_panic(expected = "it has forgotten them")] // Known issue: bug 1222.
+fn a_shared_snapshots_revocations_do_too() {
+    provision_beside_a_full_disk_and_lose_the_log(Provenance::ThisMachine);
+}
+
+fn provision_beside_a_full_disk_and_lose_the_log(provenance: Provenance) {
+    let (depot, snapshot, disk) = (Depot::new(), Arc::new(FaultyDisk::default()), FaultyDisk::default());
+    give(&depot.device, &depot.revocations());
+    depot.device.snapshot(&*snapshot).unwrap();
+    depot.second.restore(Default::default());
+    depot.second.leave_free(0);
+    let platform = Platform {
+        second_disk: Some(Arc::new(depot.second.clone())),
+        ..Platform::on(Arc::new(disk.clone()))
+    };
+    provision(&platform, snapshot, provenance, &settings(), &mut |_, _| ()).unwrap();
+    let device = Device::open(platform, depot.root.identity(), settings()).unwrap();
+    while let Ok(true) = device.maintain() {}
+    assert!(is_revoked(&device, &depot.members[0]));
+    depot.second.make_room();
+    assert!(is_revoked(&depot.without_log(disk.durable()), &depot.members[0]), "it has forgotten them");
 }
 
 /// Commits of every kind race with each other and with flushes, merges and the home's draining.

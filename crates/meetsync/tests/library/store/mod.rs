@@ -7,6 +7,7 @@ pub mod faults;
 mod group_commit;
 mod keeping;
 mod live;
+mod many_threads;
 mod notices;
 mod packing;
 mod pending;
