@@ -639,5 +639,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md) | A revocation is listed while only the log has it | fixed, but for a full home |
 | [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
 | [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | partly fixed |
+| [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
 | [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

@@ -1,6 +1,6 @@
 # An independent check of group commit and the bulk path
 
-It aimed at [the fewer syncs](syncs.md) and [the bulk path](bulk-path.md). It found bugs [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md), [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md) and [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md).
+It aimed at [the fewer syncs](syncs.md) and [the bulk path](bulk-path.md). It found bugs [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md), [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md), [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) and [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md).
 
 ## What was tried
 
@@ -26,7 +26,7 @@ At that commit, with the whole check following at once, the trace differs only b
 ## A test that was wrong
 
 The first form of `nothing_that_was_told_is_lost_to_a_power_cut_and_one_file` wanted the device confirmed after every cut, and failed once. In over 400 runs with a failing disk, a few had a snapshot or a compaction fail to write both the new manifest and the old.
-The running device then halts, repairs its store and must catch up, with or without a power cut. The test now excuses only the cuts from then on, and only for that cause. Its faults, its load and its checks for losses are the same. Nobody else has checked that change.
+The running device then halts, repairs its store and may have to catch up, with or without a power cut. The test now excuses only the cuts from then on, and only for that cause. Its faults, its load and its checks for losses are the same. Nobody else has checked that change.
 
 ## Does anything simpler do?
 

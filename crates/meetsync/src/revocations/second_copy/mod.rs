@@ -306,7 +306,7 @@ impl SecondCopy {
                     view.check()?;
                     owner.restore(view, facts?, &mut has_lost)?;
                 }
-                (state.needs_rewrite, state.unread_before) = (true, store.view()?.end());
+                (state.needs_rewrite, state.unread_before) = (true, store.view()?.durable_end());
                 self.copied_up_to.store(state.unread_before, Ordering::Release);
             }
         }

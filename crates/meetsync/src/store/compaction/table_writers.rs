@@ -86,7 +86,7 @@ impl<'scope, 'env> TableWriters<'scope, 'env> {
         let (store, number, context) = (self.store, self.store.new_table_number(), view.context.clone());
         let write = move || {
             log.iter().try_for_each(|log| log.sync())?;
-            index.write_table(&*store.disk, number, context, &store.caps())
+            index.write_table(&*store.disk, number, context, store.caps())
         };
         let spawn = || Builder::new().spawn_scoped(self.scope, write.clone()).ok();
         let thread = (store.options.verify_threads > 1).then(spawn).flatten();

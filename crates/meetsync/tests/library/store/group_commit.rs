@@ -256,6 +256,21 @@ fn a_commit_behind_the_logs_tail_leaves_a_second_copy_that_the_next_start_accept
 }
 
 #[test]
+fn a_revocation_on_a_full_disk_just_after_a_compaction_does_not_pass_for_a_loss() {
+    let depot = Depot::new();
+    let revocations = depot.revocations();
+    give(&depot.device, &[&depot.members[0].subkeys(1), &revocations[..1]].concat());
+    // The second copy has yet to be written again.
+    depot.device.ledger().store().compact(&|_| false, &mut |_, _| ()).unwrap();
+    depot.disk.0.fill_up();
+    depot.device.ledger().add(&revocations[1..2]).unwrap();
+    while let Ok(true) = depot.device.maintain() {}
+    let device = depot.after_power_cut();
+    assert!(is_revoked(&device, &depot.members[1]));
+    assert!(device.status().unwrap().confirmed);
+}
+
+#[test]
 fn a_snapshots_revocations_outlast_the_log_although_the_second_disk_was_full() {
     provision_beside_a_full_disk_and_lose_the_log(Provenance::Outside);
 }

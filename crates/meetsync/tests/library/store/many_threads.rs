@@ -97,7 +97,7 @@ struct Cut {
     images: [Image; 2],
     acknowledged: Vec<Fact>,
     listed: Vec<Key>,
-    /// Neither a new manifest nor the old one could be written. The repair that follows has the device catch up.
+    /// Neither a new manifest nor the old one could be written. The repair that follows may have the device catch up.
     has_halted: bool,
 }
 
