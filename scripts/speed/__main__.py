@@ -109,6 +109,8 @@ def measure(given: argparse.Namespace, name: str, cores: list[int], parent: Conn
         try:
             for each in TABLES[given.table][name][1](Stage(given.checkout, given.facts, work, out, cores, cleanup)):
                 lines.append(row(*each))
+                # At once, so that a run which is stopped keeps what it has measured.
+                print(f"{name}> {lines[-1]}", file=sys.stderr)
         except Exception as error:
             traceback.print_exc()
             lines.append(f"{name} FAILED: {error}"[:110])
