@@ -89,6 +89,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [packing](packing.md) | Records refer to earlier ones, which halves the disk |
 | [keeping](keeping.md) | A second copy of the revocations; converting and compacting a store |
 | [measuring-speed](measuring-speed.md) | A phone's flash in the lab, and one script that measures this release and the last alike |
+| [speed-against-0.1.0](speed-against-0.1.0.md) | Every run against the last release: most rows gained, and most targets are missed |
 | [receiving-pipeline](receiving-pipeline.md) | A peer's facts are checked and committed beside the link, and later messages wait for them |
 | [cost-of-receiving](cost-of-receiving.md) | The profiles of a backlog and of short meetings, and why small savings do not reach their targets |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |

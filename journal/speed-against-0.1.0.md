@@ -1,0 +1,105 @@
+# Speed against 0.1.0
+
+`867e3b94` (0.1.0) and `c986a69a` in turn, with 3 million facts and no warm-up, on a virtual machine of 32 cores (AMD EPYC, ext4) that ran nothing else.
+Most rows gained, and **most targets are missed**. Later commits are not measured here.
+
+**`harder-floods` failed on `c986a69a`,** in its only run, and passed on 0.1.0. The report was cut short:
+"harder-floods-2, line 9: expected partial, but got cut: d6485 lacks 500051 fact". That is the second meeting of 2 s beside 500,000 sybil facts, in which all honest facts must cross. Its history was not kept, and the cause is not known. Every other group that ended passed its checks.
+
+Each cell lists every run, in order. **Rows with one figure ran once,** for lack of time. The ratio is the new median over the old, and "met" judges the median of the runs.
+
+## Revocations
+
+In round trips until in force, median/slowest 1%. The ratio and the target are for the slowest 1%.
+A run has about 350 samples in the three kinds of `meetings`, and 200 in the crowd. The others have 6 to 56, so their slowest 1% is the single slowest.
+
+| | 0.1.0 | `c986a69a` | ratio | target | met |
+| --- | --- | --- | --- | --- | --- |
+| `meetings` | 1.05/1.37; 1.06/1.44; 1.04/1.38 | 0.86/1.32; 0.87/1.38; 0.86/1.24 | 0.96 | 0.8 | **no** |
+| `week-behind` | 0.96/1.25 | 0.79/0.84 | 0.67 | 0.8 | **no** |
+| `meetings-weak` | 1.14/1.38 | 0.89/1.22 | 0.88 | 0.9 | **no** |
+| `meetings`, 10 ms fsync | 2.16/2.47; 2.16/2.52; 2.14/2.39 | 1.01/1.36; 1.01/1.45; 1.01/1.44 | 0.58 | 1.1 | **no** |
+| 25 at once | 2.16/3.02; 2.15/3.10; 2.10/2.94 | 1.96/2.57; 2.02/2.65; 2.03/2.66 | 0.88 | 2.1 | **no** |
+| 200 at once | 6.80/7.63; 7.41/8.37; 5.94/8.92 | 5.02/7.81; 5.13/7.15; 4.86/7.14 | 0.85 | 4.5 | **no** |
+| 300 at once | stopped; stopped; 15.72/18.60 | 6.58/8.56; 6.53/8.26; 6.43/8.76 | 0.46 | 6.5 | **no** |
+| `floods` | 0.97/10.15 | 0.79/3.93 | 0.39 | 4 | yes |
+| `harder-floods` (failed, see above) | 1.10/5.39 | 0.96/4.52 | 0.84 | 4 | **no** |
+| the worst saved flood, simulated | 25.82; 25.82; 25.82 | 1.88; 1.88; 1.88 | 0.07 | 8 | yes |
+| after a start | 1.79/2.28; 2.06/2.89; 1.80/2.69 | 0.81/1.44; 0.79/1.25; 0.79/2.49 | 0.54 | 1.5 | yes |
+| during a merge | 2.67/3.99 | 1.70/2.42 | 0.61 | 1.5 | **no** |
+| during a backlog | 0.97/1.21 | 0.85/1.40 | 1.16 | 1.5 | yes |
+| 200 carriers, 100,000 facts | 9.50/17.36; 13.80/28.60; 9.84/25.41 | 3.53/10.10; 4.18/10.43; 4.05/10.13 | 0.40 | 8 | **no** |
+| sync over its floor, median: `meetings` | 1.31; 1.31; 1.30 | 1.29; 1.30; 1.29 | 0.98 | 1.3 | yes |
+| the same, `meetings-weak` | 1.27 | 1.27 | 1.00 | 1.3 | yes |
+| the same, 10 ms fsync | 2.02; 2.01; 2.01 | 1.43; 1.44; 1.42 | 0.71 | 1.4 | **no** |
+| an idle meeting, bytes | 2496; 2496; 2496 | 2496; 2496; 2496 | 1.00 | 2500 | yes |
+
+One run of three missed after a start. The slowest call during a backlog is worse than in 0.1.0. The worst flood is a replay, and no new search.
+The rows for a merge and a backlog include the time that the script took to page through other arrivals, which `afb2e6a3` has since taken out.
+
+## Costs
+
+| | 0.1.0 | `c986a69a` | ratio | target | met |
+| --- | --- | --- | --- | --- | --- |
+| a week, 4 cores, s | 18.15; 19.97; 18.54 | 7.48; 8.12; 7.79 | 0.42 | 3 | **no** |
+| a week, 10 ms fsync, s | 53.00; 59.75; 50.66 | 8.48; 9.71; 8.40 | 0.16 | 4 | **no** |
+| a week, 1 core, s | 29.14; 28.83; 24.58 | 13.98; 16.53; 15.36 | 0.53 | 8 | **no** |
+| a week, peak MiB | 22.83; 22.07; 22.13 | 38.23; 37.38; 38.59 | 1.73 | 64 | yes |
+| idle MiB | 12.32; 12.42; 12.86 | 12.15; 12.14; 12.07 | 0.98 | 16 | yes |
+| a meeting of 0 facts, CPU ms | 3.15; 3.17; 2.78 | 2.94; 3.59; 3.19 | 1.01 | 2 | **no** |
+| of 30 | 16.01; 15.42; 12.30 | 12.53; 12.83; 12.47 | 0.81 | 6 | **no** |
+| of 300 | 88.98; 81.19; 74.62 | 50.86; 54.34; 55.65 | 0.67 | 28 | **no** |
+| fsyncs for 300 | 42; 42; 42 | 6; 6; 6 | 0.14 | 6 | yes |
+| depot, meetings a second | 27.0 | 32.3 | 1.20 | 100 | **no** |
+| depot, CPU ms a meeting | 35.8 | 30.2 | 0.84 |  |  |
+| a start and a meeting, warm, ms | 681; 766; 810 | 67.11; 74.94; 77.22 | 0.10 | 60 | **no** |
+| its CPU until idle, ms | 716; 752; 794 | 147; 146; 140 | 0.19 |  |  |
+| cold, ms | 1534; 1648; 1404 | 473; 570; 392 | 0.31 |  |  |
+| cold, MiB read by then | 105; 106; 104 | 18.29; 18.25; 18.28 | 0.17 | 16 | **no** |
+| cold, MiB read until idle | 183; 183; 183 | 89.53; 89.49; 89.52 | 0.49 | 16 | **no** |
+| bytes a fact, whole folder | 314; 314; 314 | 320; 320; 320 | 1.02 | 260 | **no** |
+| `status` after new facts, ms | 98.46; 94.11; 85.71 | 8.15; 7.95; 8.00 | 0.09 |  |  |
+| a question, library, CPU µs | 41.4; 53.8; 43.2 | 5.21; 4.48; 4.56 | 0.11 | 20 | yes |
+| a question, local API, CPU µs | 229; 267; 236 | 214; 202; 180 | 0.86 | 60 | **no** |
+| an empty device, s | 220 | 111 | 0.50 | 55 | **no** |
+| its peak MiB | 25.76 | 42.38 | 1.65 | 64 | yes |
+| `provision`, s | 277 | 88.08 | 0.32 | 45 | **no** |
+| its peak MiB | 65.16 | 48.96 | 0.75 | 64 | yes |
+| `import`, s | 297 | 132 | 0.44 | 55 | **no** |
+| its peak MiB | 70.23 | 43.33 | 0.62 | 64 | yes |
+| `audit`, s | 88.44 | 43.65 | 0.49 | 40 | **no** |
+| its peak MiB | 167 | 63.96 | 0.38 | 128 | yes |
+| `export`, s | 77.51 | 13.49 | 0.17 | 15 | yes |
+| its peak MiB | 26.91 | 36.68 | 1.36 | 64 | yes |
+| `compact`, nothing to drop, s | 404 | 5.15 | 0.01 | 45 | yes |
+| its peak MiB | 35.43 | 14.12 | 0.40 | 64 | yes |
+| `compact`, some cut off, s | 418 | 57.07 | 0.14 | 45 | **no** |
+| its peak MiB | 90.47 | 56.42 | 0.62 | 64 | yes |
+
+The folder is 2% larger, and a backlog, an empty device and `export` take more memory. A meeting of 0 or 30 facts shows no gain beyond the spread of the runs.
+0.1.0 took 18.5 s for a week here, and 11.5 s where the targets were set. Scaled by that, the new 7.8 s would be 4.8, which still misses.
+
+## How it ran
+
+In each checkout, with the newer one's [script](../docs/costs.md):
+
+    sed -i 's/while enough + 1 < too_many/while false/' crates/meetsync-lab/src/bench/costs/depot/mod.rs
+    python3 ../new/scripts/speed prepare .
+    taskset -c CORES python3 ../new/scripts/speed TABLE . --only GROUP
+
+The first line skips the lab's search for the depot's rate "in time". That comes after "all at once", the only one reported.
+A line's groups ran side by side on these cores, and shared the disk and the memory. Alone they may be faster, above all `weak` beside the floods, and the depot, which had 6 cores for its usual 12.
+
+| runs | `revocations` | `costs` |
+| --- | --- | --- |
+| all three | `meetings` 0-7 and `flash` 8-15, then `crowd` 0-15; `many` 28-31; `start` and `worst` 16-21, once free | `meetings`, `start` and `questions` in turn 16-21; `week` 22-27 |
+| then, in the first | `floods` 0-9; `harder` 10-17; `behind` 18-21; `weak` 22-25; `merge`, then `backlog` 26-31 | |
+| then, in the second | | `bundle` 0-3; `compact` 4-7; `compact-cut` 8-11; `empty` 12-17; `provision` 18-21; `audit` 22-25; `depot` 26-31 |
+
+Preparing both at once takes 7 minutes. On 0.1.0 the three lines take about 4, 4 and 7 minutes.
+
+## Runs that gave no figures
+
+- A first attempt, against `57d96bb6`, allowed `--only everyday` and `--only quiet` 130 s each. That was a guess, and stopped all six runs before they printed a table. The script now also prints each figure as it comes.
+- A limit of 240 s twice stopped 0.1.0 during 300 revocations.
+- A second run of the depot, both floods and `week-behind`, on `c986a69a` alone, ran out of time after about a minute.
