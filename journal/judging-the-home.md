@@ -1,7 +1,7 @@
 # Judging the home
 
 The history checker and the strict check were written for the spare, and for mixed runs with releases before 0.1.0. On a build with the home and with roster edits they could not pass, and their excuses
-hid what the new design must now do. This is an independent check's account of each rule that changed. [The results](../results/promise-checks.md) have every run.
+hid what the new design must now do. This is an independent check's account of each rule that changed. [The results](earlier-promise-checks.md) have every run.
 
 ## Two kinds of fact that no reply names
 

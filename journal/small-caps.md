@@ -138,7 +138,7 @@ Seeds 1899, and 1270000980 with `--at-home`, fail in the same way without any of
 
 ### What the judges learned
 
-No test was restated. These changes to the judges have had no independent check yet. The last column says what changes with the usual caps.
+No test was restated. [An independent check](jobs-and-tests-check.md) has read these changes. The last column says what changes with the usual caps.
 
 | judge | now | with the usual caps |
 | --- | --- | --- |
