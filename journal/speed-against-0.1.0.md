@@ -5,6 +5,7 @@ Most rows gained, and **most targets are missed**. Later commits are not measure
 
 **`harder-floods` failed on `c986a69a`,** in its only run, and passed on 0.1.0. The report was cut short:
 "harder-floods-2, line 9: expected partial, but got cut: d6485 lacks 500051 fact". That is the second meeting of 2 s beside 500,000 sybil facts, in which all honest facts must cross. Its history was not kept, and the cause is not known. Every other group that ended passed its checks.
+At `5dc173ff`, which mends two ways for a flood to turn a partial meeting into a cut one (bug 1242), it passed all three runs, with 3.52, 3.72 and 3.65 round trips. Those ran on another machine, and not in turn with 0.1.0.
 
 Each cell lists every run, in order. **Rows with one figure ran once,** for lack of time. The ratio is the new median over the old, and "met" judges the median of the runs.
 
