@@ -20,7 +20,7 @@ The cuts keep only what was synced, and so tear no write. `store/power_cuts.rs` 
 
 ## A wrong guess
 
-Seed 150 with `--at-home` forgot a revocation at commit `c07586b6`, and the commits that pass the home by were suspected. It was [bug 1210](bugs/bug-1210-a-start-checks-a-sample.md): a bit flips at byte 138 of the copy's 6,222, the start's sample misses it, and the store is wiped.
+Seed 150 with `--at-home` forgot a revocation at commit `86cb6cb4`, and the commits that pass the home by were suspected. It was [bug 1210](bugs/bug-1210-a-start-checks-a-sample.md): a bit flips at byte 138 of the copy's 6,222, the start's sample misses it, and the store is wiped.
 At that commit, with the whole check following at once, the trace differs only by five jobs of maintenance, and the seed passes.
 
 ## A test that was wrong

@@ -16,12 +16,12 @@ The names and bodies of all Rust tests were compared with those at `f4fc2944`, a
 | The planted bug `full-subtree-not-probed` left out the survey too, which is easier to catch | It leaves out only the probes again |
 
 **Workers and smaller caps change the story of a saved seed,** although no earlier draw moves. So the simulator was built once without either, and with the judge of the design as it was before the smaller caps.
-At `a23e3ddc` all 101 tests of seeds and of found scripts passed that way too. The suite does not keep that mode.
+At `66b98ff2` all 101 tests of seeds and of found scripts passed that way too. The suite does not keep that mode.
 
 **The judges' changes for [small caps](small-caps.md#what-the-judges-learned)** follow the library's bounds, and the usual values are those that they had. Three excuses are wider with the usual caps too, but only past 64 orphans, 64 sponsors or 256 names.
 In up to a tenth of the seeds the contract's judge excuses any missing orphan. They were left so. [The narrower judges](narrower-judges.md) excuse nothing new.
 
-At `c2ea630a` the judges catch 58 of the 64 planted bugs. The other six are [those that were not caught before](contract-judge.md). Before the smaller caps, each was missed again in 400 or 2,000 seeds.
+At `e414951a` the judges catch 58 of the 64 planted bugs. The other six are [those that were not caught before](contract-judge.md). Before the smaller caps, each was missed again in 400 or 2,000 seeds.
 
 As strict as before:
 
@@ -34,7 +34,7 @@ The new recording of meetings with release 0.1.0 was not read. The `mixed` run m
 
 ## The jobs
 
-A release build of `d987cf5a`, on a store of 250,000 facts with 20,500 revoked keys. Stores were compared by the audit's digests. No answer was wrong, and nothing acknowledged was lost.
+A release build of `44a90496`, on a store of 250,000 facts with 20,500 revoked keys. Stores were compared by the audit's digests. No answer was wrong, and nothing acknowledged was lost.
 
 | tried | result |
 | --- | --- |
@@ -49,7 +49,7 @@ A release build of `d987cf5a`, on a store of 250,000 facts with 20,500 revoked k
 | `GET /v1/export/file` on the console's port, and with bad cursors | 403; 400 or 410 |
 | The audit's scratch file | It is in `store/`, with no name, and has 103 bytes a fact |
 
-The kills of a compaction, the full disks and the exports were repeated at `5dc173ff`, and held.
+The kills of a compaction, the full disks and the exports were repeated at `ae546e76`, and held.
 
 Two messages of `export` gave no cure, and are mended. After a compaction it spoke of a cursor, which `test_during_an_export.py` now guards. With a daemon of 0.1.0 it spoke of an endpoint, which has no test.
 

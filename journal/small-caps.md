@@ -151,6 +151,6 @@ No test was restated. [An independent check](jobs-and-tests-check.md) has read t
 
 ### 20,000 fresh seeds
 
-At `5dc173ff`, after the work on speed, 10 of 20,000 seeds from 930000000 failed. [The known issues](../docs/known-issues.md) list them, and none is traced. Just before, 4,000 from 920000000 had passed at `c2ea630a`.
+At `ae546e76`, after the work on speed, 10 of 20,000 seeds from 930000000 failed. [The known issues](../docs/known-issues.md) list them, and none is traced. Just before, 4,000 from 920000000 had passed at `e414951a`.
 Five were replayed at `f4fc2944`, before that work and with few caps shrunk. The forgotten revocation (930002888) and 930017465 fail there with the same message. The other three complete meetings pass there, in what may be other stories.
 Seed 535 seemed to hang, but passes in two minutes. In a profile of its first seconds the time went to the judges' model, which is asked about each orphan that tiny rooms leave behind.

@@ -1,11 +1,11 @@
 # Speed against 0.1.0
 
-`867e3b94` (0.1.0) and `c986a69a` in turn, with 3 million facts and no warm-up, on a virtual machine of 32 cores (AMD EPYC, ext4) that ran nothing else.
+`867e3b94` (0.1.0) and `c36e6ad0` in turn, with 3 million facts and no warm-up, on a virtual machine of 32 cores (AMD EPYC, ext4) that ran nothing else.
 Most rows gained, and **most targets are missed**. Later commits are not measured here.
 
-**`harder-floods` failed on `c986a69a`,** in its only run, and passed on 0.1.0. The report was cut short:
+**`harder-floods` failed on `c36e6ad0`,** in its only run, and passed on 0.1.0. The report was cut short:
 "harder-floods-2, line 9: expected partial, but got cut: d6485 lacks 500051 fact". That is the second meeting of 2 s beside 500,000 sybil facts, in which all honest facts must cross. Its history was not kept, and the cause is not known. Every other group that ended passed its checks.
-At `5dc173ff`, which mends two ways for a flood to turn a partial meeting into a cut one (bug 1242), it passed all three runs, with 3.52, 3.72 and 3.65 round trips. Those ran on another machine, and not in turn with 0.1.0.
+At `ae546e76`, which mends two ways for a flood to turn a partial meeting into a cut one (bug 1242), it passed all three runs, with 3.52, 3.72 and 3.65 round trips. Those ran on another machine, and not in turn with 0.1.0.
 
 Each cell lists every run, in order. **Rows with one figure ran once,** for lack of time. The ratio is the new median over the old, and "met" judges the median of the runs.
 
@@ -14,7 +14,7 @@ Each cell lists every run, in order. **Rows with one figure ran once,** for lack
 In round trips until in force, median/slowest 1%. The ratio and the target are for the slowest 1%.
 A run has about 350 samples in the three kinds of `meetings`, and 200 in the crowd. The others have 6 to 56, so their slowest 1% is the single slowest.
 
-| | 0.1.0 | `c986a69a` | ratio | target | met |
+| | 0.1.0 | `c36e6ad0` | ratio | target | met |
 | --- | --- | --- | --- | --- | --- |
 | `meetings` | 1.05/1.37; 1.06/1.44; 1.04/1.38 | 0.86/1.32; 0.87/1.38; 0.86/1.24 | 0.96 | 0.8 | **no** |
 | `week-behind` | 0.96/1.25 | 0.79/0.84 | 0.67 | 0.8 | **no** |
@@ -36,11 +36,11 @@ A run has about 350 samples in the three kinds of `meetings`, and 200 in the cro
 | an idle meeting, bytes | 2496; 2496; 2496 | 2496; 2496; 2496 | 1.00 | 2500 | yes |
 
 One run of three missed after a start. The slowest call during a backlog is worse than in 0.1.0. The worst flood is a replay, and no new search.
-The rows for a merge and a backlog include the time that the script took to page through other arrivals, which `afb2e6a3` has since taken out.
+The rows for a merge and a backlog include the time that the script took to page through other arrivals, which `223777e0` has since taken out.
 
 ## Costs
 
-| | 0.1.0 | `c986a69a` | ratio | target | met |
+| | 0.1.0 | `c36e6ad0` | ratio | target | met |
 | --- | --- | --- | --- | --- | --- |
 | a week, 4 cores, s | 18.15; 19.97; 18.54 | 7.48; 8.12; 7.79 | 0.42 | 3 | **no** |
 | a week, 10 ms fsync, s | 53.00; 59.75; 50.66 | 8.48; 9.71; 8.40 | 0.16 | 4 | **no** |
@@ -101,6 +101,6 @@ Preparing both at once takes 7 minutes. On 0.1.0 the three lines take about 4, 4
 
 ## Runs that gave no figures
 
-- A first attempt, against `57d96bb6`, allowed `--only everyday` and `--only quiet` 130 s each. That was a guess, and stopped all six runs before they printed a table. The script now also prints each figure as it comes.
+- A first attempt, against `5d4a93fc`, allowed `--only everyday` and `--only quiet` 130 s each. That was a guess, and stopped all six runs before they printed a table. The script now also prints each figure as it comes.
 - A limit of 240 s twice stopped 0.1.0 during 300 revocations.
-- A second run of the depot, both floods and `week-behind`, on `c986a69a` alone, ran out of time after about a minute.
+- A second run of the depot, both floods and `week-behind`, on `c36e6ad0` alone, ran out of time after about a minute.
