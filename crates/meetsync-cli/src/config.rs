@@ -26,6 +26,8 @@ pub struct Config {
     pub stale_after: Duration,
     #[serde(deserialize_with = "crate::duration::deserialize", alias = "meeting_patience")]
     pub idle_timeout: Duration,
+    /// Empty if there is no such place. [`meetsync::Platform::is_never_restored`] says why that is the default.
+    pub never_restored: String,
     pub max_meetings: NonZeroUsize,
     pub device_allowance_bytes: u64,
     pub team_allowance_bytes: u64,
@@ -59,6 +61,7 @@ impl Default for Config {
             meet_every: Duration::from_secs(300),
             stale_after: settings.stale_after,
             idle_timeout: settings.idle_timeout,
+            never_restored: String::new(),
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
             device_allowance_bytes: settings.allowances.device_bytes,
             team_allowance_bytes: settings.allowances.team_bytes,
@@ -115,6 +118,7 @@ impl Config {
         let [meet_every, stale_after, idle_timeout] =
             [self.meet_every, self.stale_after, self.idle_timeout].map(humantime::format_duration);
         let Self { kiss_baud, kiss_callsign, kiss_max_bytes, .. } = self;
+        let never_restored = toml::Value::from(self.never_restored.clone());
         let kiss_port = toml::Value::from(self.kiss_port.clone());
         let kiss_every = humantime::format_duration(self.kiss_every);
         format!(
@@ -138,6 +142,11 @@ meet_every = "{meet_every}"
 # How long what was agreed with a trusted device lets this one answer. After that it refuses to say
 # who is trusted, since a revocation may be on its way.
 stale_after = "{stale_after}"
+
+# A folder for this device alone that no backup, snapshot or disk image ever brings back. The second
+# copy of the revocations moves there. A restart then stops no answers, and a boot costs one meeting.
+# If it is restored after all, a thief may be believed. A relative path starts from this file's folder.
+never_restored = {never_restored}
 
 # A meeting in which nothing has moved for this long is given up.
 idle_timeout = "{idle_timeout}"
@@ -190,6 +199,7 @@ mod tests {
             meet_every: Duration::from_secs(7),
             stale_after: Duration::from_millis(90_061_001),
             idle_timeout: Duration::from_secs(1),
+            never_restored: "/var/a\"b".into(),
             max_meetings: NonZeroUsize::MIN,
             device_allowance_bytes: 1,
             team_allowance_bytes: 2,

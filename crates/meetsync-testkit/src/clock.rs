@@ -49,4 +49,8 @@ impl Clock for VirtualClock {
     fn date(&self) -> u32 {
         0
     }
+
+    fn boot(&self) -> Option<Vec<u8>> {
+        Some(Vec::new())
+    }
 }

@@ -45,6 +45,10 @@ pub struct Caps {
     /// How many meetings' agreements are kept. A device that meets four peers an hour keeps most of a day's.
     /// With more, the least needed is dropped.
     pub agreements: usize,
+    /// The bytes of agreements in the note at rest, so that it takes one block. A killed app loses the others.
+    pub note_bytes: usize,
+    /// How many notes at rest in a row are written at once, after meetings that brought nothing. Later ones wait.
+    pub idle_notes: usize,
 
     // Answers.
     /// The bytes of addresses in one kept agreement. Beyond them, the busiest subtree loses spans.
@@ -192,6 +196,8 @@ impl Default for Caps {
             agreed_spans: 2048,
             kept_spans: 128,
             agreements: 64,
+            note_bytes: 4000,
+            idle_notes: 32,
             kept_span_bytes: 32 << 10,
             status_records: 4096,
             usual_admins: 12,

@@ -51,10 +51,10 @@ impl Device {
         settings: Option<Settings>,
         progress: Option<Arc<dyn Progress>>,
     ) -> Result<Self> {
-        let (identity, settings) =
-            (credentials::identity(&signer, &credentials)?, Settings::resolve(settings));
+        let identity = credentials::identity(&signer, &credentials)?;
+        let (platform, settings) = (platform(&folder, &settings)?, Settings::resolve(settings));
         let report = &mut provision::reporting_to(progress);
-        Self::start(meetsync::Device::open_with_progress(platform(&folder)?, identity, settings, report)?)
+        Self::start(meetsync::Device::open_with_progress(platform, identity, settings, report)?)
     }
 
     /// As `open`, for the first start of a fresh key, in an empty folder. Such a device cannot have forgotten a
@@ -68,7 +68,11 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let identity = credentials::identity(&signer, &credentials)?;
-        Self::start(meetsync::Device::join(platform(&folder)?, identity, Settings::resolve(settings))?)
+        Self::start(meetsync::Device::join(
+            platform(&folder, &settings)?,
+            identity,
+            Settings::resolve(settings),
+        )?)
     }
 
     /// As `join`, for a fresh key that has answered `invitation` and has no credentials yet. It gets them when
@@ -81,7 +85,11 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let identity = invitation.identity(&signer);
-        Self::start(meetsync::Device::join(platform(&folder)?, identity, Settings::resolve(settings))?)
+        Self::start(meetsync::Device::join(
+            platform(&folder, &settings)?,
+            identity,
+            Settings::resolve(settings),
+        )?)
     }
 
     /// As `open`, for the later starts of a key that still has no credentials, and for a rescued device, which
@@ -94,7 +102,11 @@ impl Device {
         settings: Option<Settings>,
     ) -> Result<Self> {
         let identity = invitation.identity(&signer);
-        Self::start(meetsync::Device::open(platform(&folder)?, identity, Settings::resolve(settings))?)
+        Self::start(meetsync::Device::open(
+            platform(&folder, &settings)?,
+            identity,
+            Settings::resolve(settings),
+        )?)
     }
 
     /// Founds a network in an empty folder, with this key and `other_roots` as its roots. `quorum` of the
@@ -107,7 +119,7 @@ impl Device {
         quorum: u8,
         settings: Option<Settings>,
     ) -> Result<Self> {
-        let platform = platform(&folder)?;
+        let platform = platform(&folder, &settings)?;
         if !platform.disk.list().map_err(|error| meetsync::Error::from(DiskError::Io(error)))?.is_empty() {
             return Err(meetsync::Error::Caller(CallerError::NotEmpty).into());
         }
@@ -192,6 +204,14 @@ pub fn release_inherited_folders() {
     meetsync::platform::release_inherited_folders();
 }
 
-fn platform(folder: &str) -> Result<Platform> {
-    Platform::system(Path::new(folder)).map_err(|error| MeetsyncError::in_folder(folder, &error))
+fn platform(folder: &str, settings: &Option<Settings>) -> Result<Platform> {
+    // A phone's system restores files, which the seals notice, and never an image.
+    let is_never_restored = cfg!(any(target_os = "android", target_os = "ios"));
+    let store = Path::new(folder);
+    let platform = match settings.as_ref().and_then(|settings| settings.never_restored.as_deref()) {
+        None => Platform::system(store).map(|platform| Platform { is_never_restored, ..platform }),
+        Some("") => Platform::system(store),
+        Some(place) => Platform::with_never_restored(store, Path::new(place)),
+    };
+    platform.map_err(|error| MeetsyncError::in_folder(folder, &error))
 }

@@ -49,7 +49,7 @@ pub fn provision(
     if SnapshotInfo::read(source.clone())?.charter.id() != network {
         return Err(MeetsyncError::invalid("the snapshot is of another network; take one from this network"));
     }
-    let (platform, settings) = (platform(&folder)?, Settings::resolve(settings));
+    let (platform, settings) = (platform(&folder, &settings)?, Settings::resolve(settings));
     let progress = &mut reporting_to(progress);
     match fresh_key {
         Some(key) => meetsync::provision_fresh_key(&platform, source, key, &settings, progress)?,

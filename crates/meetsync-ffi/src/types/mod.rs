@@ -69,6 +69,10 @@ pub struct Settings {
     /// How many threads may check one large batch of signatures.
     #[uniffi(default = None)]
     pub verify_threads: Option<u8>,
+    /// A folder for the second copy of the revocations that no backup or image brings back. A killed app then goes on
+    /// answering, and a boot costs one meeting. On Android and iOS it is the one beside the store, unless this is empty.
+    #[uniffi(default = None)]
+    pub never_restored: Option<String>,
 }
 
 impl Settings {

@@ -1,6 +1,7 @@
 //! The device's agreements: which spans it has agreed on, with whom and when.
 //!
-//! They are kept in memory only, because a disk cannot prove that it is not an old copy.
+//! They are kept in memory, because a disk cannot prove that it is not an old copy. Only one that is never restored gets
+//! a note of them (`device/maintain/resuming.rs`).
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -84,8 +84,17 @@ impl Ledger {
         self.add_or_keep(self.check_facts(facts), true, Some(guard))
     }
 
-    /// The home keeps the revocations that the commit does not take.
     fn add_or_keep(&self, checked: CheckedFacts, are_own: bool, guard: Option<Guard>) -> Result<Vec<Intake>> {
+        self.without_note(|| self.commit_or_keep(checked, are_own, guard))
+    }
+
+    /// The home keeps the revocations that the commit does not take.
+    fn commit_or_keep(
+        &self,
+        checked: CheckedFacts,
+        are_own: bool,
+        guard: Option<Guard>,
+    ) -> Result<Vec<Intake>> {
         let (intakes, checked) = (self.commit_added(&checked, are_own, guard), checked.facts);
         let is_declined = |place: usize| match &intakes {
             Ok(intakes) => intakes.get(place) == Some(&Intake::Refused(Refusal::DiskFull)),

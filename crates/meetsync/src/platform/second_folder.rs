@@ -1,12 +1,15 @@
 //! The folder of the second copy and of one file of the home.
 
-use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io};
 
 use parking_lot::Mutex;
 
 use super::{Disk, File, Folder};
+
+/// The one file of a folder that means nothing in another.
+pub(crate) const SEAL: &str = "seal";
 
 /// A [`Folder`] that is made again if it is removed while the device runs. All that it held can be written again, and
 /// without it no later revocation would be kept outside the store.
@@ -15,7 +18,50 @@ pub(super) struct SecondFolder {
     folder: Mutex<Arc<Folder>>,
 }
 
+/// Where it is unless the host names a place.
+pub(super) fn beside(store: &Path) -> io::Result<PathBuf> {
+    // Not the canonical path: if the store is a link to another volume, the copy is better off on this one.
+    let mut path = std::path::absolute(store)?.components().collect::<PathBuf>().into_os_string();
+    path.push(".revocations");
+    Ok(path.into())
+}
+
 impl SecondFolder {
+    pub fn lock_apart_from(store: &Path, path: &Path) -> io::Result<Self> {
+        if std::path::absolute(path)?.starts_with(std::path::absolute(store)?)
+            && !path.iter().any(|it| it == "..")
+        {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidInput,
+                "it must lie outside the store's folder",
+            ));
+        }
+        let second = Self::lock(path)?;
+        if let Ok(former) = fs::canonicalize(beside(store)?)
+            && former != fs::canonicalize(path)?
+            && second.open(SEAL).is_err()
+            && let Err(error) = second.take_files_of(&former)
+        {
+            tracing::warn!(%error, "could not move the second copy, so it is written again from the store");
+        }
+        Ok(second)
+    }
+
+    /// They may have revocations that the store has lost. The seal stays behind, since a copy of it would be broken.
+    fn take_files_of(&self, former: &Path) -> io::Result<()> {
+        const MOVING: &str = "moving";
+        let from = Folder::lock(former)?;
+        for name in from.list()?.iter().filter(|name| *name != SEAL && self.open(name).is_err()) {
+            _ = self.remove(MOVING);
+            fs::copy(former.join(name), self.path.join(MOVING))?;
+            self.open(MOVING)?.sync()?;
+            self.rename(MOVING, name)?;
+            self.sync_names()?;
+            from.remove(name)?;
+        }
+        Ok(())
+    }
+
     pub fn lock(path: &Path) -> io::Result<Self> {
         let folder = Folder::lock(path)?;
         Ok(Self { path: folder.path().unwrap_or(path).into(), folder: Arc::new(folder).into() })

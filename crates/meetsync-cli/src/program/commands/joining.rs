@@ -4,9 +4,8 @@ use itertools::Itertools;
 use meetsync::fact::{Charter, Guardians, MembersSecret};
 use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
 use meetsync::ticket::{Invitation, Ticket, Welcome};
-use meetsync::{Device, Platform, Standing};
+use meetsync::{Device, Standing};
 use meetsync_cli::Credentials;
-use meetsync_cli::folder::AtPath;
 use serde_json::json;
 
 use super::{Context, describe, own_key};
@@ -32,7 +31,7 @@ pub fn found(context: &Context, roots: &[KeyName], quorum: Option<u8>, carry: &C
         output.advise(&format!("A store that was here without credentials is now in {}.", aside.display()));
     }
     // The store first: credentials without it would make a founder who waits for ever to catch up.
-    let platform = Platform::system(&folder.store()).at(&folder.store())?;
+    let platform = folder.platform()?;
     Device::found(
         platform,
         credentials.clone().identity(signer),

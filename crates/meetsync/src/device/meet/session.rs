@@ -1,5 +1,6 @@
 //! A meeting as an app drives it: bytes in, bytes out.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use parking_lot::Mutex;
 use super::budget::BudgetedMeeting;
 use super::secret_request::{ANSWER_BYTES, Prelude};
 use super::worker::Worker;
+use crate::device::maintain::resuming::OpenMeeting;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
 use crate::meeting::{Agreement, Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
@@ -34,6 +36,7 @@ pub struct Session {
     /// Why the last agreement could not be recorded.
     uncounted: Mutex<Option<String>>,
     was_complete: AtomicBool,
+    open: Arc<OpenMeeting>,
 }
 
 impl Device {
@@ -43,6 +46,7 @@ impl Device {
     pub fn meet(&self, side: Side) -> Result<Session, Error> {
         self.check_process()?;
         Ok(Session {
+            open: OpenMeeting::on(self),
             prelude: Prelude::new(self, side),
             side,
             budgeted: self.0.budget.register(self.new_meeting(side, self.members_secret())?),
@@ -127,6 +131,7 @@ impl Session {
             self.device.clone(),
             self.budgeted.meeting.lock().pipeline().clone(),
             self.budgeted.worker_turns(),
+            self.open.clone(),
         )
     }
 

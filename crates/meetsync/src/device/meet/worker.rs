@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::budget::WorkerTurns;
 use crate::device::Device;
+use crate::device::maintain::resuming::OpenMeeting;
 use crate::meeting::{Job, Pipeline};
 
 /// Unpacks, checks and commits the facts that one [`Session`](super::session::Session) receives, on whichever threads
@@ -12,12 +13,18 @@ pub struct Worker {
     device: Device,
     pipeline: Arc<Pipeline>,
     turns: WorkerTurns,
+    _open: Arc<OpenMeeting>,
 }
 
 impl Worker {
-    pub(super) fn new(device: Device, pipeline: Arc<Pipeline>, turns: WorkerTurns) -> Self {
+    pub(super) fn new(
+        device: Device,
+        pipeline: Arc<Pipeline>,
+        turns: WorkerTurns,
+        open: Arc<OpenMeeting>,
+    ) -> Self {
         pipeline.set_has_workers(true);
-        Self { device, pipeline, turns }
+        Self { device, pipeline, turns, _open: open }
     }
 
     #[cfg(feature = "internals")]

@@ -52,6 +52,11 @@ impl Doubts {
         self.0.is_empty()
     }
 
+    /// The same for the same keys.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0.iter().flatten().copied().collect()
+    }
+
     pub fn first_on(&self, chain: &[Key]) -> Option<Key> {
         chain.iter().find(|key| self.0.contains(&name_of(key))).copied()
     }

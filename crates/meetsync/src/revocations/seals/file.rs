@@ -11,10 +11,8 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::platform::{Disk, File};
+use crate::platform::{Disk, File, SEAL};
 use crate::store::{Result, StoreError, Subtree, files};
-
-const SEAL: &str = "seal";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
@@ -28,7 +26,8 @@ pub struct Seal {
     pub repeats: Subtree,
     /// Beside the store: the chain of the key whose snapshot or bundle it has caught up from, until a second word.
     pub provided_by: Subtree,
-    /// Beside the second copy: the change time that the store's seal had. It comes last in the file, and may be missing.
+    /// Beside the second copy: the change time that the store's seal had, or all its [identity](Self::identity) if the
+    /// second copy is never restored. It comes last in the file, and may be missing.
     #[serde(skip)]
     pub follows: Vec<u8>,
 }
@@ -57,6 +56,12 @@ impl Seal {
     /// That of the seal on `disk`, if it needs one.
     pub fn change_time(disk: &dyn Disk) -> Option<Vec<u8>> {
         disk.open(SEAL).and_then(|file| file.change_time()).ok()?
+    }
+
+    /// Tells the seal on `disk` from every earlier and later one. It begins with the change time.
+    pub fn identity(disk: &dyn Disk) -> Option<Vec<u8>> {
+        let file = disk.open(SEAL).ok()?;
+        Some([file.change_time().ok()?.unwrap_or_default(), file.birthmark().ok()??].concat())
     }
 
     pub fn has_sources(&self) -> bool {

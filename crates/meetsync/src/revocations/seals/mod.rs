@@ -25,6 +25,7 @@ const FIRST_CHAIN: &str = "first-chain";
 pub struct Seals {
     disk: Arc<dyn Disk>,
     second_disk: Option<Arc<dyn Disk>>,
+    is_never_restored: bool,
     /// Whether the syncs of a round get threads.
     may_spawn: bool,
     writing: Mutex<Writing>,
@@ -40,7 +41,12 @@ pub struct Seals {
 }
 
 impl Seals {
-    pub(crate) fn read(disk: Arc<dyn Disk>, second_disk: Option<Arc<dyn Disk>>, may_spawn: bool) -> Self {
+    pub(crate) fn read(
+        disk: Arc<dyn Disk>,
+        second_disk: Option<Arc<dyn Disk>>,
+        is_never_restored: bool,
+        may_spawn: bool,
+    ) -> Self {
         let (of_store, of_copy) =
             (Seal::read(&*disk).ok(), second_disk.as_deref().map(|disk| Seal::read(disk).ok()));
         let is_copy = of_copy.as_ref().is_some_and(|of_copy| of_copy.is_none() || of_store.is_none());
@@ -54,12 +60,16 @@ impl Seals {
         let of_copy = of_copy.flatten().unwrap_or_default();
         let repeats = if repeats.is_empty() { of_copy.repeats } else { repeats };
         // A change of its mode or owner moves that time too, so this counts only as a boot does, and not as a copy.
-        let is_touched =
-            second_disk.is_some() && Seal::change_time(&*disk).is_some_and(|time| time != of_copy.follows);
-        let is_vouched_for = !is_copy && !is_touched && vouched_in.is_some() && vouched_in == disk.mount();
+        let is_touched = second_disk.is_some()
+            && Seal::change_time(&*disk).is_some_and(|time| !of_copy.follows.starts_with(&time));
+        // An image of the store that lacks a revocation has an earlier seal than the one that is named here.
+        let is_latest = is_never_restored && Seal::identity(&*disk) == Some(of_copy.follows);
+        let is_no_image = is_latest || vouched_in == disk.mount();
+        let is_vouched_for = !is_copy && !is_touched && vouched_in.is_some() && is_no_image;
         Self {
             disk,
             second_disk,
+            is_never_restored,
             may_spawn,
             writing: Writing { is_copy, second: None }.into(),
             is_vouched_for: is_vouched_for.into(),
@@ -72,7 +82,7 @@ impl Seals {
     }
 
     /// Whether the store cannot be an old image: it was founded in this mount of its disk, or witnesses have vouched
-    /// for every key since.
+    /// for every key since. A second disk that is never restored carries that over to later mounts.
     pub fn is_vouched_for(&self) -> bool {
         self.is_vouched_for.load(Ordering::Acquire)
     }
@@ -248,12 +258,24 @@ impl Seals {
         Ok(())
     }
 
+    /// Changes at every start, and with every revocation. `None` if a seal cannot be told from another.
+    pub(crate) fn identities(&self) -> Option<[Vec<u8>; 2]> {
+        Some([Seal::identity(&*self.disk)?, Seal::identity(self.second_disk.as_deref()?)?])
+    }
+
+    /// Changes those, if either disk still takes a change.
+    pub(crate) fn renew(&self, store: &Store) {
+        self.first_round(store, Vec::new(), || ());
+        self.finish();
+    }
+
     fn need_renewing(&self) -> bool {
         Seal::needs_renewing(&*self.disk)
     }
 
     fn seal_of_store(&self) -> Seal {
-        let vouched_in = self.disk.mount().filter(|_| self.is_vouched_for());
+        let mount = self.disk.mount().or(self.is_never_restored.then(Vec::new));
+        let vouched_in = mount.filter(|_| self.is_vouched_for());
         Seal { vouched_in, repeats: self.repeats(), provided_by: self.provided_by(), ..Seal::default() }
     }
 
@@ -271,7 +293,8 @@ impl Seals {
 
     fn second_seal(&self, store: &Store) -> Seal {
         let (remembers, has_heard_nobody) = (self.knows_own_chain(store), self.has_heard_nobody(store));
-        let follows = Seal::change_time(&*self.disk).filter(|_| self.is_vouched_for()).unwrap_or_default();
+        let name = if self.is_never_restored { Seal::identity } else { Seal::change_time };
+        let follows = name(&*self.disk).filter(|_| self.is_vouched_for()).unwrap_or_default();
         Seal { remembers, has_heard_nobody, repeats: self.repeats(), follows, ..Seal::default() }
     }
 }

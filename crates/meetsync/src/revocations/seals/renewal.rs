@@ -38,7 +38,8 @@ impl Seals {
         let mut jobs: Vec<Job> = jobs;
         jobs.push(Box::new(|| first.sync_name()));
         // A power loss may leave it blank, since its mount then means nothing, and the second seal shows a copy.
-        if first.seal.has_sources() || second.as_ref().is_some_and(Replacement::has_failed) {
+        let must_last = self.is_never_restored || first.seal.has_sources();
+        if must_last || second.as_ref().is_some_and(Replacement::has_failed) {
             jobs.push(Box::new(|| first.sync_bytes()));
         }
         jobs.extend(second.as_ref().map(|second| Box::new(|| second.sync_bytes()) as Job));

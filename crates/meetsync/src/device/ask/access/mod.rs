@@ -188,13 +188,16 @@ impl Device {
             if self.fact(&last.id())?.is_some() {
                 continue;
             }
-            for delivery in self.0.ledger.deliver(std::slice::from_ref(group), || ())? {
-                // As in a meeting: the device now knows that it lacks facts there.
-                if let Some(Obstacle::OverAllowance(subtree)) = &delivery.obstacle {
-                    self.0.agreements.lock().note_full(subtree, None);
+            self.0.ledger.without_note(|| -> Result<(), Error> {
+                for delivery in self.0.ledger.deliver(std::slice::from_ref(group), || ())? {
+                    // As in a meeting: the device now knows that it lacks facts there.
+                    if let Some(Obstacle::OverAllowance(subtree)) = &delivery.obstacle {
+                        self.0.agreements.lock().note_full(subtree, None);
+                    }
+                    chain_is_valid &= !is_chain || delivery.obstacle.is_none();
                 }
-                chain_is_valid &= !is_chain || delivery.obstacle.is_none();
-            }
+                Ok(())
+            })?;
         }
         let trust = self.trust()?;
         match trust.shown_grant(chain).filter(|_| chain_is_valid) {

@@ -99,6 +99,10 @@ impl Device {
         let Some(bytes) = self.members_secret().and_then(|secret| sealing::open(secret, datagram)) else {
             return Ok(Heard::Unreadable);
         };
+        self.0.ledger.without_note(|| self.hear_or_keep(bytes))
+    }
+
+    fn hear_or_keep(&self, bytes: Vec<u8>) -> Result<Heard, Error> {
         self.hear_opened(bytes.clone()).inspect_err(|error| {
             // A full disk has had the revocation itself kept.
             if matches!(error, Error::Disk(DiskError::Damaged(_) | DiskError::Io(_))) {

@@ -4,4 +4,5 @@ mod alarms;
 mod boots;
 mod faults;
 mod restores;
+mod resuming;
 mod support;

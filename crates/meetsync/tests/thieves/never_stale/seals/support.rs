@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, ops};
 
-use meetsync::platform::{Disk, File};
+use meetsync::platform::{Clock, Disk, File};
 use meetsync::{Device, Error, Platform, Settings};
 use meetsync_testkit::network::{give, open_caught_up, settings};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::{Member, Network, VirtualClock};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
@@ -24,6 +24,10 @@ pub struct Faults {
     /// No birth times, and the worst luck with inode numbers: each new seal gets that of the one in a backup.
     pub reuses_inodes: bool,
     pub boots: u8,
+    /// No change succeeds to the folders and files whose paths end in one of these.
+    pub frozen: &'static [&'static str],
+    /// As on iOS.
+    pub has_no_mount: bool,
 }
 
 pub struct Home<'a> {
@@ -32,11 +36,19 @@ pub struct Home<'a> {
     scratch: TempDir,
     pub faults: Arc<Mutex<Faults>>,
     pub settings: Settings,
+    pub is_never_restored: bool,
 }
 
 impl<'a> Home<'a> {
     pub fn of(net: &'a Network, member: &'a Member) -> Self {
-        Self { net, member, scratch: TempDir::new().unwrap(), faults: Arc::default(), settings: settings() }
+        Self {
+            net,
+            member,
+            scratch: TempDir::new().unwrap(),
+            faults: Arc::default(),
+            settings: settings(),
+            is_never_restored: false,
+        }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -48,7 +60,13 @@ impl<'a> Home<'a> {
         let faulty = |inner: Arc<dyn Disk>| -> Arc<dyn Disk> {
             Arc::new(Faulty { path: inner.path().unwrap().to_owned(), inner, faults: self.faults.clone() })
         };
-        Platform { disk: faulty(real.disk), second_disk: real.second_disk.map(faulty), ..self.net.platform() }
+        Platform {
+            disk: faulty(real.disk),
+            second_disk: real.second_disk.map(faulty),
+            is_never_restored: self.is_never_restored,
+            clock: Arc::new(Booted(self.net.clock.clone(), self.faults.lock().boots)),
+            ..self.net.platform()
+        }
     }
 
     /// A confirmed device that holds every enrollment.
@@ -112,6 +130,23 @@ fn copy_over(from: &Path, to: &Path) {
     }
 }
 
+/// The worst of luck: each boot's uptime is what the last one's would be.
+struct Booted(VirtualClock, u8);
+
+impl Clock for Booted {
+    fn uptime(&self) -> std::time::Duration {
+        self.0.uptime()
+    }
+
+    fn date(&self) -> u32 {
+        self.0.date()
+    }
+
+    fn boot(&self) -> Option<Vec<u8>> {
+        Some(vec![self.1])
+    }
+}
+
 struct Faulty<T: ?Sized> {
     inner: Arc<T>,
     path: PathBuf,
@@ -120,6 +155,9 @@ struct Faulty<T: ?Sized> {
 
 impl<T: ?Sized> Faulty<T> {
     fn change(&self) -> io::Result<impl ops::Deref<Target = T>> {
+        if self.faults.lock().frozen.iter().any(|end| self.path.ends_with(end)) {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         match &mut self.faults.lock().killed_after {
             Some(0) => return Err(io::Error::other("killed")),
             Some(left) => *left -= 1,
@@ -170,7 +208,8 @@ impl Disk for Faulty<dyn Disk> {
     }
 
     fn mount(&self) -> Option<Vec<u8>> {
-        self.inner.mount().map(|mount| [mount, vec![self.faults.lock().boots]].concat())
+        let mount = self.inner.mount().filter(|_| !self.faults.lock().has_no_mount);
+        mount.map(|mount| [mount, vec![self.faults.lock().boots]].concat())
     }
 }
 

@@ -1,0 +1,129 @@
+//! Lets a killed app go on answering: at rest the device notes its agreements, and the next start takes them back.
+//!
+//! That start must be as if the process had never ended. So the note has a **stamp** of the boot, the seals, the log and
+//! all that the device knows itself to lack, and is dropped unless the start finds the same. `ingest/note.rs` keeps the file
+//! away while anything arrives, and `journal/resuming.md` has the reasons.
+
+use std::sync::Arc;
+
+use crate::device::{Device, Error};
+use crate::ingest::{Ledger, Note, Stamp};
+use crate::meeting::Agreement;
+use crate::platform::Platform;
+
+/// What the last run has left.
+pub(in crate::device) struct LeftNote {
+    stamp: Stamp,
+    agreements: Vec<Agreement>,
+    /// As this start has found them, before it renewed them.
+    seals: [Vec<u8>; 2],
+}
+
+impl LeftNote {
+    /// Gives `ledger` its note, if the platform can have one.
+    pub fn take(platform: &Platform, ledger: &mut Ledger) -> Option<Self> {
+        let can_resume = platform.is_never_restored && platform.clock.boot().is_some();
+        let (note, left) = Note::take_from(platform.second_disk.clone().filter(|_| can_resume)?);
+        ledger.note = Some(note);
+        let (stamp, bytes) = left?;
+        Some(Self {
+            stamp,
+            agreements: postcard::from_bytes(&bytes).ok()?,
+            seals: ledger.seals().identities()?,
+        })
+    }
+}
+
+/// There is no note while one of these exists. A session shares it with its workers, which may outlive it.
+pub(in crate::device) struct OpenMeeting(Device);
+
+impl OpenMeeting {
+    pub fn on(device: &Device) -> Arc<Self> {
+        device.0.ledger.begin_intake();
+        Arc::new(Self(device.clone()))
+    }
+}
+
+impl Drop for OpenMeeting {
+    fn drop(&mut self) {
+        // A panic may have come between declining a fact and narrowing the agreements.
+        if self.0.check_process().is_ok() && !std::thread::panicking() {
+            self.0.0.ledger.end_intake();
+        }
+    }
+}
+
+impl Device {
+    /// To be called once the store has been given all that the second copy and the home hold.
+    pub(in crate::device) fn resume(&self, left: LeftNote) {
+        let Ok(view) = self.store().view() else { return };
+        if self.stamp(&left.seals).ok().flatten() == Some(left.stamp) {
+            let mut agreements = self.0.agreements.lock();
+            for agreement in left.agreements {
+                agreements.record(Agreement { generation: view.generation(), ..agreement });
+            }
+            drop(agreements);
+            self.note_rest();
+        }
+    }
+
+    pub(in crate::device) fn is_note_due(&self) -> bool {
+        self.0.ledger.note.as_ref().and_then(Note::due_at).is_some_and(|at| at <= self.clock().uptime())
+    }
+
+    /// Writes the note, if the device is at rest and has none that holds. A failure costs a meeting after the next kill.
+    pub(in crate::device) fn note_rest(&self) {
+        let Some(note) = &self.0.ledger.note else { return };
+        let (now, burst) = (self.clock().uptime(), self.0.settings.caps.idle_notes as u32);
+        let Some(rest) = note.rest(now) else { return };
+        // The stamp is taken first, so that a repair in between makes it void.
+        let stamp = self.0.ledger.seals().identities().and_then(|seals| self.stamp(&seals).ok()?);
+        let Some((stamp, Ok(bytes))) = stamp.map(|stamp| (stamp, self.agreements_to_note())) else {
+            return self.0.ledger.remove_note();
+        };
+        if let Err(error) = note.write(rest, stamp, &bytes, now, burst) {
+            tracing::debug!(%error, "could not write the note at rest");
+        }
+    }
+
+    /// `None` while the device waits for a second word, which it tracks by all its agreements.
+    fn stamp(&self, seals: &[Vec<u8>; 2]) -> Result<Option<Stamp>, Error> {
+        let (ledger, trust) = (&self.0.ledger, self.trust()?);
+        if !(ledger.seals().is_vouched_for() && self.store().is_confirmed()) {
+            return Ok(None);
+        }
+        let view = trust.view();
+        let log = self.store().checkpoint(view, view.durable_end(), 0)?;
+        let facts = (log.lineage, log.end, log.log_checksum, view.len(), view.revoked_digest());
+        // A disk that was mounted again may have lost the removal of a note, which is never synced.
+        let boot = (self.clock().boot(), Vec::from_iter(ledger.disks().map(|disk| disk.mount())));
+        let lacking = (ledger.doubts().to_bytes(), ledger.all_awaited());
+        let all = packed(&(self.key(), boot, seals, facts, lacking));
+        Ok(Some(blake3::derive_key(
+            concat!("meetsync: the note at rest of ", env!("CARGO_PKG_VERSION")),
+            &all,
+        )))
+    }
+
+    /// Those that count and fit: the whole ones first, and the newest first among equals.
+    fn agreements_to_note(&self) -> Result<Vec<u8>, Error> {
+        let context = self.answer_context()?;
+        let mut best = Vec::from_iter(context.agreements.iter().map(|agreement| &**agreement));
+        best.sort_by_key(|agreement| !agreement.is_whole());
+        let (mut noted, mut room) = (Vec::new(), self.0.settings.caps.note_bytes);
+        for agreement in best {
+            if let Some(left) = room.checked_sub(packed(agreement).len())
+                && context.is_valid(agreement)?
+                && !self.0.ledger.has_declined_with_room_since(agreement.as_of)
+            {
+                room = left;
+                noted.push(agreement);
+            }
+        }
+        Ok(packed(&noted))
+    }
+}
+
+fn packed(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("numbers and lists can always be packed")
+}

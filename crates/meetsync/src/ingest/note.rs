@@ -1,0 +1,154 @@
+//! The file of the **note at rest**, from which a killed app takes its agreements back. `device/maintain/resuming.rs` says
+//! what it holds.
+//!
+//! It exists only while nothing is arriving: whatever may bring news removes it first. So a device that is killed with
+//! news which no disk has taken finds no note. It is never synced, since no start believes it after a power loss.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::Ledger;
+use crate::platform::{Disk, File};
+use crate::store::files;
+
+const FILE: &str = "at-rest";
+
+/// Stands for everything that the note's agreements depend on.
+pub(crate) type Stamp = [u8; 32];
+
+pub(crate) struct Note {
+    disk: Arc<dyn Disk>,
+    /// Held while the file is written or removed, so that no thread writes what another has just outdated.
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The meetings and commits that are under way, and how many have ever begun.
+    open: usize,
+    begun: u64,
+    may_exist: bool,
+    /// It could not be removed.
+    is_stuck: bool,
+    is_due: bool,
+    last_stamp: Stamp,
+    /// The uptime at which the notes that only renewed an agreement will be paid off.
+    paid_off_at: Duration,
+    put_off_until: Duration,
+}
+
+/// Shows that the device was at rest. It is void once anything has begun since.
+pub(crate) struct Rest(u64);
+
+impl Note {
+    /// A meeting with no news writes nothing else, and each note costs the file system a block and an entry in its
+    /// journal. So beyond a burst, such meetings get one note in this time.
+    const RENEWAL_EVERY: Duration = Duration::from_secs(120);
+
+    /// Also returns what the last run has left, if that is its own file and cannot be found a second time.
+    pub fn take_from(disk: Arc<dyn Disk>) -> (Self, Option<(Stamp, Vec<u8>)>) {
+        let read = || {
+            let (birthmark, stamp, bytes): (Vec<u8>, _, _) = files::read_note(&*disk, FILE)?;
+            (disk.open(FILE).ok()?.birthmark().ok()?? == birthmark).then_some((stamp, bytes))
+        };
+        let (left, is_destroyed) = (read(), destroy(&*disk));
+        let is_gone = is_destroyed || disk.open(FILE).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        let state = State { may_exist: !is_gone, ..State::default() };
+        (Self { disk, state: state.into() }, left.filter(|_| is_destroyed))
+    }
+
+    fn begin(&self) {
+        let state = &mut *self.state.lock();
+        (state.open, state.begun) = (state.open + 1, state.begun + 1);
+    }
+
+    /// Calls `void_stamp` if the file has to stay, or has been taken away and so may come back.
+    fn remove(&self, void_stamp: impl FnOnce()) {
+        let state = &mut *self.state.lock();
+        state.may_exist = state.may_exist && !destroy(&*self.disk);
+        if !std::mem::replace(&mut state.is_stuck, state.may_exist) && state.may_exist {
+            tracing::warn!("could not remove the note at rest");
+            void_stamp();
+        }
+    }
+
+    /// Returns whether that was the last.
+    fn end(&self) -> bool {
+        let state = &mut *self.state.lock();
+        (state.open, state.is_due, state.put_off_until) = (state.open - 1, true, Duration::ZERO);
+        state.open == 0
+    }
+
+    /// The uptime from which a note is to be written.
+    pub fn due_at(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        (state.is_due && state.open == 0).then_some(state.put_off_until)
+    }
+
+    /// Call it before reading what the note is to hold.
+    pub fn rest(&self, now: Duration) -> Option<Rest> {
+        let state = &mut *self.state.lock();
+        let is_at_rest = state.open == 0 && now >= state.put_off_until;
+        state.is_due &= !is_at_rest;
+        is_at_rest.then_some(Rest(state.begun))
+    }
+
+    /// Does nothing if the note is there already, or the rest has ended. `burst` notes with one stamp need not wait.
+    pub fn write(&self, rest: Rest, stamp: Stamp, bytes: &[u8], now: Duration, burst: u32) -> io::Result<()> {
+        let state = &mut *self.state.lock();
+        let is_renewal = stamp == state.last_stamp;
+        if rest.0 != state.begun || (is_renewal && state.may_exist && !state.is_stuck) {
+            return Ok(());
+        }
+        if is_renewal && !state.is_stuck {
+            state.put_off_until = state.paid_off_at.saturating_sub(Self::RENEWAL_EVERY * burst);
+            state.is_due = now < state.put_off_until;
+            if state.is_due {
+                return Ok(());
+            }
+            state.paid_off_at = state.paid_off_at.max(now) + Self::RENEWAL_EVERY;
+        }
+        let file = self.disk.create(FILE)?;
+        (state.may_exist, state.is_stuck, state.last_stamp) = (true, false, Stamp::default());
+        let birthmark = file.birthmark()?.unwrap_or_default();
+        let mut all = postcard::to_stdvec(&(birthmark, stamp, bytes)).map_err(io::Error::other)?;
+        files::append_checksum(0, &mut all, 0);
+        file.write_at(&all, 0).map(|()| state.last_stamp = stamp)
+    }
+}
+
+/// A disk that is full or failing may still allow one of these.
+fn destroy(disk: &dyn Disk) -> bool {
+    let spoil = |file: Arc<dyn File>| file.truncate(0).or_else(|_| file.write_at(&[0; 16], 0));
+    disk.remove(FILE).or_else(|_| disk.open(FILE).and_then(spoil)).is_ok()
+}
+
+impl Ledger {
+    /// To be called before the device can learn anything that may end or narrow an answer.
+    pub(crate) fn begin_intake(&self) {
+        self.note.iter().for_each(Note::begin);
+        self.remove_note();
+    }
+
+    pub(crate) fn remove_note(&self) {
+        self.note.iter().for_each(|note| note.remove(|| self.seals().renew(self.store())));
+    }
+
+    /// To be called once all that it has learnt has had its effect, also on the agreements.
+    pub(crate) fn end_intake(&self) {
+        if self.note.as_ref().is_some_and(Note::end) {
+            self.store().notify();
+        }
+    }
+
+    /// If `intake` panics, no note is ever written again.
+    pub(crate) fn without_note<T>(&self, intake: impl FnOnce() -> T) -> T {
+        self.begin_intake();
+        let result = intake();
+        self.end_intake();
+        result
+    }
+}
