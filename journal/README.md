@@ -107,6 +107,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [whole-handovers](whole-handovers.md) | A handover copies everything or refuses, only a person runs a late copy, and a deputy can stand by |
 | [check-of-the-tools](check-of-the-tools.md) | An independent check of one secret, roster edits, handovers and the deputy: what held, and what broke |
 | [roster-edits](roster-edits.md) | An edit says whom it adds and drops, and only that is flagged |
+| [bulletins](bulletins.md) | A yes says how old its news is, and a depot can demand an age |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
@@ -611,6 +612,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1103](bugs/bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
 | [1290](bugs/bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
 | [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | open |
+| [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | open |
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
 | [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |

@@ -19,6 +19,7 @@ from .relay import Relay
 STALE_AFTER_SECONDS = 3
 PATIENCE_SECONDS = 3
 CONFIG = f"""stale_after = "{STALE_AFTER_SECONDS}s"
+bulletin_every = "off"
 meeting_patience = "{PATIENCE_SECONDS}s"
 team_allowance_bytes = {TEAM_ALLOWANCE_BYTES}
 verify_threads = 1

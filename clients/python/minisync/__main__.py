@@ -3,10 +3,12 @@
 import argparse
 import json
 import sys
+import time
 from pathlib import Path
 
 from blake3 import blake3
 
+from .bulletins import Bulletins
 from .facts import read_credentials, read_file
 from .reader import Reader, Refused
 from .store import Store
@@ -34,6 +36,7 @@ def load(credentials, bundle):
 
 def report(store):
     verdicts = Verdicts(store)
+    bulletins = Bulletins(verdicts, int(time.time()))
 
     def team_report(team):
         version, members = verdicts.roster(team) or (None, ())
@@ -48,6 +51,7 @@ def report(store):
         "valid_digest": digest_of_ids(store.facts).hex(),
         "accepted_digest": verdicts.accepted_digest().hex(),
         "keys": {key.hex(): verdicts.standing(key) for key in sorted(verdicts.known)},
+        "unrevoked_as_of": {key.hex(): bulletins.unrevoked_as_of(key) for key in sorted(verdicts.trusted)},
         "teams": {team: team_report(team) for team in sorted(verdicts.documents)},
     }
 

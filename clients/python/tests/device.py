@@ -42,6 +42,7 @@ class Device:
         for name, data in (("secret.key", signer.seed.hex().encode()), ("credentials", credentials)):
             (folder / name).touch(mode=0o600)
             (folder / name).write_bytes(data)
+        settings.setdefault("bulletin_every", '"off"')  # so that it holds only the facts that a test gives it
         (folder / "config.toml").write_text("".join(f"{name} = {value}\n" for name, value in settings.items()))
         return cls(folder)
 

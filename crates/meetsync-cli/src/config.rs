@@ -7,6 +7,7 @@ use std::time::Duration;
 use meetsync::{Allowances, Settings};
 use serde::Deserialize;
 
+use crate::duration::or_off;
 use crate::{Address, Callsign, USUAL_PORT};
 
 /// The file's own comments, in [`Config::to_toml`], say what each setting does.
@@ -24,6 +25,12 @@ pub struct Config {
     pub meet_every: Duration,
     #[serde(deserialize_with = "crate::duration::deserialize")]
     pub stale_after: Duration,
+    #[serde(with = "or_off")]
+    pub bulletin_every: Option<Duration>,
+    // Off by default, since it also refuses an honest team that has been cut off for longer. It bounds how long a
+    // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/bulletins.md.
+    #[serde(with = "or_off")]
+    pub news_within: Option<Duration>,
     #[serde(deserialize_with = "crate::duration::deserialize", alias = "meeting_patience")]
     pub idle_timeout: Duration,
     /// Empty if there is no such place. [`meetsync::Platform::is_never_restored`] says why that is the default.
@@ -60,6 +67,8 @@ impl Default for Config {
             peers: Vec::new(),
             meet_every: Duration::from_secs(300),
             stale_after: settings.stale_after,
+            bulletin_every: settings.bulletin_every,
+            news_within: settings.news_within,
             idle_timeout: settings.idle_timeout,
             never_restored: String::new(),
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
@@ -89,6 +98,8 @@ impl Config {
         let defaults = Settings::default();
         Settings {
             stale_after: self.stale_after,
+            bulletin_every: self.bulletin_every,
+            news_within: self.news_within,
             idle_timeout: self.idle_timeout,
             meeting_memory_bytes: defaults
                 .meeting_memory_bytes
@@ -117,6 +128,7 @@ impl Config {
         let peers = toml::Value::from(self.peers.clone());
         let [meet_every, stale_after, idle_timeout] =
             [self.meet_every, self.stale_after, self.idle_timeout].map(humantime::format_duration);
+        let [bulletin_every, news_within] = [&self.bulletin_every, &self.news_within].map(or_off::text);
         let Self { kiss_baud, kiss_callsign, kiss_max_bytes, .. } = self;
         let never_restored = toml::Value::from(self.never_restored.clone());
         let kiss_port = toml::Value::from(self.kiss_port.clone());
@@ -147,6 +159,15 @@ stale_after = "{stale_after}"
 # copy of the revocations moves there. A restart then stops no answers, and a boot costs one meeting.
 # If it is restored after all, a thief may be believed. A relative path starts from this file's folder.
 never_restored = {never_restored}
+
+# How often a root, or an admin that a root has enrolled, signs a bulletin: a dated list of the
+# revoked keys below it. "off" signs none. Other devices ignore this.
+bulletin_every = "{bulletin_every}"
+
+# Say yes for a key only if a bulletin of at most this age clears it, such as "72h" on a depot. That
+# bounds how long a thief is served before its revocation arrives. It also refuses an honest team that
+# has been cut off for longer, and this device's date must be right.
+news_within = "{news_within}"
 
 # A meeting in which nothing has moved for this long is given up.
 idle_timeout = "{idle_timeout}"
@@ -198,6 +219,8 @@ mod tests {
             peers: vec!["[::1]:7".into(), "a\"b:8".into()],
             meet_every: Duration::from_secs(7),
             stale_after: Duration::from_millis(90_061_001),
+            bulletin_every: None,
+            news_within: Some(Duration::from_secs(11)),
             idle_timeout: Duration::from_secs(1),
             never_restored: "/var/a\"b".into(),
             max_meetings: NonZeroUsize::MIN,

@@ -110,7 +110,7 @@ impl Bell {
     }
 }
 
-/// Follows handovers after each change. A peer can cause any number of those, so it rests in between.
+/// Follows handovers and signs bulletins after each change. A peer can cause any number of those, so it rests in between.
 #[derive(Default)]
 struct Follower {
     rings_seen: u64,
@@ -126,9 +126,9 @@ impl Follower {
         if self.rests_until.is_some_and(|end| end > Instant::now()) {
             return self.rests_until;
         }
-        let (signed, used) = with_core_time(|| device.follow_handovers());
+        let (signed, used) = with_core_time(|| device.follow_handovers().and(device.sign_bulletins()));
         if let Err(error) = signed {
-            tracing::debug!(%error, "could not follow a handover, and will try again after the next change");
+            tracing::debug!(%error, "could not follow a handover or sign a bulletin, and will try again after the next change");
         }
         *self = Self { rings_seen: rings, rests_until: Some(Instant::now() + used * REST_PER_WORK) };
         None

@@ -33,6 +33,11 @@ struct Options {
     /// As --wide-damage, with more faults that aim at the home, small homes, and disks that tell when a file was made.
     #[arg(long, conflicts_with = "wide_damage")]
     at_home: bool,
+    /// Have roots and coordinators sign bulletins, and callers demand them.
+    // Off by default, so that saved seeds keep their stories. It reaches the rules on bulletins (gain not measured): use
+    // it too when those change. See journal/bulletins.md.
+    #[arg(long, conflicts_with_all = ["wide_damage", "at_home"])]
+    bulletins: bool,
     /// Which judges may fail a seed.
     #[arg(long, value_enum, default_value_t)]
     judge: Judges,
@@ -70,6 +75,7 @@ fn run_seeds(options: &Options) -> ExitCode {
     let (damage, flag) = match options {
         Options { at_home: true, .. } => (Damage::AtHome, " --at-home"),
         Options { wide_damage: true, .. } => (Damage::Widened, " --wide-damage"),
+        Options { bulletins: true, .. } => (Damage::WithBulletins, " --bulletins"),
         _ => (Damage::AsDrawn, ""),
     };
     let progress = if trace { ProgressBar::hidden() } else { ProgressBar::new(seeds.len() as u64) };

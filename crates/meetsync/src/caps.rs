@@ -71,6 +71,8 @@ pub struct Caps {
     pub admin_enrollments: usize,
     /// How many of a team's signers are looked up one by one. For more, the list of revoked admins is read.
     pub signers_looked_up: usize,
+    /// How many revoked keys a bulletin lists. With more, the top of a crowded subtree stands for it, and it gets no date.
+    pub bulletin_keys: usize,
 
     // Finding the difference.
     /// How many revoked keys are kept for announcements. The busiest subtree loses one, which meetings then find.
@@ -207,6 +209,7 @@ impl Default for Caps {
             versions_per_pass: 256 << 10,
             placed_rosters: 1024,
             admin_enrollments: 8,
+            bulletin_keys: 4096,
             signers_looked_up: 256,
             recently_revoked: 256,
             pushed_new_keys: 256,

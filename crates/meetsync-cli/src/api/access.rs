@@ -1,7 +1,9 @@
 //! Letting a key act for a team, and signed requests.
 
+use std::time::Duration;
+
 use meetsync::fact::{Challenge, Key, Scope};
-use meetsync::{Denial, Need};
+use meetsync::{Clearance, Denial, Need};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -21,6 +23,10 @@ pub struct AccessQuery {
     #[serde(default)]
     #[param(inline)]
     pub need: Need,
+    /// A time such as `72h`. A yes then needs a bulletin of at most that age, and is otherwise refused as stale.
+    #[serde(default, with = "crate::duration::or_off", skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub news_within: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -43,6 +49,11 @@ pub struct ToSign {
     // journal/signed-requests.md.
     #[serde(default)]
     pub carry: bool,
+    /// Adds the latest bulletin that clears this key, for a verifier that demands a recent one.
+    // Off by default, since release 0.1.0 calls such a request malformed. It spares a verifier that is behind the
+    // meetings to catch up: use it after a refusal for `no_recent_news`. See journal/bulletins.md.
+    #[serde(default)]
+    pub carry_bulletin: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -57,6 +68,10 @@ pub struct ToVerify {
     pub team: Scope,
     #[serde(default)]
     pub need: Need,
+    /// A time such as `72h`. A yes then needs a bulletin of at most that age, and is otherwise refused as stale.
+    #[serde(default, with = "crate::duration::or_off", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub news_within: Option<Duration>,
 }
 
 /// A yes or a no. Stale is an error, so that no caller can take it for either.
@@ -70,6 +85,9 @@ pub enum Decision {
         body: Option<Hex>,
         #[serde(flatten)]
         agreed: Agreed,
+        /// The latest bulletin that clears the key. It is left out if none does.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        unrevoked_as_of: Option<Clearance>,
     },
     Denied {
         why: Denial,

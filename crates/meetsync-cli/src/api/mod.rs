@@ -15,9 +15,10 @@ mod watching;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use meetsync::fact::{Key, NetworkId, Scope};
-use meetsync::{InForce, Report};
+use meetsync::{Clearance, InForce, Report};
 use meetsync_admin::Conflict;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -117,9 +118,24 @@ pub struct TeamQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
+pub struct TrustedQuery {
+    pub key: Key,
+    /// A time such as `72h`. A yes then needs a bulletin of at most that age, and is otherwise refused as stale.
+    #[serde(default, with = "crate::duration::or_off", skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub news_within: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct AllowedQuery {
     pub key: Key,
     pub team: Scope,
+    /// A time such as `72h`. A yes then needs a bulletin of at most that age, and is otherwise refused as stale.
+    #[serde(default, with = "crate::duration::or_off", skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub news_within: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
@@ -166,6 +182,9 @@ pub struct Verdict {
     pub answer: Answer,
     #[serde(flatten)]
     pub agreed: Agreed,
+    /// In a yes, the latest bulletin that clears the key. It is left out if none does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unrevoked_as_of: Option<Clearance>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

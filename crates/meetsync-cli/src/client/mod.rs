@@ -129,9 +129,19 @@ impl Client {
 
     /// As [`Client::check`], saying how old the agreement behind the answer is, and with whom.
     pub fn verdict(&mut self, key: Key, team: Option<&Scope>) -> Result<api::Verdict> {
+        self.verdict_within(key, team, None)
+    }
+
+    /// As [`Client::verdict`]. With `news_within`, a yes needs a bulletin of at most that age.
+    pub fn verdict_within(
+        &mut self,
+        key: Key,
+        team: Option<&Scope>,
+        news_within: Option<Duration>,
+    ) -> Result<api::Verdict> {
         match team.cloned() {
-            None => self.get("/v1/trusted", api::KeyQuery { key }),
-            Some(team) => self.get("/v1/allowed", api::AllowedQuery { key, team }),
+            None => self.get("/v1/trusted", api::TrustedQuery { key, news_within }),
+            Some(team) => self.get("/v1/allowed", api::AllowedQuery { key, team, news_within }),
         }
     }
 

@@ -55,7 +55,9 @@ export class Device {
     this.run("roster", "sign", team, ...keys, "--version", `${version}`, "--even-if-stale", "--yes");
   }
 
-  async serve() {
+  // A bulletin is signed some time after a meeting, and tests count facts.
+  async serve({ bulletinEvery = "off" } = {}) {
+    this.configure("bulletin_every", `"${bulletinEvery}"`);
     const args = ["--json", "--dir", this.dir, "--log", "error", "serve", "--listen", "127.0.0.1:0"];
     const daemon = spawn(PROGRAM, args, { stdio: ["ignore", "pipe", "inherit"] });
     daemons.push(daemon);

@@ -40,6 +40,7 @@ impl Device {
     pub fn founder() -> Self {
         let device = Self::new();
         device.ok(&["found"]);
+        device.sign_no_bulletins();
         device
     }
 
@@ -50,6 +51,7 @@ impl Device {
         let request = text(&device.ok(&[&["join", &invitation], join_options].concat())["request"]);
         let enrolled = self.ok(&[&["enroll", &request, "--even-if-stale", "--yes"], enroll_options].concat());
         device.ok(&["accept", &text(&enrolled["welcome"])]);
+        device.sign_no_bulletins();
         device
     }
 
@@ -105,6 +107,15 @@ impl Device {
 
     pub fn configure(&self, config: Config) {
         self.folder().write_config(&config).unwrap();
+        self.sign_no_bulletins();
+    }
+
+    /// Unless the test has chosen a period. One is signed some time after a meeting, and tests count facts.
+    fn sign_no_bulletins(&self) {
+        let file = self.dir.join("config.toml");
+        let settings = std::fs::read_to_string(&file).unwrap();
+        std::fs::write(file, settings.replace(r#"bulletin_every = "12h""#, r#"bulletin_every = "off""#))
+            .unwrap();
     }
 
     /// A path beside the device's folder.

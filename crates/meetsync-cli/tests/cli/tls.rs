@@ -105,7 +105,12 @@ fn tls_admits_the_team_until_a_revocation_arrives_and_nobody_when_stale() {
     };
     let (of_ana, daemon) = (careless(signer(&ana)), ben.client());
     let asking_a_daemon = Verifier::new(move |key| {
-        match daemon.clone().check_access(&AccessQuery { key, team: TEAM.parse()?, need: Need::Member })? {
+        match daemon.clone().check_access(&AccessQuery {
+            key,
+            team: TEAM.parse()?,
+            need: Need::Member,
+            news_within: None,
+        })? {
             Decision::Allowed { .. } => Ok(()),
             Decision::Denied { why } => Err(why.into()),
         }

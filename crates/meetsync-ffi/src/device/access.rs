@@ -1,7 +1,9 @@
 //! Letting a key act for a team, and signed requests.
 
+use std::time::Duration;
+
 use meetsync::fact::{Challenge, Key, Scope};
-use meetsync::{Accepted, Answer, Denial, Need};
+use meetsync::{Accepted, Answer, Clearance, Denial, Need};
 
 use super::Device;
 use crate::Verdict;
@@ -44,6 +46,9 @@ struct Accepted {
     body: Vec<u8>,
     witness: Option<Key>,
     age_seconds: u64,
+    /// The latest bulletin that clears the signer, if any does.
+    #[uniffi(default = None)]
+    unrevoked_as_of: Option<Clearance>,
 }
 
 #[uniffi::export]
@@ -55,10 +60,13 @@ impl Device {
 
     /// Signs `body`, of up to 8 KiB, for the device `verifier` alone. Do not take that key from whoever hands over the
     /// challenge. `carry` adds this key's chain and the team's roster, for a verifier that may lack them.
+    /// `carry_bulletin` adds the latest bulletin that clears this key, for a verifier that demands a recent one.
     // `carry`: off by default, since most verifiers hold those facts and the request grows. It saves a verifier that
     // lacks them from waiting for them (gain not measured): use it for a key or a roster that is new. See
     // journal/signed-requests.md.
-    #[uniffi::method(default(carry = false))]
+    // `carry_bulletin`: off by default, since release 0.1.0 calls such a request malformed. It spares a verifier that is
+    // behind the meetings to catch up: use it after a refusal for `NoRecentNews`. See journal/bulletins.md.
+    #[uniffi::method(default(carry = false, carry_bulletin = false))]
     pub fn sign_request(
         &self,
         verifier: Key,
@@ -66,22 +74,43 @@ impl Device {
         team: Scope,
         body: Vec<u8>,
         carry: bool,
+        carry_bulletin: bool,
     ) -> Result<Vec<u8>> {
-        Ok(self.inner()?.sign_request(verifier, challenge, &team, &body, carry)?)
+        let device = self.inner()?;
+        let request = device.sign_request(verifier, challenge, &team, &body, carry)?;
+        Ok(if carry_bulletin { device.attach_bulletin(&request)? } else { request })
     }
 
     /// Was this signed by a key that may act for this team, for this device, just now? It returns only if so.
-    /// A no throws `Denied`, and a stale device `Stale`. By default the need is `Member`.
-    #[uniffi::method(default(need = None))]
-    pub fn verify_request(&self, request: Vec<u8>, team: Scope, need: Option<Need>) -> Result<Accepted> {
-        Ok(self.inner()?.verify_request(&request, &team, need.unwrap_or_default())?)
+    /// A no throws `Denied`, and a stale device `Stale`. By default the need is `Member`. `news_within` is as in `verdict`.
+    #[uniffi::method(default(need = None, news_within = None))]
+    pub fn verify_request(
+        &self,
+        request: Vec<u8>,
+        team: Scope,
+        need: Option<Need>,
+        news_within: Option<Duration>,
+    ) -> Result<Accepted> {
+        Ok(self.inner()?.with_news_within(news_within).verify_request(
+            &request,
+            &team,
+            need.unwrap_or_default(),
+        )?)
     }
 
     /// The same, for a key that has been proved in some other way.
-    #[uniffi::method(default(need = None))]
-    pub fn check_access(&self, key: Key, team: Scope, need: Option<Need>) -> Result<Verdict> {
-        let Answer { witness, age_seconds, .. } =
-            self.inner()?.check_access(&key, &team, need.unwrap_or_default())?;
-        Ok(Verdict { yes: true, witness, age_seconds })
+    #[uniffi::method(default(need = None, news_within = None))]
+    pub fn check_access(
+        &self,
+        key: Key,
+        team: Scope,
+        need: Option<Need>,
+        news_within: Option<Duration>,
+    ) -> Result<Verdict> {
+        let Answer { witness, age_seconds, unrevoked_as_of, .. } = self
+            .inner()?
+            .with_news_within(news_within)
+            .check_access(&key, &team, need.unwrap_or_default())?;
+        Ok(Verdict { yes: true, witness, age_seconds, unrevoked_as_of })
     }
 }

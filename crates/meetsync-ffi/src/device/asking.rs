@@ -1,5 +1,7 @@
 //! The privileged questions, the looks that work when stale, and raw facts.
 
+use std::time::Duration;
+
 use meetsync::fact::{FactId, Key, Scope};
 use meetsync::{Answer, InForce, Status};
 use meetsync_admin::{ConflictCursor, ConflictPage, DeviceExt, Explanation};
@@ -30,15 +32,17 @@ impl Device {
     }
 
     /// As `is_trusted`, or with a team as `is_allowed`, saying how old the agreement behind it is, and with whom.
-    #[uniffi::method(default(team = None))]
-    pub fn verdict(&self, key: Key, team: Option<Scope>) -> Result<Verdict> {
-        let Answer { value, witness, age_seconds } = self.inner()?.verdict(&key, team.as_ref())?;
-        Ok(Verdict { yes: value, witness, age_seconds })
+    /// With `news_within`, a yes needs a bulletin of at most that age, and is otherwise `Stale`.
+    #[uniffi::method(default(team = None, news_within = None))]
+    pub fn verdict(&self, key: Key, team: Option<Scope>, news_within: Option<Duration>) -> Result<Verdict> {
+        let Answer { value, witness, age_seconds, unrevoked_as_of } =
+            self.inner()?.with_news_within(news_within).verdict(&key, team.as_ref())?;
+        Ok(Verdict { yes: value, witness, age_seconds, unrevoked_as_of })
     }
 
     /// As `roster`, saying how old the agreement behind it is, and with whom.
     pub fn roster_in_force(&self, team: Scope) -> Result<RosterAnswer> {
-        let Answer { value, witness, age_seconds } = self.inner()?.roster_in_force(&team)?;
+        let Answer { value, witness, age_seconds, .. } = self.inner()?.roster_in_force(&team)?;
         Ok(RosterAnswer { roster: value, witness, age_seconds })
     }
 

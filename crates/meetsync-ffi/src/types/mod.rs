@@ -6,7 +6,7 @@ mod mirrored;
 use std::time::Duration;
 
 use meetsync::fact::{self, Basis, Body, Challenge, FactId, Guardians, Key, Label, Role, Scope, Signature};
-use meetsync::{Allowances, InForce, ingest};
+use meetsync::{Allowances, Clearance, InForce, ingest};
 
 use crate::MeetsyncError;
 
@@ -73,6 +73,14 @@ pub struct Settings {
     /// answering, and a boot costs one meeting. On Android and iOS it is the one beside the store, unless this is empty.
     #[uniffi(default = None)]
     pub never_restored: Option<String>,
+    /// How often a root, or an admin that a root has enrolled, signs a bulletin. Zero is never.
+    #[uniffi(default = None)]
+    pub bulletin_every: Option<Duration>,
+    /// Refuses a yes for a key unless a bulletin of at most this age clears it. The device's date must then be right.
+    // Off by default, since it also refuses an honest team that has been cut off for longer. It bounds how long a
+    // thief is served where its revocation has not arrived: set it to 72 hours on a depot. See journal/bulletins.md.
+    #[uniffi(default = None)]
+    pub news_within: Option<Duration>,
 }
 
 impl Settings {
@@ -80,6 +88,8 @@ impl Settings {
         let (chosen, default) = (chosen.unwrap_or_default(), meetsync::Settings::default());
         meetsync::Settings {
             stale_after: chosen.stale_after.unwrap_or(default.stale_after),
+            bulletin_every: chosen.bulletin_every.or(default.bulletin_every).filter(|every| !every.is_zero()),
+            news_within: chosen.news_within,
             idle_timeout: chosen.idle_timeout.unwrap_or(default.idle_timeout),
             allowances: Allowances {
                 device_bytes: chosen.device_allowance_bytes.unwrap_or(default.allowances.device_bytes),
@@ -101,6 +111,19 @@ pub struct Verdict {
     /// The peer with which that agreement was reached.
     pub witness: Option<Key>,
     pub age_seconds: u64,
+    /// In a yes, the latest bulletin that clears the key, if any does.
+    #[uniffi(default = None)]
+    pub unrevoked_as_of: Option<Clearance>,
+}
+
+/// A bulletin's word that its signer knew of nothing against a key, or against any key between the two.
+#[uniffi::remote(Record)]
+struct Clearance {
+    /// Seconds since 1970, by the signer's clock.
+    date: u32,
+    /// A root, or an admin that a root has enrolled.
+    signer: Key,
+    bulletin: FactId,
 }
 
 /// The roster in force, if there is one, with the oldest agreement that the answer rests on.

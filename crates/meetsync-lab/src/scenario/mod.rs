@@ -98,6 +98,8 @@ impl Header {
             listen: std::net::SocketAddr::from((Ipv4Addr::LOCALHOST, 0)).into(),
             stale_after: Duration::try_from_secs_f64(stale_after_s / speed)
                 .context("`stale_after_s` is no time")?,
+            // The judges expect only the facts that the scenario signs.
+            bulletin_every: None,
             ..usual
         })
     }

@@ -2,6 +2,7 @@
 
 mod allowances;
 mod answers;
+mod bulletins;
 mod catching_up;
 mod crowding;
 mod lapses;
@@ -61,6 +62,9 @@ pub enum Check {
     Rosters,
     /// A device answers only after meeting a witness, since it started and recently, and says truly when that was.
     Freshness,
+    /// A bulletin is signed only when due, and clears no key that its signer holds revoked or doubts. A yes has the date
+    /// of the latest that clears its key, and is refused exactly if a more recent one was demanded.
+    Bulletins,
     /// No answer rests on something that the device lacks and its witnesses held.
     Agreement,
     /// A device catches up only on all that a witness held, and doubts that branch until another confirms it.

@@ -66,6 +66,7 @@ pub struct Listing<'a> {
 #[derive(Debug)]
 pub enum Request {
     Revocation(Key),
+    Bulletins,
     Roster(Scope, Vec<Key>),
 }
 
@@ -292,7 +293,7 @@ impl Record {
                 Some(Request::Roster(team, members)) => {
                     fact.as_roster().is_some_and(|it| it.team == *team && it.members == *members)
                 }
-                None => false,
+                Some(Request::Bulletins) | None => false,
             };
             promise!(
                 self,

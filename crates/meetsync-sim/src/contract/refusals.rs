@@ -98,6 +98,8 @@ impl Record {
             }
             // Every simulated device has it.
             Staleness::NoMembersSecret => ("refused: no members' secret", false, None),
+            // These questions demand no age.
+            Staleness::NoRecentNews { .. } => ("refused: no recent news", false, None),
             Staleness::EnrolledSince { key } => {
                 ("refused: enrolled since", self.held.grants_of(*key).next().is_some(), None)
             }

@@ -57,6 +57,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             kept_span_bytes in 200..=2000,
             status_records in 1..=4,
             usual_admins in 1..=4,
+            bulletin_keys in 1..=4,
             enrollments_read in 1..=4,
             roots_enrollments in 1..=4,
             short_search in 1..=8,

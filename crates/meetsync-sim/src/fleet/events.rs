@@ -134,7 +134,7 @@ impl Fleet {
         scope(TEAMS[self.rng.usize(..TEAMS.len())])
     }
 
-    fn any_key(&mut self) -> Key {
+    pub(super) fn any_key(&mut self) -> Key {
         pick(&mut self.rng, &self.generator.actors).key()
     }
 
@@ -181,7 +181,7 @@ impl Fleet {
         let node = self.any_node();
         match damage {
             _ if needs_backup => node.back_up(),
-            Damage::AsDrawn => node.corrupt(corruption),
+            Damage::AsDrawn | Damage::WithBulletins => node.corrupt(corruption),
             Damage::Widened | Damage::AtHome => node.corrupt(corruption.widened(node.observer.calls)),
         }
         Ok(())

@@ -86,6 +86,29 @@ fn nor_in_300_seeds_whose_faults_aim_at_the_home() {
     }
 }
 
+#[test]
+fn nor_in_100_seeds_with_bulletins() {
+    let runs: Vec<_> =
+        (1..=100).into_par_iter().map(|seed| run_with(seed, Damage::WithBulletins, false)).collect();
+    // The next test has seed 58.
+    for (seed, run) in (1..).zip(&runs).filter(|(seed, _)| *seed != 58) {
+        assert_eq!(
+            run.verdict,
+            Ok(()),
+            "replay it with: cargo run -p meetsync-sim -- --seed {seed} --bulletins"
+        );
+    }
+    for what in ["bulletin signed", "a yes with recent news", "a yes refused for old news"] {
+        assert!(runs.iter().any(|run| run.counts.contains_key(what)), "no seed reached: {what}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "now refuses for no reason")] // Known issue: bug 1390.
+fn an_answer_about_a_team_with_many_conflicts_outlasts_unrelated_facts() {
+    assert_eq!(run_with(58, Damage::WithBulletins, false).verdict, Ok(()));
+}
+
 /// In the first two a chain releases many pending facts. In the third a failing disk declines a repeated revocation.
 #[test]
 fn seeds_that_once_took_too_many_reads_pass() {

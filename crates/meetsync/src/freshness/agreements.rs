@@ -87,6 +87,11 @@ impl Agreements {
         }
     }
 
+    /// Whether a meeting has left an agreement, and can bring nothing further.
+    pub fn is_concluded(&self, meeting: u64) -> bool {
+        self.kept.iter().any(|kept| kept.meeting == meeting) && !self.found_full.contains_key(&meeting)
+    }
+
     /// Ends the agreements of the meetings that had begun at `time`, also of those that are still running.
     pub fn end_up_to(&mut self, time: Duration) {
         let ended = self.kept.iter().filter(|kept| kept.as_of <= time || self.ended.contains(&kept.meeting));

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Scope};
 use crate::store::address;
-use crate::trust::{Grant, InForce, Standing};
+use crate::trust::{Clearance, Grant, InForce, Standing};
 
 /// An answer, with the oldest agreement that it rests on. It says nothing of what has been signed since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,35 +17,44 @@ pub struct Answer<T> {
     pub witness: Option<Key>,
     /// How long ago that meeting began. Without a witness, the last meeting that counted.
     pub age_seconds: u64,
+    /// In a yes for a key, the latest bulletin that clears it, if any does.
+    pub unrevoked_as_of: Option<Clearance>,
 }
 
 impl AnswerContext<'_> {
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, NoAnswer> {
         let trust = &self.trust;
-        let (value, support) = match (trust.standing(key)?, team) {
+        let (grants, support) = match (trust.standing(key)?, team) {
             // No further fact can undo a revocation. But a key that is only cut off can be enrolled again.
             (Standing::Revoked | Standing::CutOff, _) => {
                 self.awaited(|fact| Ok(fact.key() == Some(*key)))?
                     .map_or(Ok(()), |why| Err(NoAnswer::Stale(why)))?;
-                return Ok(Answer { value: false, witness: None, age_seconds: self.age.as_secs() });
+                let age_seconds = self.age.as_secs();
+                return Ok(Answer { value: false, witness: None, age_seconds, unrevoked_as_of: None });
             }
-            (Standing::Unknown, _) => (false, self.support_for_everything()?),
+            (Standing::Unknown, _) => (Vec::new(), self.support_for_everything()?),
             (Standing::Trusted, None) => {
-                (true, self.support_for_any_grant(trust.live_grants(key)?)?.unwrap_or(Ok(0)))
+                let grants = trust.live_grants(key)?;
+                let support = self.support_for_any_grant(&grants)?.unwrap_or(Ok(0));
+                (grants, support)
             }
             (Standing::Trusted, Some(team)) => {
                 let roster = trust.apparent_roster(team)?;
                 let grants =
                     roster.as_ref().map(|roster| trust.grants_letting_in(key, roster)).transpose()?;
                 let of_team = self.support_for_roster(team, roster.as_ref())?;
-                match self.support_for_any_grant(grants.unwrap_or_default())? {
-                    Some(of_key) => (true, of_team.and_then(|of_team| Ok(of_key?.max(of_team)))),
-                    None => (false, of_team),
+                let grants = grants.unwrap_or_default();
+                match self.support_for_any_grant(&grants)? {
+                    Some(of_key) => (grants, of_team.and_then(|of_team| Ok(of_key?.max(of_team)))),
+                    None => (grants, of_team),
                 }
             }
         };
-        let awaited = if value { None } else { self.awaited(|fact| Ok(fact.key() == Some(*key)))? };
-        self.answer(value, support.and_then(|index| awaited.map_or(Ok(index), Err)))
+        if !grants.is_empty() {
+            return self.dated(self.answer(true, support)?, &grants);
+        }
+        let awaited = self.awaited(|fact| Ok(fact.key() == Some(*key)))?;
+        self.answer(false, support.and_then(|index| awaited.map_or(Ok(index), Err)))
     }
 
     /// Whether `key` is a trusted admin of `team`. A yes rests on that enrollment's chain alone.
@@ -53,8 +62,9 @@ impl AnswerContext<'_> {
         if !self.trust.looks_trusted(key)? {
             return self.verdict(key, None);
         }
-        match self.support_for_any_grant(self.trust.grants_as_admin(key, team)?)? {
-            Some(support) => self.answer(true, support),
+        let grants = self.trust.grants_as_admin(key, team)?;
+        match self.support_for_any_grant(&grants)? {
+            Some(support) => self.dated(self.answer(true, support)?, &grants),
             // With this version, the basis has the slots of all the team's admins and almost none of its
             // rosters.
             None => self.answer(false, self.support_for_team(team, u64::MAX)?),
@@ -106,6 +116,7 @@ impl AnswerContext<'_> {
         let agreement = self.agreements.get(support.map_err(NoAnswer::Stale)?);
         let rests_on = agreement.and_then(|agreement| Some((*agreement.witness.last()?, agreement.as_of)));
         let (witness, as_of) = rests_on.ok_or(NoAnswer::Stale(Staleness::JustStarted))?;
-        Ok(Answer { value, witness: Some(witness), age_seconds: self.now.saturating_sub(as_of).as_secs() })
+        let age_seconds = self.now.saturating_sub(as_of).as_secs();
+        Ok(Answer { value, witness: Some(witness), age_seconds, unrevoked_as_of: None })
     }
 }

@@ -5,6 +5,7 @@
 //! 2. `support`: finds the `agreements` that one answer would rest on. `late_enrollments` and `second_word` take away those
 //!    whose witness cannot speak for it.
 //! 3. `answers`: **every yes, in every interface, comes from its function `answer`,** which needs such support.
+//! 4. `news`: adds the date of the bulletin that clears the key, and refuses if that is older than was demanded.
 //!
 //! Nothing here writes, or reads a clock.
 
@@ -12,6 +13,7 @@ mod agreements;
 mod answers;
 mod condition;
 mod late_enrollments;
+mod news;
 mod second_word;
 mod staleness;
 mod support;
@@ -19,7 +21,7 @@ mod support;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::fact::Key;
+use crate::fact::{Date, Key};
 use crate::ingest::Ledger;
 use crate::meeting::Agreement;
 use crate::revocations::Doubts;
@@ -41,6 +43,10 @@ pub(crate) struct AnswerContext<'a> {
     /// The age of the latest agreement, whether or not its witness is still trusted.
     pub age: Duration,
     pub period: Duration,
+    /// What the calendar says, which may be wrong by years. Only bulletins are measured against it.
+    pub date: Date,
+    /// The greatest age of the bulletin behind a yes, if one is demanded.
+    pub news_within: Option<Duration>,
     /// The keys that the store doubts, since it lost its past.
     pub doubted: Subtree,
     /// While the store may be an old image: the keys that have had no second word.

@@ -101,6 +101,12 @@ too many came to remember them all: give it them all, and then declare that they
          meet a device that has the secret and knows its key, such as the one that enrolled it"
     )]
     NoMembersSecret,
+    /// The answer would be yes, but an age was demanded, and no bulletin that recent clears the key.
+    #[error("{}", no_recent_news(.seconds))]
+    NoRecentNews {
+        /// The age of the latest bulletin that clears it, if any does.
+        seconds: Option<u64>,
+    },
 }
 
 const WITNESS: &str = "a trusted device whose status says that it is confirmed";
@@ -113,6 +119,19 @@ fn not_agreed(subtree: &Option<Key>) -> String {
     format!(
         "no recent meeting has settled {what}; meet {WITNESS} until the meeting is complete. If {which} has used \
          up its allowance, its sponsor must first raise that"
+    )
+}
+
+fn no_recent_news(seconds: &Option<u64>) -> String {
+    let what = match seconds {
+        Some(seconds) => format!(
+            "the last bulletin that clears this key is {seconds} s old, which is more than is allowed"
+        ),
+        None => "a recent bulletin is demanded, and none clears this key".into(),
+    };
+    format!(
+        "{what}; meet a device that has lately heard from the key's coordinator or root, or have the request carry \
+         their bulletin. If that does not help, check the date on this device and on theirs"
     )
 }
 

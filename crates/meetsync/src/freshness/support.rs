@@ -14,10 +14,10 @@ use crate::trust::{Grant, InForce};
 
 impl AnswerContext<'_> {
     /// The support for one of `grants`. `None` if there are none.
-    pub(super) fn support_for_any_grant(&self, grants: Vec<Grant>) -> Result<Option<Support>, NoAnswer> {
+    pub(super) fn support_for_any_grant(&self, grants: &[Grant]) -> Result<Option<Support>, NoAnswer> {
         let mut first_refusal = None;
         for grant in grants {
-            match self.support_for_grant(&grant)? {
+            match self.support_for_grant(grant)? {
                 Ok(agreement) => return Ok(Some(Ok(agreement))),
                 refusal => first_refusal = first_refusal.or(Some(refusal)),
             }

@@ -22,6 +22,8 @@ pub enum Topic<'a> {
     RevokedAdmins,
     /// The enrollment of any admin.
     Admins,
+    /// A bulletin of any root or coordinator.
+    Bulletins,
 }
 
 /// For each slot, a position just behind the start of the last such record.
@@ -29,7 +31,7 @@ pub(super) struct LastChanges(Box<[AtomicU64]>);
 
 impl Default for LastChanges {
     fn default() -> Self {
-        Self(std::iter::repeat_with(AtomicU64::default).take(SLOTS + 2).collect())
+        Self(std::iter::repeat_with(AtomicU64::default).take(SLOTS + 3).collect())
     }
 }
 
@@ -46,6 +48,7 @@ impl LastChanges {
             }
             Topic::RevokedAdmins => SLOTS,
             Topic::Admins => SLOTS + 1,
+            Topic::Bulletins => SLOTS + 2,
         }]
     }
 }

@@ -11,6 +11,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::InForce;
+use super::bulletins::NewestBulletins;
 use crate::fact::Scope;
 use crate::store::{Generation, Position, View};
 
@@ -35,6 +36,7 @@ impl Weighter<Scope, CachedRoster> for ByMembers {
 }
 
 pub struct Memos {
+    pub(super) bulletins: NewestBulletins,
     pub(super) in_force: Cache<Scope, CachedRoster, ByMembers>,
     pub rosters: Cache<Scope, Box<Search>>,
     pub conflict_free: Mutex<Option<ConflictFreeRanges>>,
@@ -45,6 +47,7 @@ pub struct Memos {
 impl Default for Memos {
     fn default() -> Self {
         Self {
+            bulletins: NewestBulletins::default(),
             in_force: Cache::with_weighter(1, IN_FORCE_BYTES, ByMembers),
             rosters: Cache::new(MAX_TEAMS),
             conflict_free: Mutex::default(),

@@ -1,6 +1,7 @@
 //! The arguments for signed requests, sshd and the device's key. The comments here are the help text.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -28,6 +29,11 @@ pub struct Sign {
     // journal/signed-requests.md.
     #[arg(long)]
     pub carry: bool,
+    /// Add the latest bulletin that clears this key, for a verifier that demands a recent one
+    // Off by default, since release 0.1.0 calls such a request malformed. It spares a verifier that is behind the
+    // meetings to catch up: use it after a refusal for `no_recent_news`. See journal/bulletins.md.
+    #[arg(long)]
+    pub carry_bulletin: bool,
 }
 
 #[derive(Args)]
@@ -49,6 +55,15 @@ pub struct Who {
     /// What the key must be to that team
     #[arg(long, default_value = "member", value_parser = need())]
     pub need: Need,
+    #[command(flatten)]
+    pub news: News,
+}
+
+#[derive(Args)]
+pub struct News {
+    /// Refuse as stale unless a bulletin of at most this age, such as 72h, clears the key
+    #[arg(long = "news-within", value_name = "TIME", value_parser = meetsync_cli::duration::parse)]
+    pub within: Option<Duration>,
 }
 
 #[derive(Args)]

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::time::Duration;
 
@@ -24,21 +25,27 @@ pub fn challenge(context: &Context) -> Result<Exit> {
     Ok(Exit::Yes)
 }
 
-pub fn sign(context: &Context, Sign { body, verifier, challenge, team, carry }: Sign) -> Result<Exit> {
+pub fn sign(context: &Context, asked: Sign) -> Result<Exit> {
+    let Sign { body, verifier, challenge, team, carry, carry_bulletin } = asked;
     let (verifier, body) = (context.key(&verifier)?, Hex(read_body(&body)?));
-    let signed = context.client()?.sign_request(&ToSign { verifier, challenge, team, body, carry })?;
+    let signed =
+        context.client()?.sign_request(&ToSign { verifier, challenge, team, body, carry, carry_bulletin })?;
     context.output.result(&signed, &hex::encode(&signed.request.0))?;
     Ok(Exit::Yes)
 }
 
-pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }: Verify) -> Result<Exit> {
+pub fn verify(
+    context: &Context,
+    Verify { signed, who: Who { team, need, news }, out }: Verify,
+) -> Result<Exit> {
     let not_hex =
         || Failure::usage("that is not a signed request; give what `meetsync sign` printed, or its file");
     let request = Hex(input::hex_bytes(&signed)?.ok_or_else(not_hex)?);
     output::check_can_write(out.as_deref())?;
-    let decision = context.client()?.verify_request(&ToVerify { request, team, need })?;
+    let decision =
+        context.client()?.verify_request(&ToVerify { request, team, need, news_within: news.within })?;
     match &decision {
-        Decision::Allowed { key, body, agreed } => {
+        Decision::Allowed { key, body, agreed, unrevoked_as_of } => {
             let (names, body) = (context.names(), body.as_ref().map_or(&[][..], |body| &body.0));
             if let Some(path) = out {
                 output::write_new(&path, body)?;
@@ -46,6 +53,7 @@ pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }
             let (signer, text) = (names.full_label(key), String::from_utf8_lossy(body));
             context.output.result(&decision, &format!("allowed\nsigner  {signer}\nbody    {text:?}"))?;
             context.output.advise(&describe::agreed(&names, *agreed));
+            context.output.advise(&describe::clearance(*unrevoked_as_of, |signer| names.label(signer)));
             Ok(Exit::Yes)
         }
         Decision::Denied { why } => {
@@ -55,7 +63,12 @@ pub fn verify(context: &Context, Verify { signed, who: Who { team, need }, out }
 }
 
 /// sshd accepts whatever key is printed, so only a yes prints anything.
-pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str) -> Result<Exit> {
+pub fn authorized_keys(
+    context: &Context,
+    Who { team, need, news }: Who,
+    syslog: Option<&Path>,
+    offered: &str,
+) -> Result<Exit> {
     // sshd gives the key alone. A person who asks why a login failed gives the line of `meetsync key --ssh`.
     let offered = offered.strip_prefix("ssh-ed25519 ").unwrap_or(offered);
     let Some(key) = keys::from_ssh_public(&format!("ssh-ed25519 {offered}")) else {
@@ -65,18 +78,43 @@ pub fn authorized_keys(context: &Context, Who { team, need }: Who, offered: &str
         context.output.advise("denied: that is not an Ed25519 key");
         return Ok(Exit::No);
     };
-    match daemon(context).with_timeout(SSHD_TIMEOUT).check_access(&AccessQuery { key, team, need })? {
+    let query = AccessQuery { key, team, need, news_within: news.within };
+    let decision = daemon(context).with_timeout(SSHD_TIMEOUT).check_access(&query);
+    let in_words = match &decision {
+        Ok(Decision::Allowed { unrevoked_as_of, .. }) => {
+            format!("allowed. {}", describe::clearance(*unrevoked_as_of, |signer| format!("{signer:.8}")))
+        }
+        Ok(Decision::Denied { why }) => format!("denied: {why}"),
+        Err(error) => format!("no answer: {error}"),
+    };
+    // A log that is down or full must not lock anybody out.
+    if let Some(Err(error)) =
+        syslog.map(|socket| log(socket, &format!("{key} for {}: {in_words}", query.team)))
+    {
+        context.output.advise(&format!("could not write to the log: {error}"));
+    }
+    match decision? {
         yes @ Decision::Allowed { .. } => {
+            context.output.advise(&in_words);
             context.output.result(&yes, &keys::ssh_public(&key)).map(|()| Exit::Yes)
         }
-        no @ Decision::Denied { why } => {
+        no @ Decision::Denied { .. } => {
             if context.output.json {
                 context.output.result(&no, "")?;
             }
-            context.output.advise(&format!("denied: {why}"));
+            context.output.advise(&in_words);
             Ok(Exit::No)
         }
     }
+}
+
+/// Sends one line to syslog (RFC 3164), with the facility and the level of sshd's own.
+fn log(socket: &Path, line: &str) -> io::Result<()> {
+    const AUTH_INFO: u8 = 4 * 8 + 6;
+    let sender = UnixDatagram::unbound()?;
+    sender.set_nonblocking(true)?;
+    let message = format!("<{AUTH_INFO}>meetsync[{}]: {line}", std::process::id());
+    sender.send_to(message.as_bytes(), socket).map(drop)
 }
 
 /// A client of the running daemon only. A device that this command opened itself would be stale, and would

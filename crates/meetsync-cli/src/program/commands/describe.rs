@@ -4,8 +4,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use indicatif::{HumanCount, HumanDuration};
 use itertools::Itertools;
-use meetsync::Standing;
 use meetsync::fact::{Body, Date, Guardians, Key, Label, Role, Scope};
+use meetsync::{Clearance, Standing};
 use meetsync_admin::Conflict;
 use meetsync_cli::ClientError;
 use meetsync_cli::api::{Agreed, Conflicts, ErrorCode};
@@ -53,7 +53,20 @@ pub fn guardians(names: &KeyNames, Guardians { keys, quorum }: &Guardians) -> St
 }
 
 pub fn day(date: Date) -> String {
-    format!("{:.10}", humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(date.into())).to_string())
+    format!("{:.10}", moment(date))
+}
+
+pub fn moment(date: Date) -> String {
+    humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(date.into())).to_string()
+}
+
+pub fn clearance(cleared: Option<Clearance>, name: impl Fn(&Key) -> String) -> String {
+    match cleared {
+        Some(Clearance { date, signer, .. }) => {
+            format!("Unrevoked as of {}, by the bulletin of {}.", moment(date), name(&signer))
+        }
+        None => "No bulletin here says as of when it was unrevoked.".into(),
+    }
 }
 
 pub fn agreed(names: &KeyNames, Agreed { witness, age_seconds }: Agreed) -> String {
@@ -96,6 +109,9 @@ pub fn body(body: &Body) -> String {
         Body::Roster(roster) => {
             let members = count(roster.members.len() as u64, "member");
             format!("version {} of {} has {members}", roster.version, roster.team)
+        }
+        Body::Unknown { .. } if body.is_bulletin() => {
+            "a bulletin of the revoked keys below its signer".into()
         }
         Body::Unknown { kind, bytes } => {
             format!(

@@ -13,9 +13,14 @@ use super::{Context, KeyNames, allowances, describe, outlook};
 use crate::args::Question;
 use crate::failure::{Exit, Result};
 
-pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exit> {
+pub fn check(
+    context: &Context,
+    Question { key, team }: &Question,
+    news_within: Option<Duration>,
+) -> Result<Exit> {
     let key = context.key(key)?;
-    let verdict @ Verdict { answer, agreed } = context.client()?.verdict(key, team.as_ref())?;
+    let verdict @ Verdict { answer, agreed, unrevoked_as_of } =
+        context.client()?.verdict_within(key, team.as_ref(), news_within)?;
     let word = match answer {
         Answer::Trusted => "trusted",
         Answer::Untrusted => "untrusted",
@@ -23,8 +28,11 @@ pub fn check(context: &Context, Question { key, team }: &Question) -> Result<Exi
         Answer::Denied => "denied",
     };
     context.output.result(&verdict, word)?;
-    context.output.advise(&describe::agreed(&context.names(), agreed));
-    if !answer.is_yes() {
+    let names = context.names();
+    context.output.advise(&describe::agreed(&names, agreed));
+    if answer.is_yes() {
+        context.output.advise(&describe::clearance(unrevoked_as_of, |signer| names.label(signer)));
+    } else {
         context.output.advise("`meetsync explain`, with the same arguments, says why.");
     }
     Ok(Exit::of(answer.is_yes()))

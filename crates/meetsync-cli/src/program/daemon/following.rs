@@ -1,8 +1,9 @@
-//! Follows a handover above this device, by signing its enrollments and rosters again under its new chain.
+//! Signs what a device signs unasked: its bulletins, and after a handover above it, its enrollments and rosters again.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use meetsync::Device;
 use meetsync::platform::with_core_time;
 use tokio::time::sleep;
 
@@ -16,15 +17,20 @@ pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
     while changes.changed().await.is_ok() {
         let device = node.device.clone();
-        let (signed, used) = threads::run(move || with_core_time(|| device.follow_handovers())).await.unzip();
-        match signed {
-            Some(Ok(0)) | None => {}
-            Some(Ok(facts)) => {
-                tracing::info!(facts, "signed again under the chain that a handover has given")
-            }
-            Some(Err(error)) => tracing::debug!(%error, "could not follow a handover, and will try again"),
-        }
+        let used = threads::run(move || with_core_time(|| sign_what_is_due(&device)).1).await;
         node.worked.notify_one();
         sleep(LEAST_REST.max(used.unwrap_or_default() * REST_PER_WORK)).await;
+    }
+}
+
+fn sign_what_is_due(device: &Device) {
+    match device.follow_handovers() {
+        Ok(0) => {}
+        Ok(facts) => tracing::info!(facts, "signed again under the chain that a handover has given"),
+        Err(error) => tracing::debug!(%error, "could not follow a handover, and will try again"),
+    }
+    match device.sign_bulletins() {
+        Ok(signed) => signed.iter().for_each(|fact| tracing::info!(id = %fact.id(), "signed a bulletin")),
+        Err(error) => tracing::debug!(%error, "could not sign a bulletin, and will try again"),
     }
 }

@@ -45,6 +45,10 @@ enum Staleness {
     },
     /// The device lacks the members' secret. Its welcome has that, and so has the device that enrolled it.
     NoMembersSecret,
+    /// An age was demanded, and no bulletin that recent clears the key. `seconds` is the age of the latest that does.
+    NoRecentNews {
+        seconds: Option<u64>,
+    },
 }
 
 /// A look at a device. It works when the device is stale.

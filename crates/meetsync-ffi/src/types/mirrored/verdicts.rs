@@ -75,6 +75,9 @@ struct Explanation {
     chains: Vec<Chain>,
     /// Set if a team was asked about.
     team: Option<TeamExplanation>,
+    /// If the answer is yes, the latest bulletin that clears the key, if any does.
+    #[uniffi(default = None)]
+    unrevoked_as_of: Option<meetsync::Clearance>,
 }
 
 #[uniffi::remote(Record)]

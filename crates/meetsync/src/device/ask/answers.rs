@@ -1,5 +1,7 @@
 //! The privileged questions. This gathers what `freshness` needs to answer them.
 
+use std::time::Duration;
+
 use crate::device::{Device, Error};
 use crate::fact::{Key, Scope};
 use crate::freshness::{Answer, AnswerContext, Staleness};
@@ -23,12 +25,19 @@ impl Device {
 
     /// As [`Device::is_trusted`], or with a team as [`Device::is_allowed`], saying what the answer rests on.
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, Error> {
-        Ok(self.answer_context()?.verdict(key, team)?)
+        Ok(self.context_for_caller()?.verdict(key, team)?)
     }
 
     /// As [`Device::roster`], saying what the answer rests on.
     pub fn roster_in_force(&self, team: &Scope) -> Result<Answer<Option<InForce>>, Error> {
         Ok(self.answer_context()?.roster(team)?)
+    }
+
+    /// The same device, for a caller who takes a yes for a key only if a bulletin of at most this age clears it. Any
+    /// other is refused as [`Staleness::NoRecentNews`]. It cannot loosen an earlier demand, or that of the settings.
+    #[must_use]
+    pub fn with_news_within(&self, age: impl Into<Option<Duration>>) -> Self {
+        Self(self.0.clone(), self.1.into_iter().chain(age.into()).min())
     }
 
     /// What [`Device::verdict`] answers, if all that it needs is cached. It waits for no read and does no other work.
@@ -45,14 +54,14 @@ impl Device {
         &self,
         key: &Key,
         team: Option<&Scope>,
-    ) -> Result<(Trust<'_>, Result<bool, Staleness>), Error> {
-        let (trust, answer) = match self.answer_context() {
+    ) -> Result<(Trust<'_>, Result<Answer<bool>, Staleness>), Error> {
+        let (trust, answer) = match self.context_for_caller() {
             Ok(context) => (context.trust.clone(), context.verdict(key, team).map_err(Error::from)),
             Err(error) => (self.trust()?, Err(error)),
         };
         match answer {
             Err(Error::Stale(why)) => Ok((trust, Err(why))),
-            answer => answer.map(|answer| (trust, Ok(answer.value))),
+            answer => answer.map(|answer| (trust, Ok(answer))),
         }
     }
 
@@ -66,6 +75,11 @@ impl Device {
         };
         let why = context.staleness_below(key)?;
         Ok((context.trust, why))
+    }
+
+    /// For a question that an app asks. What the device itself signs needs no bulletin.
+    pub(super) fn context_for_caller(&self) -> Result<AnswerContext<'_>, Error> {
+        Ok(AnswerContext { news_within: self.1, ..self.answer_context()? })
     }
 
     /// Fails if the device may answer nothing at all.
@@ -93,6 +107,8 @@ impl Device {
             now,
             age: period.saturating_sub(left),
             period,
+            date: self.0.platform.clock.date(),
+            news_within: None,
             doubted: doubted.unwrap_or_default(),
             suspects: Vec::new(),
             has_lost_past: !is_vouched_for && !self.0.ledger.seals().provided_by().is_empty(),

@@ -30,7 +30,8 @@ pub struct Status {
     pub confirmed: bool,
     /// Why all privileged requests are refused, if they are.
     pub stale: Option<Staleness>,
-    /// Why some are refused, if only some are. Without either reason, every question is answered.
+    /// Why some are refused, if only some are. Without either reason, every question is answered, except that
+    /// a key other than its own may lack a recent bulletin, where one is demanded.
     pub partly_stale: Option<Staleness>,
     /// Whether it answers about its own key, and about the roster of its own scope.
     pub answers_own_team: bool,
@@ -63,7 +64,7 @@ impl Device {
                 freshness = Err(Staleness::NoRoom { subtree: None });
                 None
             }
-            context => context?.partial_staleness()?,
+            context => context?.partial_staleness()?.or_else(|| self.lack_of_own_news()),
         };
         let answers_own_team =
             freshness.is_ok() && (partly_stale.is_none() || self.answers_own_team(&trust)?);
@@ -86,6 +87,13 @@ impl Device {
             mended: self.store().repaired(),
             allowances: self.allowance_warnings(&trust)?,
         })
+    }
+
+    fn lack_of_own_news(&self) -> Option<Staleness> {
+        match self.1.map(|_| self.is_trusted(&self.key())) {
+            Some(Err(Error::Stale(why @ Staleness::NoRecentNews { .. }))) => Some(why),
+            _ => None,
+        }
     }
 
     fn answers_own_team(&self, trust: &Trust) -> Result<bool, Error> {

@@ -77,6 +77,8 @@ keyspaces! {
     RosterEdits, roster_edits(Team, WholeKey, Descending, LongIdPrefix, Payload);
     /// The queue of the revoked keys that may have no live enrollment.
     Unmarked, unmarked(Ascending);
+    /// The bulletins of roots and coordinators, by signer and date. The id settles a tie alike on all devices.
+    Bulletins, bulletins(Chain, Descending, IdPrefix);
 }
 
 impl Keyspace {

@@ -126,6 +126,7 @@ impl View {
             _ => return Ok(Vec::new()),
         };
         let mut entries = vec![schema::kinds().with(chain).with(kind)];
+        entries.extend(self.bulletin_entry(fact, chain)?);
         let Some(RosterEdit { team, version, changes }) = RosterEdit::parse(fact.body()) else {
             return Ok(entries);
         };

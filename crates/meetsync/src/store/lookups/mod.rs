@@ -1,5 +1,6 @@
 //! What a [`View`](super::View) can be asked, by the part of the index that answers it.
 
+pub(super) mod bulletins;
 pub(super) mod by_address;
 pub(super) mod by_key;
 pub(super) mod by_kind;

@@ -13,11 +13,18 @@ use super::plumbing::{Json, Query, Reply, answer};
 #[utoipa::path(get, path = "/v1/access", params(AccessQuery), responses((status = OK, body = Decision)))]
 pub async fn access(
     State(node): Shared,
-    Query(AccessQuery { key, team, need }): Query<AccessQuery>,
+    Query(AccessQuery { key, team, need, news_within }): Query<AccessQuery>,
 ) -> Reply {
-    answer(node, move |node| match node.device.check_access(&key, &team, need) {
-        Ok(yes) => Ok(Decision::Allowed { key, body: None, agreed: Agreed::from(&yes) }),
-        Err(other) => no_or_error(other),
+    answer(node, move |node| {
+        match node.device.with_news_within(news_within).check_access(&key, &team, need) {
+            Ok(yes) => Ok(Decision::Allowed {
+                key,
+                body: None,
+                agreed: Agreed::from(&yes),
+                unrevoked_as_of: yes.unrevoked_as_of,
+            }),
+            Err(other) => no_or_error(other),
+        }
     })
     .await
 }
@@ -34,9 +41,11 @@ pub async fn challenge(State(node): Shared) -> Reply {
     responses((status = OK, body = SignedRequest))
 )]
 pub async fn sign_request(State(node): Shared, Json(asked): Json<ToSign>) -> Reply {
-    let ToSign { verifier, challenge: given, team, body, carry } = asked;
+    let ToSign { verifier, challenge: given, team, body, carry, carry_bulletin } = asked;
     answer(node, move |node| {
-        Ok(SignedRequest { request: Hex(node.device.sign_request(verifier, given, &team, &body.0, carry)?) })
+        let request = node.device.sign_request(verifier, given, &team, &body.0, carry)?;
+        let request = if carry_bulletin { node.device.attach_bulletin(&request)? } else { request };
+        Ok(SignedRequest { request: Hex(request) })
     })
     .await
 }
@@ -47,11 +56,13 @@ pub async fn sign_request(State(node): Shared, Json(asked): Json<ToSign>) -> Rep
     responses((status = OK, body = Decision))
 )]
 pub async fn verify_request(State(node): Shared, Json(asked): Json<ToVerify>) -> Reply {
-    answer(node, move |node| match node.device.verify_request(&asked.request.0, &asked.team, asked.need) {
-        Ok(Accepted { signer, body, witness, age_seconds }) => Ok(Decision::Allowed {
+    let device = node.device.with_news_within(asked.news_within);
+    answer(node, move |_| match device.verify_request(&asked.request.0, &asked.team, asked.need) {
+        Ok(Accepted { signer, body, witness, age_seconds, unrevoked_as_of }) => Ok(Decision::Allowed {
             key: signer,
             body: Some(Hex(body)),
             agreed: Agreed { witness, age_seconds },
+            unrevoked_as_of,
         }),
         Err(other) => no_or_error(other),
     })

@@ -6,7 +6,7 @@ use meetsync::fact::Scope;
 use meetsync_admin::{ConflictCursor, ConflictPage, DeviceExt, Explanation};
 use meetsync_cli::api::{
     self, Activity, Agreed, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery,
-    FactList, KeyQuery, RosterAnswer, Status, TeamQuery, Verdict,
+    FactList, KeyQuery, RosterAnswer, Status, TeamQuery, TrustedQuery, Verdict,
 };
 
 use super::Shared;
@@ -17,21 +17,27 @@ const CONFLICTS_IN_STATUS: usize = 10;
 const CONFLICTS_IN_PAGE: usize = 100;
 
 /// Is this key trusted? Refused when stale.
-#[utoipa::path(get, path = "/v1/trusted", params(KeyQuery), responses((status = OK, body = Verdict)))]
-pub async fn trusted(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
-    answer_about(node, key, None, |found| {
+#[utoipa::path(get, path = "/v1/trusted", params(TrustedQuery), responses((status = OK, body = Verdict)))]
+pub async fn trusted(
+    State(node): Shared,
+    Query(TrustedQuery { key, news_within }): Query<TrustedQuery>,
+) -> Reply {
+    answer_about(node, key, None, news_within, |found| {
         let answer = if found.value { Answer::Trusted } else { Answer::Untrusted };
-        Verdict { answer, agreed: Agreed::from(&found) }
+        Verdict { answer, agreed: Agreed::from(&found), unrevoked_as_of: found.unrevoked_as_of }
     })
     .await
 }
 
 /// May this key act for this team? Refused when stale.
 #[utoipa::path(get, path = "/v1/allowed", params(AllowedQuery), responses((status = OK, body = Verdict)))]
-pub async fn allowed(State(node): Shared, Query(AllowedQuery { key, team }): Query<AllowedQuery>) -> Reply {
-    answer_about(node, key, Some(team), |found| {
+pub async fn allowed(
+    State(node): Shared,
+    Query(AllowedQuery { key, team, news_within }): Query<AllowedQuery>,
+) -> Reply {
+    answer_about(node, key, Some(team), news_within, |found| {
         let answer = if found.value { Answer::Allowed } else { Answer::Denied };
-        Verdict { answer, agreed: Agreed::from(&found) }
+        Verdict { answer, agreed: Agreed::from(&found), unrevoked_as_of: found.unrevoked_as_of }
     })
     .await
 }

@@ -70,11 +70,13 @@ pub async fn answer_about<T: Serialize>(
     node: Arc<Node>,
     key: Key,
     team: Option<Scope>,
+    news_within: Option<std::time::Duration>,
     present: impl FnOnce(meetsync::Answer<bool>) -> T + Send + 'static,
 ) -> Reply {
-    match node.device.verdict_at_hand(&key, team.as_ref()) {
+    let device = node.device.with_news_within(news_within);
+    match device.verdict_at_hand(&key, team.as_ref()) {
         Some(found) => respond(&present(found)),
-        None => answer(node, move |node| Ok(present(node.device.verdict(&key, team.as_ref())?))).await,
+        None => answer(node, move |_| Ok(present(device.verdict(&key, team.as_ref())?))).await,
     }
 }
 

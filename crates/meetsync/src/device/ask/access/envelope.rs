@@ -11,7 +11,9 @@ use minicbor::{Decoder, Encoder, encode};
 
 use crate::fact::limits::{MAX_CHAIN, MAX_REQUEST_BODY_BYTES, MAX_REQUEST_BYTES};
 use crate::fact::signature::Claim;
-use crate::fact::{Challenge, Fact, FormatError, Key, NetworkId, Scope, SignError, Signature, Signer};
+use crate::fact::{
+    Bulletin, Challenge, Fact, FormatError, Key, NetworkId, Scope, SignError, Signature, Signer,
+};
 
 const COSE_SIGN1: Tag = Tag::new(18);
 const EDDSA: i8 = -8;
@@ -54,6 +56,8 @@ pub struct Carried {
     pub chain: Vec<Fact>,
     /// Those down to an admin, and then its roster of the team.
     pub roster: Vec<Fact>,
+    /// The enrollment of a coordinator and then its bulletin, or a root's bulletin alone.
+    pub bulletin: Vec<Fact>,
 }
 
 impl<'a> Envelope<'a> {
@@ -79,7 +83,8 @@ impl<'a> Envelope<'a> {
     pub fn encode(&self) -> Vec<u8> {
         cbor(|out| {
             out.tag(COSE_SIGN1)?.array(4)?.bytes(&self.claims.encode())?;
-            let lists = [("chain", &self.carried.chain), ("roster", &self.carried.roster)];
+            let Carried { chain, roster, bulletin } = &self.carried;
+            let lists = [("chain", chain), ("roster", roster), ("bulletin", bulletin)];
             let lists = lists.into_iter().filter(|(_, facts)| !facts.is_empty()).collect_vec();
             out.map(lists.len() as u64)?;
             for (name, facts) in lists {
@@ -136,9 +141,10 @@ impl Claims {
 impl Carried {
     fn decode(input: &mut Decoder) -> Option<Self> {
         let mut carried = Self::default();
-        for _ in 0..input.map().ok()?.filter(|lists| *lists <= 2)? {
+        for _ in 0..input.map().ok()?.filter(|lists| *lists <= 3)? {
             let (list, most) = match input.str().ok()? {
                 "chain" => (&mut carried.chain, MAX_CHAIN),
+                "bulletin" => (&mut carried.bulletin, Bulletin::MAX_CHAIN),
                 _ => (&mut carried.roster, MAX_CHAIN + 1),
             };
             let count = input.array().ok()?.filter(|count| *count <= most as u64)?;
@@ -147,7 +153,7 @@ impl Carried {
         Some(carried)
     }
 
-    /// Whether the facts are the signer's chain and the team's roster. A request must not be a way to hand a
+    /// Whether the facts are the signer's chain, the team's roster and a bulletin. A request must not be a way to hand a
     /// device any others.
     fn bears_on(&self, Claims { signer, team, .. }: &Claims) -> bool {
         let is_linked = |facts: &[Fact]| {
@@ -160,6 +166,8 @@ impl Carried {
             && is_linked(&self.roster)
             && self.chain.last().is_none_or(enrolls_signer)
             && self.roster.last().is_none_or(is_of_team)
+            && is_linked(&self.bulletin)
+            && self.bulletin.last().is_none_or(|fact| fact.body().is_bulletin())
     }
 }
 

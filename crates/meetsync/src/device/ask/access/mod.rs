@@ -1,6 +1,6 @@
 //! Access control: whether a key may act for a team, and signed requests that prove who is asking.
 //!
-//! Nothing here reads the date. A request includes a [`Challenge`] from the verifier, which is valid once and
+//! A request has no date. It includes a [`Challenge`] from the verifier, which is valid once and
 //! only for a short while, so a replay is of no use to anyone.
 
 mod challenges;
@@ -9,9 +9,10 @@ mod envelope;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Answer, Device, Error};
-use crate::fact::{Challenge, Fact, Key, Scope};
+use crate::fact::limits::MAX_REQUEST_BYTES;
+use crate::fact::{Challenge, Fact, FactId, FormatError, Key, Scope, SignError};
 use crate::ingest::Obstacle;
-use crate::trust::{Standing, Trust};
+use crate::trust::{Clearance, Grant, Standing, Trust};
 pub(in crate::device) use challenges::Challenges;
 use envelope::{Carried, Claims, Envelope};
 
@@ -94,6 +95,8 @@ pub struct Accepted {
     pub witness: Option<Key>,
     /// How long ago that meeting began.
     pub age_seconds: u64,
+    /// The latest bulletin that clears the signer, if any does.
+    pub unrevoked_as_of: Option<Clearance>,
 }
 
 impl Device {
@@ -103,7 +106,7 @@ impl Device {
     /// May this key act for this team? A privileged request, for when the key has been proved in some other way,
     /// such as by TLS or SSH.
     pub fn check_access(&self, key: &Key, team: &Scope, need: Need) -> Result<Answer<()>, AccessError> {
-        let context = self.answer_context()?;
+        let context = self.context_for_caller()?;
         let (answer, otherwise) = match need {
             Need::Member => (context.verdict(key, Some(team)), Denial::NotOnRoster),
             Need::Admin => (context.is_admin(key, team), Denial::NotAdmin),
@@ -113,9 +116,9 @@ impl Device {
                 (member, admin) => (admin.and(member), Denial::NotOnRoster),
             },
         };
-        let Answer { value, witness, age_seconds } = answer.map_err(Error::from)?;
+        let Answer { value, witness, age_seconds, unrevoked_as_of } = answer.map_err(Error::from)?;
         if value {
-            return Ok(Answer { value: (), witness, age_seconds });
+            return Ok(Answer { value: (), witness, age_seconds, unrevoked_as_of });
         }
         Err(AccessError::Denied(match context.trust.standing(key).map_err(Error::from)? {
             Standing::Revoked => Denial::Revoked,
@@ -152,6 +155,24 @@ impl Device {
         Ok(Envelope::sign(&*self.0.identity.signer, self.network(), claims, body, carried)?.encode())
     }
 
+    /// Adds to a signed `request` the latest bulletin that clears its signer, for a verifier that demands a recent one
+    /// and may lack it. Without such a bulletin, the request stays as it is. It works when stale.
+    ///
+    /// Release 0.1.0 calls a request with a bulletin malformed.
+    pub fn attach_bulletin(&self, request: &[u8]) -> Result<Vec<u8>, Error> {
+        let not_one = SignError::from(FormatError::Malformed("that is not a signed request"));
+        let (mut envelope, trust) = (Envelope::decode(request).ok_or(not_one)?, self.trust()?);
+        let grants = grants_in_team(&trust, &envelope.claims.signer, &envelope.claims.team)?;
+        if let Some(cleared) = trust.clearance(&grants, self.clock().date())? {
+            envelope.carried.bulletin = with_ancestry(&trust, &cleared.bulletin)?;
+        }
+        let request = envelope.encode();
+        if request.len() > MAX_REQUEST_BYTES {
+            return Err(SignError::from(FormatError::Oversized("request")).into());
+        }
+        Ok(request)
+    }
+
     /// Was this signed by a key that may act for this team, for this device, just now? A privileged request.
     ///
     /// What the request carries is stored first, by the rules for a peer's facts. That is no meeting, and settles
@@ -170,20 +191,21 @@ impl Device {
         self.0.challenges.lock().check(challenge, now())?;
 
         let shows_cut_off = self.take_carried(&envelope.carried)?;
-        let Answer { witness, age_seconds, .. } = match self.check_access(signer, team, need) {
+        let Answer { witness, age_seconds, unrevoked_as_of, .. } = match self.check_access(signer, team, need)
+        {
             Err(AccessError::Denied(Denial::Unknown)) if shows_cut_off => Err(Denial::CutOff.into()),
             answer => answer,
         }?;
         // Only a yes spends the challenge, or anyone who had overheard it could spend it.
         self.0.challenges.lock().spend(challenge, now())?;
-        Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds })
+        Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds, unrevoked_as_of })
     }
 
     /// Stores the facts that a request carries. Returns whether the signer's chain is valid but cut off,
     /// which the store cannot tell, since it takes no such facts.
-    fn take_carried(&self, Carried { chain, roster }: &Carried) -> Result<bool, Error> {
+    fn take_carried(&self, Carried { chain, roster, bulletin }: &Carried) -> Result<bool, Error> {
         let mut chain_is_valid = true;
-        for (is_chain, group) in [(true, chain), (false, roster)] {
+        for (is_chain, group) in [(true, chain), (false, roster), (false, bulletin)] {
             let Some(last) = group.last() else { continue };
             if self.fact(&last.id())?.is_some() {
                 continue;
@@ -209,17 +231,30 @@ impl Device {
 
 /// The roster in force, and the chain that does the most for `key` in that team.
 fn to_carry(trust: &Trust, key: &Key, team: &Scope) -> Result<Carried, Error> {
-    let in_force = trust.apparent_roster(team)?;
-    let letting_in = in_force.as_ref().map(|roster| trust.grants_letting_in(key, roster)).transpose()?;
-    let mut grants = trust.grants_as_admin(key, team)?.into_iter().chain(letting_in.into_iter().flatten());
-    let chain = match grants.next().or(trust.best_grant(key)?) {
+    let chain = match grants_in_team(trust, key, team)?.into_iter().next().or(trust.best_grant(key)?) {
         Some(grant) => trust.ancestry(&grant.id)?,
         None => Vec::new(),
     };
-    let mut roster: Vec<Fact> = Vec::new();
-    if let Some(fact) = in_force.map(|in_force| trust.fact(&in_force.id)).transpose()?.flatten() {
-        roster = fact.via().map(|via| trust.ancestry(&via)).transpose()?.unwrap_or_default();
-        roster.push(fact);
+    let roster = match trust.apparent_roster(team)? {
+        Some(in_force) => with_ancestry(trust, &in_force.id)?,
+        None => Vec::new(),
+    };
+    Ok(Carried { chain, roster, bulletin: Vec::new() })
+}
+
+/// The grants by which `key` is an admin of `team`, and then those by which it is a member.
+fn grants_in_team(trust: &Trust, key: &Key, team: &Scope) -> Result<Vec<Grant>, Error> {
+    let mut grants = trust.grants_as_admin(key, team)?;
+    if let Some(roster) = trust.apparent_roster(team)? {
+        grants.extend(trust.grants_letting_in(key, &roster)?);
     }
-    Ok(Carried { chain, roster })
+    Ok(grants)
+}
+
+/// The enrollments down to the author of the fact `id`, and then that fact.
+fn with_ancestry(trust: &Trust, id: &FactId) -> Result<Vec<Fact>, Error> {
+    let Some(fact) = trust.fact(id)? else { return Ok(Vec::new()) };
+    let mut facts = fact.via().map(|via| trust.ancestry(&via)).transpose()?.unwrap_or_default();
+    facts.push(fact);
+    Ok(facts)
 }

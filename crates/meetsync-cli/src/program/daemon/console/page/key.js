@@ -11,6 +11,7 @@ import {
   el,
   keyLink,
   keyLinks,
+  moment,
   rows,
   short,
   standingBadge,
@@ -22,7 +23,7 @@ import { reachCard } from "./reach.js";
 import { askToRevoke } from "./revoke.js";
 
 export async function keyView(key, status) {
-  const { standing, summary, chains } = await get("explain", { key });
+  const { standing, summary, chains, stale, unrevoked_as_of } = await get("explain", { key });
   const own = chains[0]?.links.at(-1);
   const warning = status.allowances.find((warning) => warning.key === key);
   const { revocations } = await get("reach", { key });
@@ -32,6 +33,7 @@ export async function keyView(key, status) {
     key === status.key && el("strong", "This is the device that you are using."),
     wholeKey(key),
     el("p", withNames(summary, chains)),
+    standing === "trusted" && !stale && el("p", clearance(unrevoked_as_of)),
     own?.scope && el("p", "Its scope is ", teamLink(own.scope), "."),
     own && standing !== "revoked" && button("bad", "Revoke…", () => askToRevoke(key)),
   );
@@ -39,6 +41,11 @@ export async function keyView(key, status) {
     [about, revocations.map(reachCard), warning && card("Allowance", rows([await allowanceRow(warning)]))],
     chains.map((chain, index) => card(index ? "Another chain" : "Chain of trust", drawChain(chain))),
   );
+}
+
+function clearance(cleared) {
+  if (!cleared) return "No bulletin here says as of when it was unrevoked.";
+  return [`Unrevoked as of ${moment(cleared.date)}, by the bulletin of `, keyLink(cleared.signer), "."];
 }
 
 // The device's summary gives keys by their first digits.

@@ -71,6 +71,13 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
       return "Its own key is revoked or cut off, so no device will meet it. Have a trusted admin rescue it.";
     case "no_members_secret":
       return "It does not have the members’ secret, so it might not be told that a key is revoked. Accept its welcome, or bring it near the device that enrolled it.";
+    case "no_recent_news":
+      return [
+        seconds === null
+          ? "It demands a recent bulletin, and none clears this key."
+          : `The last bulletin that clears this key is ${duration(seconds)} old, which is more than it allows.`,
+        " Bring it near a device that has lately heard from the key’s coordinator. If that does not help, check the date on both.",
+      ];
     case "witness_untrusted":
       return ["It agreed on this with ", keyLink(witness), `, which is no longer trusted. Bring it near ${WITNESS}.`];
     case "revocation_declined":
@@ -159,6 +166,9 @@ export function bytes(value) {
 }
 
 export const date = (seconds) => new Date(seconds * 1000).toLocaleDateString("en-GB", { dateStyle: "medium" });
+
+export const moment = (seconds) =>
+  new Date(seconds * 1000).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
 export function duration(seconds) {
   const units = [

@@ -1,0 +1,73 @@
+//! Signs the bulletins of a root or a coordinator.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use crate::device::{Device, Error};
+use crate::fact::{Author, Bulletin, Date, Fact, Role};
+use crate::trust::{Grant, Trust};
+
+/// A key store may ask a person each time, so a failure is not tried again at every change.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(600);
+
+/// Held while signing, so that two calls make one bulletin. It has the uptime before which none is tried.
+#[derive(Default)]
+pub(in crate::device) struct Turn(Mutex<Duration>);
+
+impl Device {
+    /// Signs and stores a **bulletin**, if one is due: a dated list of the revoked admins and devices below this key.
+    /// Other devices then say as of when a key was known to be unrevoked. Call it after a change: see
+    /// [`Device::on_change`].
+    ///
+    /// Only a root signs, or an admin that a root has enrolled, once for each such root. One is due after a meeting that
+    /// counted, if that began [`bulletin_every`](crate::Settings::bulletin_every) after the date of the last.
+    pub fn sign_bulletins(&self) -> Result<Vec<Fact>, Error> {
+        let Some(every) = self.0.settings.bulletin_every else { return Ok(Vec::new()) };
+        if self.grants_for_bulletins(&self.trust()?)?.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut rests_until = self.0.bulletin_turn.0.lock();
+        if self.clock().uptime() < *rests_until {
+            return Ok(Vec::new());
+        }
+        match self.sign_due_bulletins(every) {
+            Err(Error::Stale(_)) => Ok(Vec::new()),
+            Err(error) => {
+                *rests_until = self.clock().uptime() + every.min(REST_AFTER_FAILURE);
+                Err(error)
+            }
+            signed => signed,
+        }
+    }
+
+    fn sign_due_bulletins(&self, every: Duration) -> Result<Vec<Fact>, Error> {
+        // In this order, so that the verdicts have all that those meetings brought.
+        let (agreements, is_witness) = (self.0.agreements.lock().clone(), self.store().is_confirmed());
+        let context = self.answer_context()?;
+        let date = context.date_of_news(|meeting| agreements.is_concluded(meeting))?;
+        let Some(date) = date.filter(|_| is_witness) else { return Ok(Vec::new()) };
+        let is_due_after = |last: Date| date > last && Duration::from_secs((date - last).into()) >= every;
+        let mut signed = Vec::new();
+        for grant in self.grants_for_bulletins(&context.trust)? {
+            let last = context.trust.newest_bulletin(&grant.subtree(), context.date)?;
+            if last.is_none_or(|last| is_due_after(last.clearance.date))
+                && let Some(keys) = context.keys_to_list(&grant.subtree())?
+            {
+                let author =
+                    Author { signer: &*self.0.identity.signer, network: self.network(), via: grant.id };
+                signed.push(author.sign(date, Bulletin::new(self.seed()?, keys).body())?);
+            }
+        }
+        if !signed.is_empty() {
+            self.keep_all(&signed)?;
+        }
+        Ok(signed)
+    }
+
+    fn grants_for_bulletins(&self, trust: &Trust) -> Result<Vec<Grant>, Error> {
+        let may_sign = |grant: &Grant| grant.role == Role::Admin && grant.chain.len() < Bulletin::MAX_CHAIN;
+        Ok(trust.live_grants(&self.key())?.into_iter().filter(may_sign).unique_by(Grant::subtree).collect())
+    }
+}

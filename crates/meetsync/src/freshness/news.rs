@@ -1,0 +1,64 @@
+//! How old the news behind a yes is, and what news this device can give in a bulletin of its own.
+//!
+//! A witness only shows that two devices know the same, and both may have been cut off for weeks. A bulletin shows
+//! when somebody above the key last knew of nothing against it.
+
+use std::time::Duration;
+
+use super::{Answer, AnswerContext, NoAnswer, Staleness};
+use crate::fact::{Date, Key};
+use crate::store::Subtree;
+use crate::trust::Grant;
+
+impl AnswerContext<'_> {
+    /// Adds the date to a `yes` by one of `grants`, or takes the yes back if that is older than was demanded.
+    pub(super) fn dated(&self, yes: Answer<bool>, grants: &[Grant]) -> Result<Answer<bool>, NoAnswer> {
+        let unrevoked_as_of = self.trust.clearance(grants, self.date)?;
+        let seconds = unrevoked_as_of.map(|cleared| u64::from(self.date.saturating_sub(cleared.date)));
+        let is_within = |most| seconds.is_some_and(|seconds| Duration::from_secs(seconds) <= most);
+        if !self.news_within.is_none_or(is_within) {
+            return Err(NoAnswer::Stale(Staleness::NoRecentNews { seconds }));
+        }
+        Ok(Answer { unrevoked_as_of, ..yes })
+    }
+
+    /// The date for a bulletin: when the last meeting that counts began. A later one would claim what it has not heard.
+    pub fn date_of_news(&self, is_over: impl Fn(u64) -> bool) -> Result<Option<Date>, NoAnswer> {
+        for agreement in self.agreements.iter().filter(|agreement| is_over(agreement.meeting)) {
+            if self.is_valid(agreement)? {
+                let age = self.now.saturating_sub(agreement.as_of).as_secs();
+                return Ok(age.try_into().ok().and_then(|age| self.date.checked_sub(age)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The keys that a bulletin under the chain `signer` must list. `None` while the device may have forgotten some.
+    pub fn keys_to_list(&self, signer: &Subtree) -> Result<Option<Vec<Key>>, NoAnswer> {
+        let view = self.trust.view();
+        if self.has_lost_past || !self.doubted.is_empty() || !view.has_all_marks() {
+            return Ok(None);
+        }
+        // It waits for the second word instead of listing a suspect, who would then have no date for a whole period.
+        for suspect in &self.suspects {
+            if self.trust.live_grants(suspect)?.iter().any(|grant| signer.holds(&grant.chain)) {
+                return Ok(None);
+            }
+        }
+        // The revocations that found no room have no marks.
+        let mut unsure = self.ledger.unvouched_subtrees(view)?.to_vec();
+        while let Some(awaited) =
+            self.ledger.awaited(view, |fact| Ok(fact.is_of_revocations() && !unsure.contains(&fact.chain)))?
+        {
+            unsure.push(awaited.chain);
+        }
+        if unsure.iter().any(|subtree| subtree.holds(signer)) {
+            return Ok(None);
+        }
+        let mut keys = view.revoked_members_below(signer, view.caps().bulletin_keys)?;
+        keys.extend(
+            unsure.iter().filter(|subtree| signer.holds(subtree)).filter_map(|subtree| subtree.last()),
+        );
+        Ok(Some(keys))
+    }
+}
