@@ -48,9 +48,6 @@ fn a_request_is_let_in_once_and_not_after_its_key_is_revoked() {
     ben.meet(&hub);
     assert_eq!(why(&[&sign(&ben, &depot, &[])]), "unknown");
     let carried = sign(&ben, &depot, &["--carry"]);
-    let refusal = depot.expect(STALE, &["verify", &carried, "--team", TEAM]);
-    assert_eq!(refusal["error"]["stale"]["reason"], "enrolled_since");
-    depot.meet(&hub);
     depot.ok(&["verify", &carried, "--team", TEAM]);
 
     root.ok(&["revoke", &ben.key(), "--yes"]);

@@ -2,6 +2,7 @@
 //!
 //! A witness tells of a key's revocation only once one of the two has a live enrollment of that key. So it may have
 //! held the revocation all along, if the enrollment came afterwards: in a request, in a file or from another peer.
+//! A meeting in which both had the same digest of their revoked keys rules that out, and shows every enrollment.
 
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{FactId, Scope};

@@ -38,7 +38,8 @@ impl Conclusions {
         let owes = owes_facts || exchange.is_surveying();
         let has_swapped_orphans = exchange.has_swapped_orphans();
         let may_lack_orphans = exchange.may_lack_orphans();
-        let changes = 8 * (progress.changes + exchange.shown().changes)
+        let speaks_for_all = exchange.has_every_revocation_of_peer();
+        let changes = 8 * (progress.changes + exchange.shown().changes + u64::from(speaks_for_all))
             + 4 * u64::from(owes_facts)
             + 2 * u64::from(may_lack_orphans)
             + u64::from(has_swapped_orphans);
@@ -64,7 +65,10 @@ impl Conclusions {
                 as_of: self.started,
                 generation: self.generation,
                 spans: progress.vouched().clone(),
-                shown: exchange.shown().parts.clone(),
+                shown: match speaks_for_all {
+                    true => std::iter::once(0..Position::MAX).collect(),
+                    false => exchange.shown().parts.clone(),
+                },
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 skipped: exchange.full_only_at_peer(),

@@ -154,6 +154,12 @@ impl OrphanSwap {
         self.round.is_none() && (self.is_needless || self.rounds > 0)
     }
 
+    /// Whether the peer is known to have held no revocation at link-up that this side lacks. `Same` after a round does
+    /// not show that: it only says that no further round follows.
+    pub fn has_all_of_peers(&self) -> bool {
+        self.is_needless && self.rounds == 0 && self.keys_digest.covers_every_revocation()
+    }
+
     pub fn has_begun(&self) -> bool {
         self.rounds > 0
     }

@@ -28,7 +28,6 @@ use crate::meeting::limits::{
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
 use crate::meeting::message::{Announcement, FURTHER_REASONS, Message};
-use crate::meeting::parameters::KeysDigest;
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -210,9 +209,9 @@ impl Channel {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::FULL_MEETINGS == 0)
     }
 
-    pub(in crate::meeting) fn keys_digest(&self) -> KeysDigest {
+    pub(in crate::meeting) fn sums_keys(&self) -> bool {
         let shared = self.peer.as_ref().map_or(0, |(_, offer)| offer.features & self.offer.features);
-        if shared & Offer::SUMMED_KEYS == 0 { KeysDigest::Ordered } else { KeysDigest::Summed }
+        shared & Offer::SUMMED_KEYS != 0
     }
 
     /// A value that both sides know, and that nobody knew before this meeting.

@@ -149,12 +149,19 @@ fn nobody_is_locked_out_at_any_step_and_revoking_the_leaver_then_costs_nothing()
 
 #[test]
 fn a_device_that_hears_of_the_revocation_first_still_gets_its_new_chain() {
+    [true, false].into_iter().for_each(hear_of_the_revocation_first);
+}
+
+fn hear_of_the_revocation_first(are_revoked_keys_equal: bool) {
     let region = Region::new();
     let (successor, admin) = region.taken_over();
     admin.follow_handovers().unwrap();
     meet(&admin, &successor);
     let revocation = [region.root.revoke(&region.leaver)];
     let (successor, admin) = (successor.holding(&revocation), admin.holding(&revocation));
+
+    let orphan = region.root.revoke(&region.root.enroll("unknown", Role::Subkey, "s"));
+    let successor = successor.holding(&Vec::from_iter((!are_revoked_keys_equal).then_some(orphan)));
 
     // Neither has heard of the handover, and one holds that it is cut off itself.
     let outsider = region.phone(&region.root.enroll("outsider", Role::Device, "s")).holding(&revocation);
@@ -167,7 +174,8 @@ fn a_device_that_hears_of_the_revocation_first_still_gets_its_new_chain() {
     // It signs again what was cut off only when asked, and says no yes for that before a witness could tell of its revocation.
     assert_eq!((tablet.follow_handovers().unwrap(), tablet.standing(key("app"))), (0, Standing::CutOff));
     assert_eq!((copy_late(&tablet).keys, tablet.standing(key("app"))), (vec![key("app")], Standing::Trusted));
-    assert!(matches!(tablet.is_trusted(&key("app")), Err(Error::Stale(_))));
+    let answer = (are_revoked_keys_equal, tablet.is_trusted(&key("app")));
+    assert!(matches!(answer, (true, Ok(true)) | (false, Err(Error::Stale(_)))), "{answer:?}");
     let app = region.tablet.enroll("app", Role::Subkey, TEAM);
     meet(&tablet, &admin.holding(&[region.root.revoke(&app)]));
     assert!(!tablet.is_trusted(&key("app")).unwrap());

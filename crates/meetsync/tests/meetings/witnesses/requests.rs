@@ -196,7 +196,16 @@ fn no_changed_or_missing_byte_passes() {
 
 #[test]
 fn a_request_can_carry_what_a_fresh_verifier_lacks() {
+    [true, false].into_iter().for_each(carry_what_the_verifier_lacks);
+}
+
+fn carry_what_the_verifier_lacks(were_revoked_keys_equal: bool) {
     let fixture = Fixture::new();
+    if !were_revoked_keys_equal {
+        let (net, signer) = (&fixture.net, &fixture.net.teams[9][4]);
+        net.clock.advance(Duration::from_secs(24 * 3600));
+        fixture.spread(&[net.revoke(signer, &net.enroll(signer, Role::Subkey))]);
+    }
     let (newcomer, roster) = fixture.newcomer();
     let with_roster = std::slice::from_ref(&roster);
     assert_eq!(
@@ -205,9 +214,14 @@ fn a_request_can_carry_what_a_fresh_verifier_lacks() {
     );
     assert_eq!(fixture.verify(&fixture.sign(&newcomer, &[], true), Need::Member), Err(Denial::NotOnRoster));
     let request = fixture.sign(&newcomer, with_roster, true);
-    assert_eq!(fixture.staleness(&request, Need::Member), Staleness::EnrolledSince { key: newcomer.key() });
-    // The witness had neither fact, and the request has not used up its challenge.
-    fixture.spread(&[]);
+    if !were_revoked_keys_equal {
+        assert_eq!(
+            fixture.staleness(&request, Need::Member),
+            Staleness::EnrolledSince { key: newcomer.key() }
+        );
+        // The witness had neither fact, and the request has not used up its challenge.
+        fixture.spread(&[]);
+    }
     assert_eq!(fixture.verify(&request, Need::Member), Ok(newcomer.key()));
 
     let (admin, unlisted) = (&fixture.net.teams[0][0], &fixture.net.teams[0][5]);
@@ -346,8 +360,6 @@ fn the_largest_request_that_can_be_signed_is_read() {
     let sign = |bytes| device.sign_request(verifier, challenge, &fixture.team, &vec![0; bytes], true);
     assert!(matches!(sign(MAX_REQUEST_BODY_BYTES + 1), Err(Error::Sign(_))));
     let request = sign(MAX_REQUEST_BODY_BYTES).unwrap();
-    assert!(matches!(fixture.staleness(&request, Need::Member), Staleness::EnrolledSince { .. }));
-    fixture.spread(&[]);
     fixture.depot.verify_request(&request, &fixture.team, Need::Member).unwrap();
 }
 

@@ -1,16 +1,23 @@
 //! An enrollment that arrives after its span was agreed must not rest on a witness that knew its key to be revoked.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Error, Need, Staleness, WhenStale};
+use meetsync::{Device, Error, Need, Platform, Staleness, WhenStale};
 use meetsync_testkit::link::{both_ways, meet, meet_through};
-use meetsync_testkit::network::{give, is_revoked};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::network::{give, is_revoked, maintain, open_caught_up, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 use crate::support::{assert_no_yes, complete, device};
 
 /// They use up a device's room for the orphans that `signer` signs, so that a further one stays behind.
 fn crowd(net: &Network, signer: &Member) -> Vec<Fact> {
     (0..256).map(|_| net.revoke(signer, &net.enroll(signer, Role::Subkey))).collect()
+}
+
+/// A round of orphans follows, so the meeting does not show that both have the same revoked keys.
+fn meet_with_an_orphan(net: &Network, witness: &Device, depot: &Device) {
+    let signer = &net.teams[9][4];
+    give(witness, &[net.revoke(signer, &net.enroll(signer, Role::Subkey))]);
+    complete(witness, depot);
 }
 
 /// A tablet was enrolled, put on the roster and stolen on one morning. Its revocation has outrun its enrollment.
@@ -128,7 +135,7 @@ fn a_late_admins_conflict_does_not_bring_an_older_roster_back() {
 fn a_new_key_is_refused_by_name_until_the_next_meeting_and_silences_no_team() {
     let net = Network::new();
     let [witness, depot] = [20, 21].map(|team| device(&net, &net.teams[team][4], &[]));
-    complete(&witness, &depot);
+    meet_with_an_orphan(&net, &witness, &depot);
     let new = net.admin(&net.root, "r0");
     give(&depot, &[new.enrollment()]);
     let why = Staleness::EnrolledSince { key: new.key() };
@@ -145,7 +152,7 @@ fn a_handover_of_a_key_that_the_last_meeting_showed_stops_no_answer() {
     let (admin, successor) = (&net.teams[0][0], net.admin(&net.root, "r0"));
     let history = [successor.enrollment(), net.roster(admin, 1, &net.teams[0])];
     let [witness, depot] = [20, 22].map(|team| device(&net, &net.teams[team][4], &history));
-    complete(&witness, &depot);
+    meet_with_an_orphan(&net, &witness, &depot);
     let (secret, scope) = (admin.secret.clone(), admin.scope.clone());
     let again = net.enroll_key(&successor, secret, Role::Admin, scope, Default::default());
     give(&depot, &[again.enrollment(), net.roster(&again, 1, &net.teams[0])]);
@@ -163,7 +170,7 @@ fn roster_after_many_admins(late: impl Fn(&Network) -> Vec<Fact>) -> Result<Opti
     history
         .extend([(1, 6), (2, 5), (2, 4)].map(|(version, size)| net.roster(&team[0], version, &team[..size])));
     let [witness, depot] = [20, 21].map(|number| device(&net, &net.teams[number][4], &history));
-    complete(&witness, &depot);
+    meet_with_an_orphan(&net, &witness, &depot);
     give(&depot, &late(&net));
     Ok(depot.roster(&team[0].scope)?.map(|roster| roster.version))
 }
@@ -242,5 +249,46 @@ fn but_gets_no_yes_at_any_moment_if_the_witness_held_its_revocation() {
             }
         });
         assert!(is_revoked(&depot, &tablet));
+    });
+}
+
+#[test]
+fn a_new_key_gets_a_yes_at_once_if_the_last_meeting_showed_the_same_revoked_keys() {
+    for has_news in [false, true] {
+        both_ways(|order| {
+            let net = Network::new();
+            let [witness, depot] = [20, 21].map(|team| device(&net, &net.teams[team][4], &[]));
+            if has_news {
+                give(&witness, &[net.filler(30), vec![net.depose(2)]].concat());
+                give(&depot, &[net.depose(3)]);
+            }
+            let [dialer, listener] = order([&witness, &depot]);
+            complete(dialer, listener);
+            let new = net.enroll(&net.teams[1][0], Role::Admin);
+            give(&depot, &[new.enrollment(), net.roster(&new, u64::MAX, std::slice::from_ref(&new))]);
+            assert!(depot.is_allowed(&new.key(), &new.scope).unwrap());
+            assert_eq!(depot.status().unwrap().partly_stale, None);
+        });
+    }
+}
+
+/// Its disk was full, so it has kept only the key's name. No digest of its store shows that.
+#[test]
+fn but_none_on_the_word_of_a_witness_that_had_no_room_for_its_revocation() {
+    both_ways(|order| {
+        let (theft, disk, mut settings) = (Theft::new(), FaultyDisk::default(), settings());
+        settings.caps.home_bytes = 1;
+        let platform = Platform { disk: std::sync::Arc::new(disk.clone()), ..theft.net.platform() };
+        let witness = open_caught_up(platform, &theft.net.root, theft.net.teams[20][4].identity(), settings);
+        give(&witness, &theft.net.enrollments());
+        disk.fill_up();
+        _ = witness.add_facts(&[&theft.revocation]);
+        disk.make_room();
+        maintain(&witness);
+        assert!(!is_revoked(&witness, &theft.stolen));
+        let depot = theft.net.device(&theft.net.teams[21][4], &[]);
+        let [dialer, listener] = order([&witness, &depot]);
+        complete(dialer, listener);
+        theft.assert_request_is_not_granted(&depot);
     });
 }
