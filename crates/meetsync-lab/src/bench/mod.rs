@@ -8,6 +8,7 @@ mod costs;
 mod embedded;
 mod ground;
 mod phone;
+mod refusals;
 mod revoked;
 #[cfg(feature = "rivals")]
 mod rivals;
@@ -40,6 +41,8 @@ pub enum Benchmark {
     Trust(trust::Args),
     /// Everyday work beside 10,000 revoked keys, and revoking a key that has 100,000 enrollments
     Revoked(revoked::Args),
+    /// The share of honest questions that are refused, by reason, on phones that are killed and rebooted
+    Refusals(refusals::Args),
     /// How long the worst stolen admin keeps an honest revocation or a question waiting
     Thief(thief::Args),
     /// Meetings against the `negentropy` crate on the same stores and link, with a plot
@@ -73,6 +76,7 @@ impl Bench {
             Benchmark::Costs(args) => costs::run(self, args)?,
             Benchmark::Trust(args) => trust::run(self, args)?,
             Benchmark::Revoked(args) => revoked::run(self, args)?,
+            Benchmark::Refusals(args) => refusals::run(self.seed, args)?,
             Benchmark::Thief(args) => thief::run(self, args)?,
             #[cfg(feature = "rivals")]
             Benchmark::Alternatives(args) => rivals::alternatives::run(self, args)?,
