@@ -38,6 +38,9 @@ struct Options {
     // it too when those change. See journal/bulletins.md.
     #[arg(long, conflicts_with_all = ["wide_damage", "at_home"])]
     bulletins: bool,
+    /// As --at-home, on phones: their second disks are never restored, and kills and boots aim at the note at rest.
+    #[arg(long, conflicts_with_all = ["wide_damage", "at_home", "bulletins"])]
+    resuming: bool,
     /// Which judges may fail a seed.
     #[arg(long, value_enum, default_value_t)]
     judge: Judges,
@@ -73,6 +76,7 @@ fn run_seeds(options: &Options) -> ExitCode {
     };
     let trace = options.seed.is_some();
     let (damage, flag) = match options {
+        Options { resuming: true, .. } => (Damage::Resuming, " --resuming"),
         Options { at_home: true, .. } => (Damage::AtHome, " --at-home"),
         Options { wide_damage: true, .. } => (Damage::Widened, " --wide-damage"),
         Options { bulletins: true, .. } => (Damage::WithBulletins, " --bulletins"),

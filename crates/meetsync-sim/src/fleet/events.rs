@@ -182,7 +182,9 @@ impl Fleet {
         match damage {
             _ if needs_backup => node.back_up(),
             Damage::AsDrawn | Damage::WithBulletins => node.corrupt(corruption),
-            Damage::Widened | Damage::AtHome => node.corrupt(corruption.widened(node.observer.calls)),
+            Damage::Widened | Damage::AtHome | Damage::Resuming => {
+                node.corrupt(corruption.widened(node.observer.calls))
+            }
         }
         Ok(())
     }

@@ -18,12 +18,18 @@ pub use corruption::{Corruption, Target};
 pub struct DeviceClock {
     time: VirtualClock,
     booted: Duration,
+    /// Two boots can fall on one instant.
+    number: u64,
     date: AtomicU32,
 }
 
 impl DeviceClock {
     pub fn boot(time: &VirtualClock) -> Self {
-        Self { time: time.clone(), booted: time.now(), date: 1_800_000_000.into() }
+        Self { time: time.clone(), booted: time.now(), number: 0, date: 1_800_000_000.into() }
+    }
+
+    pub fn next_boot(&self) -> Self {
+        Self { number: self.number + 1, ..Self::boot(&self.time) }
     }
 
     pub fn set_date(&self, date: u32) {
@@ -38,6 +44,10 @@ impl Clock for DeviceClock {
 
     fn date(&self) -> u32 {
         self.date.load(Ordering::Relaxed).saturating_add(self.uptime().as_secs() as u32)
+    }
+
+    fn boot(&self) -> Option<Vec<u8>> {
+        Some(self.number.to_le_bytes().into())
     }
 }
 

@@ -8,6 +8,7 @@ mod limits;
 mod meetings;
 mod once_seeds;
 mod remnants;
+mod resuming;
 mod unstored;
 
 use std::io::ErrorKind;
