@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AnswerContext, NoAnswer, Staleness, Support};
-use crate::fact::{Key, Scope};
+use crate::fact::{Key, Role, Scope};
 use crate::store::address;
 use crate::trust::{Clearance, Grant, InForce, Standing};
 
@@ -25,6 +25,8 @@ impl AnswerContext<'_> {
     pub fn verdict(&self, key: &Key, team: Option<&Scope>) -> Result<Answer<bool>, NoAnswer> {
         let trust = &self.trust;
         let (grants, support) = match (trust.standing(key)?, team) {
+            // It may be a subkey somewhere else, which a device that holds everything would know.
+            (Standing::CutOff, _) if self.holds_only_part() => (Vec::new(), self.support_for_everything()?),
             // No further fact can undo a revocation. But a key that is only cut off can be enrolled again.
             (Standing::Revoked | Standing::CutOff, _) => {
                 self.awaited(|fact| Ok(fact.key() == Some(*key)))?
@@ -46,7 +48,7 @@ impl AnswerContext<'_> {
                 let grants = grants.unwrap_or_default();
                 match self.support_for_any_grant(&grants)? {
                     Some(of_key) => (grants, of_team.and_then(|of_team| Ok(of_key?.max(of_team)))),
-                    None => (grants, of_team),
+                    None => (grants, self.with_no_subkey_of_members(key, roster.as_ref(), of_team)?),
                 }
             }
         };
@@ -100,6 +102,10 @@ impl AnswerContext<'_> {
 
     /// Fails unless the chain of `grant` is agreed on, and with a team, its rosters from its highest version up.
     pub fn require(&self, grant: &Grant, team: Option<&Scope>) -> Result<(), NoAnswer> {
+        // An admin acts on more than that: on who is below it, and on the rosters before the one in force.
+        if self.is_only_briefed && grant.role == Role::Admin {
+            return Err(NoAnswer::Stale(Staleness::NotCaughtUp));
+        }
         self.support_for_grant(grant)?.map_err(NoAnswer::Stale)?;
         if let Some(team) = team {
             let support = self.support_for_team(team, self.trust.highest_version(team)?.unwrap_or(0))?;

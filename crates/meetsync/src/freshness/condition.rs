@@ -11,6 +11,7 @@ pub(crate) struct Condition {
     pub has_members_secret: bool,
     /// The key to blame if it has lost revocations without their names.
     pub alarm: Option<Key>,
+    /// For a new device, its briefing is enough.
     pub is_caught_up: bool,
     /// The age of its latest agreement.
     pub age: Option<Duration>,

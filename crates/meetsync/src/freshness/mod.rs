@@ -53,6 +53,8 @@ pub(crate) struct AnswerContext<'a> {
     pub suspects: Vec<Key>,
     /// It has only a snapshot or a bundle in place of its past, and no second word yet.
     pub has_lost_past: bool,
+    /// It is new and has not caught up, so its agreements cover only admins, devices and its own teams.
+    pub is_only_briefed: bool,
     pub declined: Doubts,
     pub ledger: &'a Ledger,
 }

@@ -15,10 +15,12 @@ use crate::fact::Key;
 #[serde(tag = "reason", rename_all = "snake_case")]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Staleness {
-    /// It is new, wiped or a copy, or lost facts to damage, and has had no complete meeting since.
+    /// It is new, wiped or a copy, or lost facts to damage, and has had no complete meeting since. A new device that has
+    /// met a key above it refuses only what lies beyond admins, devices and its own team.
     #[error(
         "it has not caught up yet; finish a meeting with {WITNESS}, or provision it from a snapshot. If there is \
-         neither, and its folder was only moved or copied, declare it current"
+         neither, and its folder was only moved or copied, declare it current. A new device answers for its own team \
+         sooner, once it has met its sponsor"
     )]
     NotCaughtUp,
     /// It has agreed with no witness since it started, or since its store was rewritten.

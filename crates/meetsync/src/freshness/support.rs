@@ -5,11 +5,11 @@ use std::collections::hash_map::{Entry, HashMap};
 use itertools::Itertools;
 
 use super::{AnswerContext, NoAnswer, Staleness, Support};
-use crate::fact::{Key, Scope};
+use crate::fact::{Key, Role, Scope};
 use crate::ingest::Awaited;
 use crate::meeting::Agreement;
 use crate::store::Subtree;
-use crate::store::address::{self, Span, Spans};
+use crate::store::address::{self, Span, Spans, Tier};
 use crate::trust::{Grant, InForce};
 
 impl AnswerContext<'_> {
@@ -42,6 +42,30 @@ impl AnswerContext<'_> {
     ) -> Result<Support, NoAnswer> {
         let support = self.support_for_team(team, in_force.map_or(0, |roster| roster.version))?;
         self.with_signers_unrevoked(team, in_force, self.with_signers_shown(team, in_force, support)?)
+    }
+
+    /// Whether there are subtrees that it has never compared with anybody.
+    pub(super) fn holds_only_part(&self) -> bool {
+        self.is_only_briefed
+    }
+
+    /// Takes away the `support` for a denial if `key` may be a subkey of a listed member whose subkeys are not held.
+    pub(super) fn with_no_subkey_of_members(
+        &self,
+        key: &Key,
+        roster: Option<&InForce>,
+        support: Support,
+    ) -> Result<Support, NoAnswer> {
+        let (Ok(oldest), Some(roster), true) = (&support, roster, self.holds_only_part()) else {
+            return Ok(support);
+        };
+        // A member may have a further enrollment anywhere.
+        let mut needed = vec![Tier::Members.span()];
+        for member in &roster.members {
+            let slot = |grant: &Grant| Tier::Rest.slot(&grant.subtree(), Role::Subkey, key);
+            needed.extend(self.trust.live_grants(member)?.iter().map(slot));
+        }
+        Ok(self.support_for_spans(needed)?.map(|index| index.max(*oldest)))
     }
 
     /// Takes `support` away if an awaited revocation could cut off a roster that decides.
@@ -174,9 +198,7 @@ impl AnswerContext<'_> {
                 return Ok(Ok(index));
             }
         }
-        Ok(Err(self
-            .untrusted_witness(Agreement::is_whole)?
-            .unwrap_or(Staleness::NotAgreed { subtree: None })))
+        Ok(Err(self.untrusted_witness(Agreement::is_whole)?.unwrap_or(self.not_agreed(None))))
     }
 
     /// Skips working out the `basis` if the last meeting was complete, as it is on most days.
@@ -212,7 +234,11 @@ impl AnswerContext<'_> {
         // A root has no allowance, and no sponsor to turn to.
         let around = missing.iter().next().map(address::subtree_around).filter(|subtree| subtree.len() > 1);
         let subtree = around.and_then(|subtree| subtree.last().copied());
-        Ok(Err(self.untrusted_witness(settles)?.unwrap_or(Staleness::NotAgreed { subtree })))
+        Ok(Err(self.untrusted_witness(settles)?.unwrap_or(self.not_agreed(subtree))))
+    }
+
+    fn not_agreed(&self, subtree: Option<Key>) -> Staleness {
+        if self.is_only_briefed { Staleness::NotCaughtUp } else { Staleness::NotAgreed { subtree } }
     }
 
     /// The refusal to give if an agreement that `would_do` is invalid only because its witness is no longer

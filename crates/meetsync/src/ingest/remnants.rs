@@ -42,8 +42,8 @@ impl Ledger {
     /// Takes back all that the enrollments held allow, and returns whether `seen` has that already. If not, an answer
     /// from it could rest on an older roster than one that was acknowledged.
     pub(crate) fn settle_remnants(&self, seen: &View) -> Result<bool> {
-        // Until it has caught up the device answers nothing anyway.
-        if !seen.may_have_remnants() || !self.store().is_caught_up() {
+        // A device that has lost its past answers nothing anyway until it has caught up.
+        if !seen.may_have_remnants() || !(self.store().is_caught_up() || self.store().needs_no_confirming()) {
             return Ok(true);
         }
         work::check_may_read()?;

@@ -108,11 +108,16 @@ impl Trust<'_> {
         Ok((steps <= most).then_some(admins))
     }
 
+    /// The enrollments of `key` whose scopes count as its own teams.
+    pub(crate) fn own_teams(&self, key: &Key) -> Result<Vec<Grant>> {
+        const MAX_TEAMS: usize = 2;
+        Ok(self.live_grants(key)?.into_iter().take(MAX_TEAMS).collect())
+    }
+
     /// What the answers about a key's own teams rest on, and the marks of those teams' subkeys.
     pub(crate) fn basis_of_own_teams(&self, key: &Key) -> Result<Vec<Span>> {
-        const MAX_TEAMS: usize = 2;
         let mut spans = Vec::new();
-        for grant in self.live_grants(key)?.into_iter().take(MAX_TEAMS) {
+        for grant in self.own_teams(key)? {
             // Skip a team with more admins: only a thief makes that many, and a peer could trigger the long
             // search at will.
             if self.admins_of(&grant.scope, 2 * self.view.caps().usual_admins)?.is_some() {

@@ -23,7 +23,7 @@ impl Trust<'_> {
 
     /// A lower bound on the version in force. It avoids a long search, which a peer could otherwise trigger
     /// at will.
-    pub(super) fn version_lower_bound(&self, team: &Scope) -> Result<u64> {
+    pub(crate) fn version_lower_bound(&self, team: &Scope) -> Result<u64> {
         let kept = self.memos.rosters.get(team).filter(|kept| kept.as_of == LogPoint::of(&self.view));
         let mut search = kept.map_or_else(|| Search::new(LogPoint::of(&self.view)), |kept| *kept);
         Ok(self.go_on(team, &mut search, false)?.map_or(0, |(version, _)| version))

@@ -82,6 +82,12 @@ impl Device {
         Ok(AnswerContext { news_within: self.1, ..self.answer_context()? })
     }
 
+    /// For work that reads more than an answer rests on: a second consent, or a handover.
+    pub(in crate::device) fn caught_up_context(&self) -> Result<AnswerContext<'_>, Error> {
+        let context = self.answer_context()?;
+        if context.is_only_briefed { Err(Error::Stale(Staleness::NotCaughtUp)) } else { Ok(context) }
+    }
+
     /// Fails if the device may answer nothing at all.
     pub(in crate::device) fn answer_context(&self) -> Result<AnswerContext<'_>, Error> {
         self.check_process()?;
@@ -96,7 +102,7 @@ impl Device {
         let trust = self.settled_trust()?;
         was_well?;
         let left = self.fresh_for(&agreements, &trust)?.map_err(Error::Stale)?;
-        if !was_caught_up {
+        if !was_caught_up && self.briefing(&trust)?.is_none() {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         let (now, period) = (self.0.platform.clock.uptime(), self.0.settings.stale_after);
@@ -111,6 +117,7 @@ impl Device {
             news_within: None,
             doubted: doubted.unwrap_or_default(),
             suspects: Vec::new(),
+            is_only_briefed: !was_caught_up,
             has_lost_past: !is_vouched_for && !self.0.ledger.seals().provided_by().is_empty(),
             declined,
             ledger: &self.0.ledger,

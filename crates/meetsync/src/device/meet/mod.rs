@@ -1,7 +1,8 @@
 //! How a device exchanges facts with others: in meetings, and by datagrams.
 
+pub(super) mod briefing;
 pub(super) mod budget;
-pub(super) mod catching_up;
+mod catching_up;
 pub(super) mod datagram;
 pub(super) mod reach;
 mod recording;

@@ -29,7 +29,7 @@ impl Device {
     }
 
     /// Records a meeting's agreement if its peer is trusted, and returns whether it did.
-    pub(crate) fn record(&self, agreement: Agreement) -> Result<bool, Error> {
+    pub(crate) fn record(&self, mut agreement: Agreement) -> Result<bool, Error> {
         self.check_process()?;
         self.0.ledger.home.unpack_again(&self.0.ledger)?;
         let trust = self.trust()?;
@@ -53,6 +53,12 @@ impl Device {
         // Or one thief's declined junk would keep all from catching up here.
         if !is_exhaustive && !agreement.only_unvouched.is_empty() {
             self.catch_up(&trust, &agreement)?;
+        }
+        if !self.store().is_caught_up() && self.store().is_made_with(&self.key()) {
+            self.limit_to_briefed(&trust, &mut agreement)?;
+            if agreement.spans.is_empty() {
+                return Ok(false);
+            }
         }
         self.0.agreements.lock().record(agreement);
         self.review_awaited();

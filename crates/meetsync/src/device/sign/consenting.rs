@@ -68,7 +68,7 @@ impl Device {
             if when_stale == WhenStale::SignAnyway {
                 return self.second_sponsor(&self.trust()?, &invitation.sponsor).map(drop);
             }
-            let context = self.answer_context()?;
+            let context = self.caught_up_context()?;
             Ok(context.require(&self.second_sponsor(&context.trust, &invitation.sponsor)?, None)?)
         };
         check()?;

@@ -7,6 +7,7 @@ use super::ExchangeContext;
 use crate::meeting::Result;
 use crate::store::Position;
 use crate::store::address::{self, Span, Spans, Tier};
+use crate::trust::Trust;
 
 #[derive(Default)]
 pub struct OwnTeams {
@@ -14,6 +15,9 @@ pub struct OwnTeams {
     within: Vec<Span>,
     needed: Spans,
     asked: HashSet<Span>,
+    /// Until then it may be a new device.
+    pub has_peer_vouched: bool,
+    has_served_newcomer: bool,
     /// Where the log ended when the spans were last worked out, unless a tier has been added since.
     as_of: Option<Position>,
 }
@@ -38,7 +42,23 @@ impl OwnTeams {
                 }
             }
         }
-        Ok(self.unasked(context.caps().own_team_spans))
+        let spans = self.unasked(context.caps().own_team_spans);
+        let is_done = is_settled && spans.is_empty() && self.needed.iter().any(is_of_subkeys);
+        if is_done && !std::mem::replace(&mut self.has_served_newcomer, true) {
+            return self.subkeys_for_newcomer(context, &trust);
+        }
+        Ok(spans)
+    }
+
+    /// A new device answers for its team's subkeys as soon as it has them, so they do not wait for the other teams'.
+    fn subkeys_for_newcomer(&self, context: &ExchangeContext, trust: &Trust) -> Result<Vec<Span>> {
+        let newcomer = match context.parameters.peer.last() {
+            _ if !context.host.ledger.store().is_caught_up() => context.host.link_key.owner(),
+            Some(peer) if !self.has_peer_vouched => *peer,
+            _ => return Ok(Vec::new()),
+        };
+        let marks = trust.basis_of_own_teams(&newcomer)?.into_iter().filter(is_of_subkeys);
+        Ok(marks.map(|span| address::shifted(&span, 1)).collect())
     }
 
     fn unasked(&mut self, most: usize) -> Vec<Span> {

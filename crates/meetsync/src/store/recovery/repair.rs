@@ -119,6 +119,7 @@ impl Store {
         }
         (repaired.unconfirmed_branch, repaired.indexing.watched) =
             (manifest.unconfirmed_branch.clone(), manifest.indexing.watched.clone());
+        repaired.coverage = manifest.coverage.clone();
         repaired.indexing.take_index_of(&view);
         repaired.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
         repaired.close_log(disk)?;

@@ -15,7 +15,7 @@ use crate::junk::{SHAPES, enrollments, revocations, rosters};
 const HOUR: Duration = Duration::from_secs(3600);
 
 #[track_caller]
-fn why<T: std::fmt::Debug>(answer: Result<T, Error>) -> Staleness {
+pub fn why<T: std::fmt::Debug>(answer: Result<T, Error>) -> Staleness {
     match answer {
         Err(Error::Stale(why)) => why,
         other => panic!("it answered {other:?}"),

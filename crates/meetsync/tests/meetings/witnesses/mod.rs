@@ -2,4 +2,5 @@
 
 pub mod answers;
 pub mod bulletins;
+mod new_devices;
 pub mod requests;

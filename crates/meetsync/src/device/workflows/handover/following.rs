@@ -31,7 +31,7 @@ impl Device {
         if Chains::of(&first_look, &own)?.handed(&first_look)?.is_empty() {
             return Ok(0);
         }
-        let Some(context) = unless_stale(self.answer_context())? else { return Ok(0) };
+        let Some(context) = unless_stale(self.caught_up_context())? else { return Ok(0) };
         let trust = &context.trust;
         let (chains, mut signed) = (Chains::of(trust, &own)?, 0);
         let live = FactsToCopy::of(trust, &own, &chains.live.concat())?;
@@ -66,7 +66,7 @@ impl Device {
     }
 
     fn checked_late_copy(&self) -> Result<Vec<Draft>, Error> {
-        let context = self.answer_context()?;
+        let context = self.caught_up_context()?;
         let Some(LateCopy { grants, drafts }) = self.draft_late_copy(&context.trust)? else {
             return Ok(Vec::new());
         };

@@ -126,7 +126,7 @@ impl Device {
 
     /// Also names the teams of the leaver's that lie outside this admin's scope.
     fn draft_takeover(&self, leaver: &Key) -> Result<(Vec<Draft>, Vec<Scope>), Error> {
-        let context = self.answer_context()?;
+        let context = self.caught_up_context()?;
         let (trust, own) = (&context.trust, self.key());
         let mut grants = Chains::of(trust, &own)?.live.concat();
         grants.retain(|grant| grant.role == Role::Admin && !grant.subtree().contains(leaver));

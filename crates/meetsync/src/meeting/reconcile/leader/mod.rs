@@ -97,6 +97,10 @@ impl Leader {
 
     pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
         self.has_had_answer = true;
+        self.own_teams.has_peer_vouched |= matches!(
+            message,
+            Message::Contents(Contents { vouches: true, .. }) | Message::Parts { vouches: true, .. }
+        );
         if let Message::Contents(Contents { id, cells_to_come, .. }) = message {
             *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
         }

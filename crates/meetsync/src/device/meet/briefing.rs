@@ -1,0 +1,70 @@
+//! Lets a new device answer for admins, devices and its own teams before it has caught up.
+//!
+//! It has forgotten nothing, but has no past to hold against a witness either: a revoked tablet could tell it anything.
+//! So no agreement counts before its **briefing**, one meeting in which a key above it agrees on all revoked admins and
+//! devices, and on its teams. It then knows as much of those as a device that has been away since.
+
+use crate::device::{Device, Error};
+use crate::fact::FactId;
+use crate::meeting::Agreement;
+use crate::store::Briefing;
+use crate::store::address::{self, Spans, Tier};
+use crate::trust::Trust;
+
+impl Device {
+    /// Its briefing, if that still stands. It does not once the device has lost facts or has another team, or if a roster
+    /// has come into force that is older than those which were agreed.
+    pub(in crate::device) fn briefing(&self, trust: &Trust) -> Result<Option<Briefing>, Error> {
+        let Some(briefing) = self.store().briefing().filter(|_| self.store().is_made_with(&self.key()))
+        else {
+            return Ok(None);
+        };
+        let was_agreed = |(team, version): &(FactId, u64)| {
+            briefing.teams.iter().any(|(agreed, lowest)| agreed == team && lowest <= version)
+        };
+        Ok(self.teams_to_brief(trust)?.iter().all(was_agreed).then_some(briefing))
+    }
+
+    /// For a new device that has not caught up. Takes `agreement` as its briefing if it is one, and cuts it down to what
+    /// the device has been briefed on.
+    pub(super) fn limit_to_briefed(&self, trust: &Trust, agreement: &mut Agreement) -> Result<(), Error> {
+        let _turn = self.0.catching_up.lock();
+        let basis = trust.basis_of_own_teams(&self.key())?.into_iter().chain([Tier::RevokedMembers.span()]);
+        // The revoked subkeys can be thousands, and the other answers do not wait for them.
+        let (of_subkeys, of_members): (Spans, Spans) =
+            basis.partition(|span| Tier::of(&span.start) == Tier::RevokedSubkeys);
+        let is_above =
+            self.own_chain(trust)?.iter().rev().skip(1).any(|key| Some(key) == agreement.witness.last());
+        let briefs_on = |spans: &Spans| {
+            is_above && spans.iter().all(|span| agreement.leaves_open(span, spans).is_empty())
+        };
+
+        let before = self.briefing(trust)?;
+        let mut briefing = match before.clone() {
+            Some(briefing) => briefing,
+            None if briefs_on(&of_members) => {
+                Briefing { teams: self.teams_to_brief(trust)?, has_subkeys: false }
+            }
+            None => {
+                agreement.spans.clear();
+                return Ok(());
+            }
+        };
+        briefing.has_subkeys |= briefs_on(&of_subkeys);
+        let mut briefed = of_members;
+        briefed.insert(Tier::Members.span());
+        for marks in of_subkeys.iter().filter(|_| briefing.has_subkeys) {
+            briefed.extend([marks.clone(), address::shifted(marks, 1)]);
+        }
+        if before.as_ref() != Some(&briefing) {
+            self.store().set_briefing(trust.view(), briefing)?;
+        }
+        briefed.gaps(&address::everything()).for_each(|gap| agreement.spans.remove(gap));
+        Ok(())
+    }
+
+    fn teams_to_brief(&self, trust: &Trust) -> Result<Vec<(FactId, u64)>, Error> {
+        let teams = trust.own_teams(&self.key())?.into_iter();
+        teams.map(|grant| Ok((grant.id, trust.version_lower_bound(&grant.scope)?))).collect()
+    }
+}

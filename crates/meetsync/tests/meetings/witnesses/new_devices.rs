@@ -1,0 +1,108 @@
+//! A new device answers for its own team once a key above it has briefed it, long before it has caught up.
+
+use meetsync::fact::{Fact, Role};
+use meetsync::{Device, Platform, Staleness, WhenStale};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::{Member, Network};
+
+use super::answers::why;
+
+const OWN: usize = 21;
+
+/// Far more than a few meetings can carry, and a roster without the team's last device.
+fn history(net: &Network) -> Vec<Fact> {
+    let team = &net.teams[OWN];
+    [net.filler(6000), vec![net.roster(&team[0], 1 << 50, &team[..5])]].concat()
+}
+
+fn join(net: &Network, member: &Member) -> (Device, Platform) {
+    let platform = net.platform();
+    (Device::join(platform.clone(), member.identity(), settings()).unwrap(), platform)
+}
+
+#[test]
+fn it_answers_for_its_team_after_a_meeting_with_its_sponsor_and_for_no_other() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (team, other) = (&net.teams[OWN], &net.teams[3]);
+        let [subkey, stolen] = [(); 2].map(|()| net.enroll(&team[1], Role::Subkey));
+        let sponsor = net.device(&team[0], &history(&net));
+        give(&sponsor, &[subkey.enrollment(), stolen.enrollment(), net.revoke(&team[1], &stolen)]);
+        give(&sponsor, &[net.revoke(&other[0], &other[1])]);
+        let (new, _) = join(&net, &team[2]);
+        let [dialer, listener] = order([&sponsor, &new]);
+        net.meet(dialer, listener, 2.0);
+
+        let allowed = |member: &Member| new.is_allowed(&member.key(), &team[0].scope).unwrap();
+        assert_eq!([&team[1], &subkey].map(allowed), [true; 2]);
+        assert_eq!([&team[5], &stolen, &other[1]].map(allowed), [false; 3]);
+        assert_eq!(why(new.roster(&other[0].scope)), Staleness::NotCaughtUp);
+        assert_eq!(why(new.is_trusted(&net.enroll(&other[2], Role::Subkey).key())), Staleness::NotCaughtUp);
+        let status = new.status().unwrap();
+        assert!(status.answers_own_team && !status.caught_up && !status.confirmed);
+        assert_eq!((status.stale, status.partly_stale), (None, Some(Staleness::NotCaughtUp)));
+    });
+}
+
+#[test]
+fn no_other_witness_counts_before_its_sponsor_and_any_does_afterwards() {
+    let net = Network::new();
+    let (team, history) = (&net.teams[OWN], history(&net));
+    let [sponsor, mate] = [0, 1].map(|place| net.device(&team[place], &history));
+    let (new, platform) = join(&net, &team[2]);
+    let allowed = |device: &Device| device.is_allowed(&team[3].key(), &team[0].scope);
+    assert!(!net.meet(&new, &mate, 1.0).reports[0].witnessed);
+    assert_eq!(why(allowed(&new)), Staleness::NotCaughtUp);
+
+    assert!(!net.meet(&new, &sponsor, 1.0).reports[1].witnessed);
+    drop(new);
+    let new = Device::open(platform, team[2].identity(), settings()).unwrap();
+    assert_eq!(why(allowed(&new)), Staleness::JustStarted);
+    net.meet(&new, &mate, 1.0);
+    assert!(allowed(&new).unwrap() && !new.status().unwrap().caught_up);
+}
+
+#[test]
+fn one_that_has_lost_its_past_catches_up_first() {
+    let net = Network::new();
+    let team = &net.teams[OWN];
+    let sponsor = net.device(&team[0], &history(&net));
+    let (wiped, (damaged, _)) = (net.new_device(&team[1]), join(&net, &team[2]));
+    net.meet(&damaged, &sponsor, 1.0);
+    let store = damaged.ledger().store();
+    store.mark_lost_facts(&store.view().unwrap()).unwrap();
+    for device in [&wiped, &damaged] {
+        net.meet(device, &sponsor, 1.0);
+        assert_eq!(why(device.is_trusted(&team[0].key())), Staleness::NotCaughtUp);
+    }
+}
+
+#[test]
+fn a_new_admin_answers_but_signs_nothing_until_it_has_caught_up() {
+    let net = Network::new();
+    let team = &net.teams[OWN];
+    let (sponsor, (new, _)) = (net.device(&net.coordinators[0], &history(&net)), join(&net, &team[0]));
+    net.meet(&new, &sponsor, 1.5);
+    assert!(new.is_allowed(&team[1].key(), &team[0].scope).unwrap());
+    let signed = new.sign_roster(team[0].scope.clone(), None, vec![team[1].key()], WhenStale::Refuse);
+    assert_eq!(why(signed), Staleness::NotCaughtUp);
+}
+
+/// The sponsor has said nothing of the versions below the one that was in force.
+#[test]
+fn it_needs_its_sponsor_again_when_an_older_roster_comes_into_force() {
+    let net = Network::new();
+    let team = &net.teams[OWN];
+    let deputy = net.enroll(&team[0], Role::Admin);
+    let (sponsor, (new, _)) = (net.device(&team[0], &history(&net)), join(&net, &team[2]));
+    give(&sponsor, &[deputy.enrollment(), net.roster(&deputy, 1 << 51, team)]);
+    let allowed = || new.is_allowed(&team[5].key(), &team[0].scope);
+    net.meet(&new, &sponsor, 1.0);
+    assert!(allowed().unwrap());
+    let fall = [net.revoke(&team[0], &deputy)];
+    [&new, &sponsor].into_iter().for_each(|device| give(device, &fall));
+    assert_eq!(why(allowed()), Staleness::NotCaughtUp);
+    net.meet(&new, &sponsor, 1.0);
+    assert!(!allowed().unwrap());
+}
