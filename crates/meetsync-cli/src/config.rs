@@ -21,6 +21,9 @@ pub struct Config {
     pub find_peers: bool,
     /// Each is read as an [`Address`] by the daemon, so that a slip in one does not keep it from the others.
     pub peers: Vec<String>,
+    /// As `peers`, for those that share `metered_bytes_per_day`.
+    pub metered_peers: Vec<String>,
+    pub metered_bytes_per_day: u64,
     #[serde(deserialize_with = "crate::duration::deserialize")]
     pub meet_every: Duration,
     #[serde(deserialize_with = "crate::duration::deserialize")]
@@ -65,6 +68,8 @@ impl Default for Config {
             listen: SocketAddr::from((Ipv4Addr::UNSPECIFIED, USUAL_PORT)).into(),
             find_peers: false,
             peers: Vec::new(),
+            metered_peers: Vec::new(),
+            metered_bytes_per_day: 10_000_000,
             meet_every: Duration::from_secs(300),
             stale_after: settings.stale_after,
             bulletin_every: settings.bulletin_every,
@@ -126,6 +131,8 @@ impl Config {
         let Self { disk_reserve_bytes, verify_threads, find_peers, .. } = self;
         let Self { device_allowance_bytes, team_allowance_bytes, region_allowance_bytes, .. } = self;
         let peers = toml::Value::from(self.peers.clone());
+        let metered_peers = toml::Value::from(self.metered_peers.clone());
+        let metered_bytes_per_day = self.metered_bytes_per_day;
         let [meet_every, stale_after, idle_timeout] =
             [self.meet_every, self.stale_after, self.idle_timeout].map(humantime::format_duration);
         let [bulletin_every, news_within] = [&self.bulletin_every, &self.news_within].map(or_off::text);
@@ -148,7 +155,13 @@ find_peers = {find_peers}
 # `meetsync status` names those that are not being met, and why.
 peers = {peers}
 
-# The longest pause between meetings with a peer when nothing is new. A revocation goes at once.
+# More such addresses, for a link that is paid by the byte, and how much meetings with them may move
+# in any 24 hours. Revocations still go when that is used up.
+metered_peers = {metered_peers}
+metered_bytes_per_day = {metered_bytes_per_day}
+
+# The pause between meetings with a peer when nothing is new. In the long run the device dials three
+# times in this time at most, so many peers take turns. A revocation goes to all at once.
 meet_every = "{meet_every}"
 
 # How long what was agreed with a trusted device lets this one answer. After that it refuses to say
@@ -217,6 +230,8 @@ mod tests {
             listen: "[::1]:9".parse().unwrap(),
             find_peers: true,
             peers: vec!["[::1]:7".into(), "a\"b:8".into()],
+            metered_peers: vec!["base:9".into()],
+            metered_bytes_per_day: 11,
             meet_every: Duration::from_secs(7),
             stale_after: Duration::from_millis(90_061_001),
             bulletin_every: None,

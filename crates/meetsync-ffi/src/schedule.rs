@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use meetsync::Report;
 use meetsync::platform::Process;
-use meetsync::transport::{self, Hint, Next};
-use parking_lot::{Condvar, Mutex};
+use meetsync::transport::{self, Hint, Meter, Next};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::background::{Background, Bell};
-use crate::error::Result;
+use crate::error::{Result, check_process};
 
 /// What the app's transport is to do now.
 #[derive(uniffi::Enum)]
@@ -23,7 +23,7 @@ pub enum TransportTask {
 }
 
 /// Tell it what the radio hears, and do what `next_task` says. An address is any text that the app can dial.
-/// No other call waits for anything, so make them straight from the radio's callbacks.
+/// Only that and `set_metered` wait for anything, so make the other calls straight from the radio's callbacks.
 #[derive(uniffi::Object)]
 pub struct Schedule {
     shared: Arc<Shared>,
@@ -35,6 +35,8 @@ struct Shared {
     opener: Process,
     /// Empty once it is stopped.
     schedule: Mutex<Option<transport::Schedule>>,
+    /// Likewise, so that it does not keep the folder locked.
+    device: Mutex<Option<meetsync::Device>>,
     changed: Condvar,
 }
 
@@ -50,6 +52,7 @@ impl Schedule {
             match schedule.as_mut()?.next_task() {
                 Next::Dial { address, psm } => return Some(TransportTask::Dial { address, psm }),
                 Next::Advertise { beacon } => return Some(TransportTask::Advertise { beacon }),
+                Next::SaveMeter { meter } => MutexGuard::unlocked(&mut schedule, || self.shared.save(&meter)),
                 Next::Wait { time: Some(time) } => drop(self.shared.changed.wait_for(&mut schedule, time)),
                 Next::Wait { time: None } => self.shared.changed.wait(&mut schedule),
             }
@@ -83,6 +86,32 @@ impl Schedule {
         self.shared.change(|schedule| schedule.lost(&name));
     }
 
+    /// While the battery is low it dials less for ordinary facts. Revocations, and what this device signs, go as ever.
+    pub fn set_low_battery(&self, is_low: bool) {
+        self.shared.change(|schedule| schedule.set_low_battery(is_low));
+    }
+
+    /// From now on these addresses, and no others, share a cap for any 24 hours. What is spent outlasts a restart.
+    /// Call it before listing them, and give each meeting its `byte_limit`.
+    pub fn set_metered(&self, addresses: Vec<String>, bytes_per_day: u64) -> Result<()> {
+        check_process(self.shared.opener)?;
+        let device = self.shared.device.lock().clone();
+        if let Some(meter) = device.map(|device| device.meter(bytes_per_day)).transpose()? {
+            self.shared.change(|schedule| schedule.set_metered(addresses, meter));
+        }
+        Ok(())
+    }
+
+    /// For `Device.meet`, after a `Dial`. It gives nothing unless the address is metered.
+    pub fn byte_limit(&self, address: String) -> Option<u64> {
+        self.shared.change(|schedule| schedule.byte_limit(&address)).flatten()
+    }
+
+    /// How much of the cap can be spent now. It gives nothing before `set_metered`.
+    pub fn metered_bytes_left(&self) -> Option<u64> {
+        self.shared.change(|schedule| schedule.metered_bytes_left()).flatten()
+    }
+
     /// A try has ended: with the meeting's report, or with none if there was no connection.
     pub fn ended(&self, address: String, report: Option<Report>) {
         self.shared.change(|schedule| schedule.ended(&address, report.as_ref()));
@@ -98,7 +127,12 @@ impl Schedule {
 impl Schedule {
     pub(crate) fn start(background: &Background, device: meetsync::Device, every: Duration) -> Result<Self> {
         let schedule = Mutex::new(Some(device.schedule(every)?));
-        let shared = Arc::new(Shared { opener: Process::current(), schedule, changed: Condvar::new() });
+        let shared = Arc::new(Shared {
+            opener: Process::current(),
+            schedule,
+            device: Mutex::new(Some(device.clone())),
+            changed: Condvar::new(),
+        });
         // Here too, so that what is heard straight away can be compared.
         shared.update(&device);
         let updated = shared.clone();
@@ -136,9 +170,17 @@ impl Shared {
         }
     }
 
+    fn save(&self, meter: &Meter) {
+        let device = self.device.lock().clone();
+        if let Some(Err(error)) = device.map(|device| device.save_meter(meter)) {
+            tracing::warn!(%error, "could not note what the metered link has moved, so a restart may renew its cap");
+        }
+    }
+
     fn stop(&self) {
         if self.opener.is_current() {
             self.schedule.lock().take();
+            self.device.lock().take();
             self.changed.notify_all();
         }
     }

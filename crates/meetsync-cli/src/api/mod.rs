@@ -41,7 +41,7 @@ pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,
 };
-pub use watching::{Attempt, EventsQuery, PastMeeting, PastMeetings, Peer, Peers, UnmetPeer};
+pub use watching::{Attempt, Battery, EventsQuery, PastMeeting, PastMeetings, Peer, Peers, UnmetPeer};
 
 /// The largest request body.
 pub const MAX_BODY_BYTES: usize = 16 << 20;

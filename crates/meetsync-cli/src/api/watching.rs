@@ -33,6 +33,17 @@ pub struct Peers {
     /// Whether the device announces itself on the local network, and looks for others there.
     pub finding: bool,
     pub peers: Vec<Peer>,
+    /// Whether it has been told that the battery is low.
+    #[serde(default)]
+    pub low_battery: bool,
+    /// How much of the daily cap can be spent now. `None` without `metered_peers`.
+    pub metered_bytes_left: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Battery {
+    pub low: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

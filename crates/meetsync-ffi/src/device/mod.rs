@@ -141,11 +141,13 @@ impl Device {
     }
 
     /// Starts a meeting on a link that has just come up. No packet of it is longer than `packet_bytes`.
-    pub fn meet(&self, side: Side, packet_bytes: u32) -> Result<Meeting> {
+    /// It is cut once it has moved `byte_limit` bytes, both ways together.
+    #[uniffi::method(default(byte_limit = None))]
+    pub fn meet(&self, side: Side, packet_bytes: u32, byte_limit: Option<u64>) -> Result<Meeting> {
         if packet_bytes == 0 {
             return Err(MeetsyncError::invalid("a packet must have room for at least one byte"));
         }
-        Ok(Meeting::new(self.inner()?.meet(side)?, packet_bytes as usize))
+        Ok(Meeting::new(self.inner()?.meet(side)?, packet_bytes as usize, byte_limit))
     }
 
     /// Starts an empty schedule, which says whom to dial and what to advertise. When nothing is new it meets

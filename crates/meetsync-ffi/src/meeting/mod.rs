@@ -8,7 +8,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::Wake;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use parking_lot::{Condvar, Mutex};
 
 /// Several times what an honest peer sends before it waits for an answer.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
+const MOVED: &str = "it has moved to another link";
 
 /// One side of a meeting, over a link that delivers every byte, in order.
 ///
@@ -34,6 +35,8 @@ pub struct Meeting {
     input: Arc<Input>,
     /// A copy, so that looking at it waits for no commit.
     report: Mutex<Report>,
+    /// See [`Meeting::take_over_from`].
+    slower: Mutex<Weak<Meeting>>,
 }
 
 struct Running {
@@ -66,15 +69,17 @@ struct Inbox {
 }
 
 impl Meeting {
-    pub(crate) fn new(session: Session, packet_bytes: usize) -> Self {
+    pub(crate) fn new(session: Session, packet_bytes: usize, byte_limit: Option<u64>) -> Self {
         let input = Arc::new(Input::default());
-        let driver = Driver::new(session, None).with_workers(input.clone().into());
+        let driver =
+            Driver::new(session, None).with_byte_limit(byte_limit).with_workers(input.clone().into());
         Self {
             opener: Process::current(),
             packet_bytes,
             running: Mutex::new(Some(Running { driver, why_over: None })),
             input,
             report: Mutex::default(),
+            slower: Mutex::default(),
         }
     }
 
@@ -84,6 +89,16 @@ impl Meeting {
         }
         self.input.inbox.lock().ended.get_or_insert(why);
         self.input.arrived.notify_all();
+    }
+
+    fn end_slower(&self, session: &Session) {
+        let slower = self.slower.lock().upgrade();
+        if let Some(slower) = slower
+            && session.peer_chain().is_some_and(|chain| chain.last() == slower.progress().peer.as_ref())
+        {
+            slower.end_input(MOVED);
+            *self.slower.lock() = Weak::new();
+        }
     }
 
     fn await_bytes(&self, time: Duration) {
@@ -156,9 +171,14 @@ impl Meeting {
             let mut running = self.running.lock();
             let Running { driver, why_over } =
                 running.as_mut().filter(|running| running.why_over.is_none())?;
+            // It would otherwise send all that its window allows, and the peer would get that twice.
+            if self.input.inbox.lock().ended == Some(MOVED) {
+                return None;
+            }
             let mut packets = Packets { meeting: self, written: None };
             let step = driver.step(&mut packets);
             *self.report.lock() = driver.session().report();
+            self.end_slower(driver.session());
             if let DriverStep::Over(why) = step {
                 *why_over = Some(self.input.inbox.lock().ended.unwrap_or(why));
             }
@@ -168,6 +188,15 @@ impl Meeting {
                 (None, DriverStep::Wait { time, .. }) => self.await_bytes(time),
                 (None, DriverStep::Again | DriverStep::Over(_)) => {}
             }
+        }
+    }
+
+    /// Moves the meeting `slower` to this one's link. Call it before `next_packet`. Once the same peer is admitted here,
+    /// `slower` gives no more packets, and this one goes on from what has crossed. If this link fails first, or leads to
+    /// another device, `slower` goes on.
+    pub fn take_over_from(&self, slower: Arc<Meeting>) {
+        if self.opener.is_current() && !std::ptr::eq(self, &*slower) {
+            *self.slower.lock() = Arc::downgrade(&slower);
         }
     }
 

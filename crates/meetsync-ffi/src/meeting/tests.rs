@@ -46,8 +46,8 @@ fn small_packets_share_commits() {
     let counter = commits.clone();
     phone.on_change(move || _ = counter.fetch_add(1, Relaxed));
 
-    let sender = Meeting::new(root.meet(Side::Dialer).unwrap(), 20);
-    let taker = Meeting::new(phone.meet(Side::Listener).unwrap(), 20);
+    let sender = Meeting::new(root.meet(Side::Dialer).unwrap(), 20, None);
+    let taker = Meeting::new(phone.meet(Side::Listener).unwrap(), 20, None);
     let packets = thread::scope(|scope| {
         scope.spawn(|| carry(&taker, &sender));
         carry(&sender, &taker)
@@ -60,7 +60,7 @@ fn small_packets_share_commits() {
 
 #[test]
 fn finishing_from_another_thread_ends_the_wait() {
-    let meeting = Meeting::new(pair(1).1.meet(Side::Listener).unwrap(), 185);
+    let meeting = Meeting::new(pair(1).1.meet(Side::Listener).unwrap(), 185, None);
     thread::scope(|scope| {
         scope.spawn(|| assert_eq!(meeting.next_packet(), None));
         assert_eq!(meeting.finish().reason.as_deref(), Some("this side ended it"));
@@ -70,7 +70,7 @@ fn finishing_from_another_thread_ends_the_wait() {
 
 #[test]
 fn a_peer_cannot_fill_memory_while_the_app_is_not_looking() {
-    let meeting = Meeting::new(pair(1).1.meet(Side::Listener).unwrap(), 185);
+    let meeting = Meeting::new(pair(1).1.meet(Side::Listener).unwrap(), 185, None);
     for _ in 0..20 {
         meeting.receive(vec![0; 1 << 20]);
     }
@@ -81,7 +81,7 @@ fn a_peer_cannot_fill_memory_while_the_app_is_not_looking() {
 fn phone_cut_after(steps: usize, piece: usize) -> (Meeting, u64) {
     let (root, phone) = pair(50);
     let (mut root, phone) =
-        (root.meet(Side::Dialer).unwrap(), Meeting::new(phone.meet(Side::Listener).unwrap(), 185));
+        (root.meet(Side::Dialer).unwrap(), Meeting::new(phone.meet(Side::Listener).unwrap(), 185, None));
     let (mut on_air, mut arrived) = (Vec::new(), 0);
     for step in 0..=steps {
         on_air.extend(std::iter::from_fn(|| root.transmit()).flatten());

@@ -26,6 +26,8 @@ pub struct Driver {
     workers: Option<WorkerThreads>,
     session: Session,
     deadline: Option<Duration>,
+    /// How many more may be read or written.
+    bytes_left: u64,
     unsent: Vec<u8>,
     /// The start of a frame. A radio brings one in many packets, and the session can do nothing until the last.
     received: Vec<u8>,
@@ -61,6 +63,7 @@ impl Driver {
     pub fn new(session: Session, limit: Option<Duration>) -> Self {
         Self {
             deadline: limit.map(|limit| session.now().saturating_add(limit)),
+            bytes_left: u64::MAX,
             workers: None,
             session,
             unsent: Vec::new(),
@@ -71,6 +74,14 @@ impl Driver {
             reads_first: false,
             writes_until: Duration::ZERO,
         }
+    }
+
+    /// The meeting is cut once so many bytes have been read and written, as [`Schedule::byte_limit`](super::Schedule::byte_limit)
+    /// asks for on a metered link.
+    #[must_use]
+    pub fn with_byte_limit(mut self, limit: Option<u64>) -> Self {
+        self.bytes_left = limit.unwrap_or(u64::MAX);
+        self
     }
 
     /// Checks and commits the peer's facts on threads of its own, so that [`step`](Self::step) goes on serving the link
@@ -168,6 +179,9 @@ impl Driver {
         if time_left.is_zero() {
             return DriverStep::Over("the peer fell silent");
         }
+        if self.bytes_left == 0 {
+            return DriverStep::Over("it had moved as many bytes as it may");
+        }
         if said_all && (self.session.is_over() || !self.reading) {
             return DriverStep::Over("the link went down");
         }
@@ -216,6 +230,9 @@ impl Driver {
         };
         self.workers = None;
         let mut report = self.session.finish();
+        if self.bytes_left == 0 {
+            report.bytes_sent = report.bytes_sent.saturating_sub(self.unsent.len() as u64);
+        }
         // A meeting that has a reason of its own was not cut by the link.
         if report.outcome == Outcome::Cut && report.reason.is_none() {
             report.reason = Some(why_ended.into());
@@ -242,8 +259,11 @@ impl Driver {
         if self.unsent.is_empty() {
             return true;
         }
-        match stream.write(&self.unsent) {
-            Ok(written @ 1..) => drop(self.unsent.drain(..written)),
+        match stream.write(&self.unsent[..self.bytes_left.min(self.unsent.len() as u64) as usize]) {
+            Ok(written @ 1..) => {
+                self.unsent.drain(..written);
+                self.bytes_left -= written as u64;
+            }
             Err(error) if is_transient(&error) => {}
             Ok(0) | Err(_) => (self.writing, self.unsent) = (false, Vec::new()),
         }
@@ -257,12 +277,13 @@ impl Driver {
             return false;
         }
         let most = if self.session.is_admitted() { MAX_READ_BYTES } else { MAX_STRANGER_READ_BYTES };
-        let before = self.received.len();
+        let (most, before) = (most.min(self.bytes_left), self.received.len());
         self.received.reserve(LEAST_READ_BYTES);
         self.reading = match stream.take(most).read_to_end(&mut self.received) {
             Ok(read) => read as u64 == most,
             Err(error) => is_transient(&error),
         };
+        self.bytes_left -= (self.received.len() - before) as u64;
         if self.reading && self.received.len() < self.session.bytes_awaited() {
             return self.received.len() > before;
         }

@@ -16,4 +16,4 @@ mod tokio;
 pub use beacon::Hint;
 pub use driver::{Driver, DriverStep};
 pub use holdings::Holdings;
-pub use schedule::{Attempt, Next, Peer, Schedule};
+pub use schedule::{Attempt, Meter, Next, Peer, Schedule};

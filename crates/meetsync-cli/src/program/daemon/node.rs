@@ -64,7 +64,7 @@ impl Node {
         let announcer = changes.clone();
         device.on_change(move || announcer.send_replace(()));
         let node = Self {
-            peers: PeerFinder::new(device.schedule(config.meet_every)?, &config.peers),
+            peers: PeerFinder::new(&device, &config)?,
             device,
             signer,
             meetings: Meetings::new(config.max_meetings),

@@ -9,7 +9,7 @@ use crate::trust::{Grant, Standing, Trust};
 
 impl Device {
     /// How much longer the device answers anything, or why it answers nothing.
-    pub(in crate::device) fn freshness(&self) -> Result<Result<Duration, Staleness>, Error> {
+    pub(crate) fn freshness(&self) -> Result<Result<Duration, Staleness>, Error> {
         self.check_process()?;
         let agreements = self.0.agreements.lock().clone();
         self.fresh_for(&agreements, &self.trust()?)

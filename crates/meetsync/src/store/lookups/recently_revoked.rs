@@ -140,6 +140,11 @@ impl View {
             .collect())
     }
 
+    /// The [first subtrees](Self::first_subtree) of the same keys. It reads nothing.
+    pub(crate) fn recently_revoked_subtrees(&self) -> Vec<Subtree> {
+        self.recently_revoked.0.iter().map(|entry| entry.first_subtree.clone()).collect()
+    }
+
     /// The same keys, with the subtrees taking turns at every level of the tree, each with its newest first.
     pub fn recently_revoked_in_turns(&self) -> Vec<Key> {
         let in_turns =

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Attempt;
+use super::routine::Account;
 use crate::fact::Key;
 use crate::transport::Hint;
 use crate::transport::beacon::Beacon;
@@ -21,12 +22,30 @@ pub struct AddressEntry {
     pub due: Option<Duration>,
     pub pause: Duration,
     pub last: Option<Attempt>,
+    /// It is owed a try that no budget holds back.
+    pub is_urgent: bool,
+    pub rumor: Option<Rumor>,
+    /// When a try last got a connection, or else when the address was added.
+    pub connected_at: Duration,
+    /// The last meeting was cut, so more is waiting to cross.
+    pub was_cut: bool,
+    /// It was cut at its limit of bytes.
+    pub has_backlog: bool,
     /// The key that was admitted at this address. A key is recorded for one address only, since a thief can
     /// have many.
     pub key: Option<Key>,
     /// Its announcement was withdrawn. Anyone can forge that, so the address is forgotten only when a try
     /// fails too.
     pub said_goodbye: bool,
+}
+
+/// Rumor mongering: a device tells a few peers, and a few more for each that turns out to lack facts. So a hub tells all,
+/// and a team in which all have heard costs two tries a device, and not one for each pair.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rumor {
+    Untold,
+    /// With the next try.
+    ToBeTold,
 }
 
 #[derive(PartialEq)]
@@ -71,8 +90,31 @@ impl DialQueue {
 
 impl AddressEntry {
     pub fn new(source: AddressSource, now: Duration, due: Duration) -> Self {
-        let pause = Duration::ZERO;
-        Self { source, since: now, due: Some(due), pause, last: None, key: None, said_goodbye: false }
+        Self {
+            is_urgent: !matches!(source, AddressSource::Heard(_)),
+            source,
+            since: now,
+            due: Some(due),
+            pause: Duration::ZERO,
+            last: None,
+            rumor: None,
+            connected_at: now,
+            was_cut: false,
+            has_backlog: false,
+            key: None,
+            said_goodbye: false,
+        }
+    }
+
+    /// What pays for the next try, if that is routine. It is not where a revocation may be waiting: at a peer that is
+    /// new or back in range, unless its beacon says otherwise.
+    pub fn account(&self) -> Option<Account> {
+        match self.last {
+            _ if self.is_urgent || self.was_cut => None,
+            None | Some(Attempt::Unreachable) => (self.hint() == Hint::Same).then_some(Account::Admitted),
+            Some(Attempt::News | Attempt::NothingNew) => Some(Account::Admitted),
+            Some(Attempt::Refused) => Some(Account::Refused),
+        }
     }
 
     pub fn sighting(&self) -> Option<&Sighting> {
@@ -109,6 +151,11 @@ impl AddressEntry {
     /// How long after it is due others may still overtake it.
     pub fn yields_for(&self) -> Duration {
         if self.hint().shows_a_difference() { Duration::ZERO } else { HEAD_START_IF_REVOCATIONS_DIFFER }
+    }
+
+    pub fn hurry(&mut self, to: Duration) {
+        self.is_urgent = true;
+        self.bring_forward(to);
     }
 
     pub fn bring_forward(&mut self, to: Duration) {

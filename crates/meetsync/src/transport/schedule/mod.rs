@@ -1,19 +1,28 @@
 //! Decides whom to dial and when, and when to renew the advertisement. It has no sockets and never waits: a
 //! transport tells it what was heard and what happened.
+//!
+//! Each address is due at some time of its own. Urgent news makes all due at once ([`urgency`]), and other tries wait
+//! for the [`budget`].
 
+mod bucket;
+mod budget;
 mod entry;
+mod meter;
+mod rounds;
+mod routine;
+mod tasks;
 #[cfg(test)]
 mod tests;
+mod urgency;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
 use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
-use serde::{Deserialize, Serialize};
 
 use super::beacon::BeaconKey;
 use super::{Hint, Holdings};
@@ -21,14 +30,21 @@ use crate::fact::Key;
 use crate::meeting::{Outcome, Report};
 use crate::platform::Clock;
 use crate::{Device, Error};
-use entry::{AddressEntry, AddressSource, DialQueue};
+use budget::{Budget, Payment};
+use entry::{AddressEntry, AddressSource, DialQueue, Rumor};
+pub use meter::Meter;
+pub use tasks::{Attempt, Next, Peer};
+use urgency::{Round, Urgency};
 
+const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The pause after a meeting in which facts crossed. It doubles after each one in which none did.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
 /// Nothing announces that a listed peer is back in range, and a try that fails costs little.
 const LONGEST_PAUSE_IF_UNREACHABLE: Duration = Duration::from_secs(30);
 /// Bounds on the longest pause, whatever is asked for.
-const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(24 * 3600));
+const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_millis(100), DAY);
+/// Two, since one may be the peer that the rumor came from.
+const RUMOR_FANOUT: usize = 2;
 /// Anyone can announce any number of addresses.
 const MAX_FOUND: usize = 256;
 /// The longest that one address and beacon are advertised. No system changes the address by itself so soon.
@@ -41,107 +57,59 @@ const ADVERTISEMENT_LIFE: Duration = Duration::from_secs(300);
 pub struct Schedule {
     entries: BTreeMap<String, AddressEntry>,
     /// The tries under way. One may outlive its peer's entry.
-    dialing: BTreeMap<String, DialQueue>,
+    dialing: BTreeMap<String, Try>,
     longest_pause: Duration,
     holdings: Option<Holdings>,
-    /// The keys whose revocations the store has not taken. Each is news once, or a disk that fails in every meeting
-    /// would cause the next.
-    unstored: BTreeSet<Key>,
+    urgency: Urgency,
+    budget: Budget,
+    is_battery_low: bool,
     beacon_key: Option<BeaconKey>,
     advertising: Option<Advertising>,
     clock: Arc<dyn Clock>,
     random: ChaCha8Rng,
 }
 
+struct Try {
+    queue: DialQueue,
+    payment: Payment,
+    was_urgent: bool,
+    tells_rumor: bool,
+}
+
 struct Advertising {
     psm: Option<u8>,
     due: Duration,
-}
-
-/// What a transport is to do next.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
-pub enum Next {
-    /// Meet this peer, and then call [`Schedule::ended`]. `psm` is that of its beacon.
-    Dial {
-        /// As the transport gave it.
-        address: String,
-        /// The L2CAP channel that it listens on, if it has one.
-        psm: Option<u8>,
-    },
-    /// Stop advertising, and start again from a new address with this beacon, or with none.
-    Advertise {
-        /// The bytes to advertise.
-        beacon: Option<Vec<u8>>,
-    },
-    /// Nothing to do for `time`, or until the schedule is told something.
-    Wait {
-        /// `None` if nothing is planned.
-        time: Option<Duration>,
-    },
-}
-
-/// An address that the device dials by itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
-pub struct Peer {
-    /// As the transport gave it.
-    pub address: String,
-    /// Whether it comes from the config, rather than from the local network.
-    pub listed: bool,
-    /// How the last try went. `None` before the first has ended.
-    pub last: Option<Attempt>,
-    /// How long until the next try, unless there is news. `None` while one is under way.
-    pub next_in_ms: Option<u64>,
-}
-
-/// How a try to meet a peer went.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
-#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
-pub enum Attempt {
-    /// Facts crossed.
-    News,
-    /// The two devices held the same already.
-    NothingNew,
-    /// One side does not admit the other.
-    Refused,
-    /// There was no connection, or it broke before anything crossed.
-    Unreachable,
-}
-
-impl Attempt {
-    fn of(report: &Report) -> Self {
-        match report.outcome {
-            Outcome::Refused => Self::Refused,
-            _ if report.facts_received > 0 => Self::News,
-            // A peer that will not take what is sent, as when a subtree is full, must not keep the pauses short.
-            Outcome::Complete if report.facts_sent > 0 => Self::News,
-            Outcome::Complete | Outcome::Partial => Self::NothingNew,
-            Outcome::Cut => Self::Unreachable,
-        }
-    }
+    /// The marks have changed since. It is renewed with their round, since every neighbour dials a new beacon.
+    is_outdated: bool,
 }
 
 impl Device {
-    /// An empty schedule. When nothing is new it meets each peer about `every` so often.
+    /// An empty schedule. When nothing is new it meets each peer about `every` so often, and it makes
+    /// three routine tries in that time at most.
     pub fn schedule(&self, every: Duration) -> Result<Schedule, Error> {
         // A device with a peer in range never goes stale, even if two tries in a row fail.
-        let longest_pause = every.min(self.stale_after() / 4).clamp(LONGEST_PAUSES.0, LONGEST_PAUSES.1);
-        Ok(Schedule::new(longest_pause, self.clock().clone(), self.seed()?))
+        let longest_wait = (self.stale_after() / 4).clamp(LONGEST_PAUSES.0, LONGEST_PAUSES.1);
+        let longest_pause = every.clamp(LONGEST_PAUSES.0, longest_wait);
+        Ok(Schedule::new(self.key(), longest_pause, longest_wait, self.clock().clone(), self.seed()?))
     }
 }
 
 impl Schedule {
-    fn new(longest_pause: Duration, clock: Arc<dyn Clock>, seed: [u8; 32]) -> Self {
+    fn new(
+        own_key: Key,
+        longest_pause: Duration,
+        longest_wait: Duration,
+        clock: Arc<dyn Clock>,
+        seed: [u8; 32],
+    ) -> Self {
         Self {
             entries: BTreeMap::new(),
             dialing: BTreeMap::new(),
             longest_pause,
             holdings: None,
-            unstored: BTreeSet::new(),
+            urgency: Urgency::new(own_key),
+            budget: Budget::new(longest_pause, longest_wait),
+            is_battery_low: false,
             beacon_key: None,
             advertising: None,
             clock,
@@ -153,7 +121,7 @@ impl Schedule {
     /// answers. Listing it again makes it due at once, as when its name has come to mean another host.
     pub fn listed(&mut self, address: String) {
         if let Some(entry) = self.entries.get_mut(&address) {
-            entry.bring_forward(self.clock.uptime());
+            entry.hurry(self.clock.uptime());
         }
         self.add(address, AddressSource::Listed);
     }
@@ -180,7 +148,7 @@ impl Schedule {
         let (source, now) = (AddressSource::Found(name.into()), self.clock.uptime());
         self.entries.retain(|_, entry| entry.source != source || entry.key.is_some());
         for entry in self.entries.values_mut().filter(|entry| entry.source == source) {
-            (entry.said_goodbye, entry.due) = (true, Some(now));
+            (entry.said_goodbye, entry.is_urgent, entry.due) = (true, true, Some(now));
         }
     }
 
@@ -208,34 +176,61 @@ impl Schedule {
         let entry = self.entries.get_mut(address).filter(|entry| entry.sighting().is_some())?;
         entry.source = AddressSource::Heard(sighting);
         if earlier.is_some_and(|earlier| earlier.beacon != sighting.beacon) && sighting.hint != Hint::Same {
-            entry.bring_forward(due);
+            entry.hurry(due);
         }
         Some(sighting.hint)
     }
 
     /// From now on it says when to advertise, and what. `psm` is that of the device's L2CAP channel.
     pub fn advertise(&mut self, psm: Option<u8>) {
-        self.advertising = Some(Advertising { psm, due: self.clock.uptime() });
+        self.advertising = Some(Advertising { psm, due: self.clock.uptime(), is_outdated: false });
     }
 
-    /// Tells the schedule what the device now holds. After a revocation, every peer that may lack it is due
-    /// at once, and again after any try that is under way. Other facts wait a little, so that several share a
-    /// meeting.
+    /// While the battery is low, routine tries are earned six times as slowly, and others' enrollments and rosters
+    /// wait for those. Revocations, and what this device signs, go as ever.
+    pub fn set_low_battery(&mut self, is_low: bool) {
+        self.is_battery_low = is_low;
+        self.budget.routine.set_low_battery(is_low, self.clock.uptime());
+    }
+
+    /// What [`Schedule::set_low_battery`] was last told.
+    pub fn is_battery_low(&self) -> bool {
+        self.is_battery_low
+    }
+
+    /// From now on these addresses, and no others, share the daily cap of `meter`. What has been spent stays so.
+    /// Keep each meeting to its [`byte_limit`](Self::byte_limit).
+    pub fn set_metered(&mut self, addresses: impl IntoIterator<Item = String>, meter: Meter) {
+        self.budget.set_metered(addresses.into_iter().collect(), meter, self.clock.uptime());
+    }
+
+    /// The most that the try under way at a metered address may move, both ways together.
+    pub fn byte_limit(&self, address: &str) -> Option<u64> {
+        self.dialing.get(address)?.payment.byte_limit()
+    }
+
+    /// How much of the cap can be spent now, if there is a meter.
+    pub fn metered_bytes_left(&self) -> Option<u64> {
+        Some(self.budget.meter.as_ref()?.bytes_left(self.clock.uptime()))
+    }
+
+    /// Tells the schedule what the device now holds. After a revocation, every peer that may lack it is due at once,
+    /// and again after any try that is under way. After an enrollment or a change to a roster, they are due soon.
+    /// Other facts wait for the budget, so that several share a meeting.
     pub fn update(&mut self, holdings: Holdings) {
         let (now, before) = (self.clock.uptime(), self.holdings.take());
         let differs = |differs: fn(&Holdings, &Holdings) -> bool| {
             before.as_ref().is_none_or(|before| differs(before, &holdings))
         };
-        let has_revoked = differs(|a, b| a.last_revocation != b.last_revocation);
-        let known = self.unstored.len();
-        self.unstored.extend(&holdings.unstored);
-        // No beacon tells of those, so a peer with the same marks may lack them.
-        let has_declined = self.unstored.len() > known;
         let has_grown = differs(|a, b| a.end != b.end);
-        let needs_new_beacon = differs(|a, b| a.marks != b.marks || a.members_secret != b.members_secret);
-        if needs_new_beacon {
+        let has_new_secret = differs(|a, b| a.members_secret != b.members_secret);
+        let needs_new_beacon = has_new_secret || differs(|a, b| a.marks != b.marks);
+        if has_new_secret {
             self.beacon_key = holdings.members_secret.as_ref().map(BeaconKey::new);
-            if let Some(advertising) = &mut self.advertising {
+        }
+        if let Some(advertising) = &mut self.advertising {
+            advertising.is_outdated |= needs_new_beacon;
+            if has_new_secret {
                 advertising.due = now;
             }
         }
@@ -246,13 +241,15 @@ impl Schedule {
             {
                 sighting.hint = key.compare(beacon, &holdings.marks);
             }
-            if has_declined || (has_revoked && entry.hint() != Hint::Same) {
-                entry.bring_forward(now);
-            } else if has_grown && entry.may_take_news() {
+            if has_grown && entry.may_take_news() {
                 entry.bring_forward(now + SHORTEST_PAUSE);
             }
         }
+        let before = before.as_ref().unwrap_or(&holdings);
+        self.urgency.note_revocations(before, &holdings, now);
+        self.urgency.note_decisions(before, &holdings, !self.is_battery_low, now);
         self.holdings = Some(holdings);
+        self.begin_round(now);
     }
 
     /// What to do now. Call it again after each task, and after telling the schedule anything.
@@ -260,18 +257,24 @@ impl Schedule {
         let now = self.clock.uptime();
         self.entries
             .retain(|_, entry| entry.sighting().is_none_or(|last| now < last.at + ADVERTISEMENT_LIFE));
+        self.begin_round(now);
         if let Some(next) = self.advertisement(now).or_else(|| self.dial(now)) {
             return next;
         }
+        // After the dialing, so that no revocation waits for the disk.
+        if let Some(meter) = self.budget.meter.as_mut().and_then(|meter| meter.take_unsaved(now)) {
+            return Next::SaveMeter { meter };
+        }
         let advertising = self.advertising.iter().filter(|_| self.holdings.is_some()).map(|own| own.due);
-        let due = self.waiting(now).map(|(due, ..)| due).chain(advertising).min();
+        let due =
+            self.waiting(now).map(|(due, ..)| due).chain(advertising).chain(self.urgency.next_due()).min();
         Next::Wait { time: due.map(|due| due.saturating_sub(now)) }
     }
 
     /// A try has ended: with the meeting's report, or with none if there was no connection.
     pub fn ended(&mut self, address: &str, report: Option<&Report>) {
         let (attempt, jitter) = (report.map_or(Attempt::Unreachable, Attempt::of), self.jitter());
-        self.dialing.remove(address);
+        self.settle(address, report);
         self.entries
             .retain(|at, entry| !(at == address && entry.said_goodbye && attempt == Attempt::Unreachable));
         // A radio address soon changes, so no key is recorded for it.
@@ -313,10 +316,63 @@ impl Schedule {
             address: address.clone(),
             listed: entry.source == AddressSource::Listed,
             last: entry.last,
-            next_in_ms: (entry.due.filter(|_| !self.dialing.contains_key(address)))
+            next_in_ms: (self.next_try(address, entry).filter(|_| !self.dialing.contains_key(address)))
                 .map(|due| due.saturating_sub(now).as_millis() as u64),
         };
         self.entries.iter().map(describe).collect()
+    }
+
+    fn begin_round(&mut self, now: Duration) {
+        let Some(round) = self.urgency.begin_round(now) else { return };
+        for (address, entry) in &mut self.entries {
+            let is_owed = match round {
+                Round::UnstoredRevocation => true,
+                Round::Revocation => entry.hint() != Hint::Same,
+                Round::OwnDecision | Round::OthersDecision => {
+                    entry.may_take_news() && !self.budget.is_metered(address)
+                }
+            };
+            if is_owed && round == Round::OthersDecision {
+                entry.rumor = Some(Rumor::Untold);
+            } else if is_owed {
+                entry.hurry(now);
+            }
+        }
+        if round == Round::OthersDecision {
+            return self.spread_rumor(RUMOR_FANOUT, now);
+        }
+        if let Some(advertising) = self.advertising.as_mut().filter(|advertising| advertising.is_outdated) {
+            advertising.due = now;
+        }
+    }
+
+    fn spread_rumor(&mut self, peers: usize, now: Duration) {
+        let untold = self.entries.values_mut().filter(|entry| entry.rumor == Some(Rumor::Untold));
+        for entry in untold.k_smallest_by_key(peers, |entry| entry.connected_at) {
+            entry.rumor = Some(Rumor::ToBeTold);
+            entry.hurry(now);
+        }
+    }
+
+    /// Ends a try. If it broke before a key was proved, whatever it was owed for is still owed.
+    fn settle(&mut self, address: &str, report: Option<&Report>) {
+        let now = self.clock.uptime();
+        let Some(Try { payment, was_urgent, tells_rumor, .. }) = self.dialing.remove(address) else { return };
+        self.budget.settle(payment, report, now);
+        if tells_rumor {
+            match report.filter(|report| matches!(report.outcome, Outcome::Complete | Outcome::Partial)) {
+                Some(Report { facts_sent: 0, .. }) => self.budget.routine.charge_afterwards(now),
+                Some(_) => self.spread_rumor(RUMOR_FANOUT, now),
+                None => self.spread_rumor(1, now),
+            }
+        }
+        let Some(entry) = self.entries.get_mut(address) else { return };
+        entry.has_backlog = report.is_some_and(|report| payment.is_used_up_by(report));
+        entry.is_urgent |=
+            was_urgent && report.is_none_or(|it| it.outcome == Outcome::Cut && it.peer.is_none());
+        if let Some(report) = report {
+            (entry.connected_at, entry.was_cut) = (now, report.outcome == Outcome::Cut);
+        }
     }
 
     fn add(&mut self, address: String, source: AddressSource) {
@@ -327,6 +383,7 @@ impl Schedule {
         entry.said_goodbye = false;
         if entry.source != source && entry.source != AddressSource::Listed {
             (entry.source, entry.due, entry.pause) = (source, Some(now), Duration::ZERO);
+            entry.is_urgent = true;
         }
     }
 
@@ -350,28 +407,45 @@ impl Schedule {
         let marks = &self.holdings.as_ref()?.marks;
         // A stranger could tell this device under its new address by how long it waits to dial a bait again.
         self.entries.retain(|_, entry| entry.sighting().is_none() || !entry.has_failed());
-        self.advertising = Some(Advertising { psm, due: now + shortened(ADVERTISEMENT_LIFE, jitter) });
+        let due = now + shortened(ADVERTISEMENT_LIFE, jitter);
+        self.advertising = Some(Advertising { psm, due, is_outdated: false });
         Some(Next::Advertise { beacon: self.beacon_key.as_ref().map(|key| key.seal(marks, psm, [a, b, c])) })
     }
 
     fn dial(&mut self, now: Duration) -> Option<Next> {
         let due = self.waiting(now).filter(|(due, ..)| *due <= now);
-        let address = due.min_by_key(|(due, _, entry)| *due + entry.yields_for())?.1.clone();
+        // Of those that have waited for the budget, the one that has been due longest goes first.
+        let address = due.min_by_key(|(at, _, entry)| (*at + entry.yields_for(), entry.due))?.1.clone();
         let entry = self.entries.get_mut(&address).expect("a waiting address has an entry");
+        let under_way = Try {
+            queue: entry.queue(),
+            payment: self.budget.pay(&address, entry, now),
+            was_urgent: std::mem::take(&mut entry.is_urgent),
+            tells_rumor: entry.rumor.take() == Some(Rumor::ToBeTold),
+        };
         entry.due = None;
-        self.dialing.insert(address.clone(), entry.queue());
+        self.dialing.insert(address.clone(), under_way);
         let psm = entry.sighting().and_then(|sighting| sighting.beacon?.psm());
         Some(Next::Dial { address, psm })
     }
 
-    /// The addresses that can be dialed as soon as they are due.
+    /// When an address is due, and the budgets allow it.
+    fn next_try(&self, address: &str, entry: &AddressEntry) -> Option<Duration> {
+        let is_stale = self.holdings.as_ref().is_some_and(|holdings| holdings.is_stale);
+        Some(entry.due?.max(self.budget.allows_at(address, entry, is_stale)))
+    }
+
+    /// The addresses that can be dialed as soon as it is time for their next try.
     fn waiting(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &AddressEntry)> {
-        let busy = self.dialing.values().counts();
+        let busy = self.dialing.values().map(|under_way| under_way.queue).counts();
         self.entries.iter().filter_map(move |(address, entry)| {
             let has_room = busy.get(&entry.queue()).is_none_or(|busy| *busy < entry.queue().places());
             let is_near = entry.sighting().is_none_or(|sighting| sighting.is_near(now));
-            (has_room && is_near && !self.dialing.contains_key(address))
-                .then_some((entry.due?, address, entry))
+            (has_room && is_near && !self.dialing.contains_key(address)).then_some((
+                self.next_try(address, entry)?,
+                address,
+                entry,
+            ))
         })
     }
 

@@ -21,6 +21,14 @@ const LINGER: Duration = Duration::from_secs(2);
 /// More than a caller's first words.
 const MOST_PEEKED: usize = 2048;
 
+/// Where a meeting is cut.
+#[derive(Clone, Copy, Default)]
+pub struct Limits {
+    /// Since link-up.
+    pub time: Option<Duration>,
+    pub bytes: Option<u64>,
+}
+
 pub struct Link {
     /// Non-blocking.
     stream: Socket,
@@ -80,16 +88,11 @@ impl Link {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
 
-    /// Moves bytes both ways until the session is over, the link goes, or `limit` has passed since link-up.
-    pub fn carry(
-        &self,
-        session: Session,
-        limit: Option<Duration>,
-        on_admit: impl FnOnce(Vec<Key>),
-    ) -> Report {
+    /// Moves bytes both ways until the session is over, the link goes, or a limit is reached.
+    pub fn carry(&self, session: Session, limits: Limits, on_admit: impl FnOnce(Vec<Key>)) -> Report {
         let mut on_admit = Some(on_admit);
-        let limit = limit.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
-        let report = Driver::new(session, limit).run(&self.stream, |session| {
+        let limit = limits.time.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
+        let report = Driver::new(session, limit).with_byte_limit(limits.bytes).run(&self.stream, |session| {
             if let Some(chain) = session.peer_chain()
                 && let Some(on_admit) = on_admit.take()
             {

@@ -25,6 +25,7 @@ use tokio::sync::{Semaphore, oneshot};
 use super::Node;
 pub use connecting::resolve;
 use fair_cap::FairCap;
+pub use link::Limits;
 use link::Link;
 pub use lobby::MAX_WAITING;
 use lobby::{Caller, Lobby};
@@ -135,7 +136,9 @@ pub async fn meet_callers(node: Arc<Node>) {
         let started = spawn(move || {
             let _ended = ended;
             let Registration { node, link } = &registration;
-            if let Err(error) = run_meeting(node, link, None, |chain| node.meetings.admit(link, chain)) {
+            if let Err(error) =
+                run_meeting(node, link, Limits::default(), |chain| node.meetings.admit(link, chain))
+            {
                 tracing::warn!(from = link.address(), %error, "could not meet a caller");
             }
         });
@@ -155,7 +158,8 @@ pub async fn dial(
     let found = connecting::resolve_in_time(&host).await;
     let found =
         found.map_err(|error| ErrorCode::Unreachable.because(format!("cannot find {host}: {error}")))?;
-    dial_any(&node, &host.to_string(), found, limit_ms).await
+    let limits = Limits { time: limit_ms.map(Duration::from_millis), bytes: None };
+    dial_any(&node, &host.to_string(), found, limits).await
 }
 
 /// As [`dial`], for a host that has been looked up. It goes through the addresses until a key is proved at one.
@@ -163,7 +167,7 @@ pub async fn dial_any(
     node: &Arc<Node>,
     name: &str,
     mut untried: Vec<SocketAddr>,
-    limit_ms: Option<u64>,
+    limits: Limits,
 ) -> Result<Report, ApiError> {
     let _turn = node.meetings.dial_turns.acquire().await.map_err(|error| failed(&error))?;
     let mut unproved = None;
@@ -172,8 +176,7 @@ pub async fn dial_any(
             Ok(socket) => socket,
             Err(error) => return unproved.ok_or_else(|| unreachable(name, &untried, &error)),
         };
-        let request = MeetRequest { address: name.into(), limit_ms };
-        let report = dial_over(node, socket, request, IfMeetingAlready::GoOn).await?;
+        let report = dial_over(node, socket, name.into(), limits, IfMeetingAlready::GoOn).await?;
         if report.peer.is_some() {
             return Ok(report);
         }
@@ -201,14 +204,14 @@ pub enum IfMeetingAlready {
 pub async fn dial_over(
     node: &Arc<Node>,
     socket: Socket,
-    request: MeetRequest,
+    address: String,
+    limits: Limits,
     if_meeting: IfMeetingAlready,
 ) -> Result<Report, ApiError> {
-    let link = Arc::new(Link::new(socket, request.address, Side::Dialer));
+    let link = Arc::new(Link::new(socket, address, Side::Dialer));
     node.meetings.dialed.lock().push(link.clone());
     let _registration = Registration { node: node.clone(), link: link.clone() };
 
-    let limit = request.limit_ms.map(Duration::from_millis);
     let (ended, report) = oneshot::channel();
     let meeting = node.clone();
     spawn(move || {
@@ -222,7 +225,7 @@ pub async fn dial_over(
                 link.cut();
             }
         };
-        drop(ended.send(run_meeting(&meeting, &link, limit, admit)));
+        drop(ended.send(run_meeting(&meeting, &link, limits, admit)));
     })
     .map_err(|error| failed(&error))?;
     Ok(report.await.map_err(|error| failed(&error))??)
@@ -232,14 +235,14 @@ fn failed(error: &dyn std::error::Error) -> ApiError {
     ErrorCode::Failed.because(format!("the meeting failed: {error}"))
 }
 
-/// Runs a meeting to its end. It is cut `limit` after link-up.
+/// Runs a meeting to its end.
 fn run_meeting(
     node: &Node,
     link: &Link,
-    limit: Option<Duration>,
+    limits: Limits,
     on_admit: impl FnOnce(Vec<Key>),
 ) -> Result<Report, meetsync::Error> {
-    let report = link.carry(node.device.meet(link.side())?, limit, on_admit);
+    let report = link.carry(node.device.meet(link.side())?, limits, on_admit);
     if report.facts_received > 0 || node.has_unkept_secret() {
         node.keep_credentials();
     }

@@ -17,7 +17,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::daemon::{Node, meetings};
+use crate::daemon::Node;
+use crate::daemon::meetings::{self, Limits};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
@@ -121,7 +122,8 @@ impl ListedPeer {
     pub async fn dial(&self, node: &Arc<Node>) -> Result<Report, ApiError> {
         self.is_dialed.notify_one();
         let addresses = self.state.lock().addresses.clone();
-        let met = meetings::dial_any(node, &self.text, addresses, None).await;
+        let limits = Limits { time: None, bytes: node.peers.schedule.lock().byte_limit(&self.text) };
+        let met = meetings::dial_any(node, &self.text, addresses, limits).await;
         match met.as_ref().map_or_else(|error| Some(error.message.clone()), problem_of) {
             Some(problem) => self.note_problem(problem),
             None => {

@@ -9,10 +9,12 @@ mod listed;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use meetsync::transport::{Next, Schedule};
+use meetsync::Device;
+use meetsync::transport::{Meter, Next, Schedule};
+use meetsync_cli::Config;
 use meetsync_cli::api::{self, ErrorCode, MeetRequest};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -28,22 +30,31 @@ pub struct PeerFinder {
 }
 
 impl PeerFinder {
-    pub fn new(schedule: Schedule, listed: &[String]) -> Self {
-        Self {
+    pub fn new(device: &Device, config: &Config) -> Result<Self, meetsync::Error> {
+        let mut schedule = device.schedule(config.meet_every)?;
+        if !config.metered_peers.is_empty() {
+            schedule.set_metered(config.metered_peers.clone(), device.meter(config.metered_bytes_per_day)?);
+        }
+        Ok(Self {
             schedule: Mutex::new(schedule),
-            listed: ListedPeers::new(listed),
+            listed: ListedPeers::new(&[&config.peers[..], &config.metered_peers].concat()),
             rescheduled: Notify::new(),
             is_finding: AtomicBool::new(false),
-        }
+        })
     }
 
     pub fn describe(&self) -> api::Peers {
-        let mut peers = self.schedule.lock().peers();
-        peers.extend(self.listed.unresolved());
-        api::Peers { finding: self.is_finding.load(Relaxed), peers }
+        let unresolved: Vec<_> = self.listed.unresolved().collect();
+        let schedule = self.schedule.lock();
+        api::Peers {
+            finding: self.is_finding.load(Relaxed),
+            peers: [schedule.peers(), unresolved].concat(),
+            low_battery: schedule.is_battery_low(),
+            metered_bytes_left: schedule.metered_bytes_left(),
+        }
     }
 
-    fn reschedule(&self, change: impl FnOnce(&mut Schedule)) {
+    pub fn reschedule(&self, change: impl FnOnce(&mut Schedule)) {
         change(&mut self.schedule.lock());
         self.rescheduled.notify_one();
     }
@@ -54,7 +65,7 @@ pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
     let Some(listen) = node.listen else { return };
     // Nobody else could reach a device on loopback, and it should not be reaching out either.
     let finds = node.config.find_peers && !listen.ip().to_canonical().is_loopback();
-    if !finds && !uses_bluetooth && node.config.peers.is_empty() {
+    if !finds && !uses_bluetooth && node.peers.listed.all().next().is_none() {
         return;
     }
     let following = async {
@@ -70,10 +81,12 @@ pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
     };
     let meeting = async {
         let bluetooth = Arc::new(Bluetooth::default());
+        let (unsaved, to_save) = watch::channel(None);
         tokio::select! {
             () = bluetooth.run(&node), if uses_bluetooth => {}
             () = following => {}
-            () = dial_when_due(&node, &bluetooth) => {}
+            () = dial_when_due(&node, &bluetooth, unsaved) => {}
+            () = save_meters(&node, to_save) => {}
             () = watch_for_news(&node) => {}
             () = node.stopped() => {}
         }
@@ -81,7 +94,7 @@ pub async fn run(node: Arc<Node>, uses_bluetooth: bool) {
     tokio::join!(finding, meeting);
 }
 
-async fn dial_when_due(node: &Arc<Node>, bluetooth: &Arc<Bluetooth>) {
+async fn dial_when_due(node: &Arc<Node>, bluetooth: &Arc<Bluetooth>, unsaved: watch::Sender<Option<Meter>>) {
     loop {
         let next = node.peers.schedule.lock().next_task();
         match next {
@@ -89,6 +102,7 @@ async fn dial_when_due(node: &Arc<Node>, bluetooth: &Arc<Bluetooth>) {
                 drop(tokio::spawn(dial(node.clone(), bluetooth.clone(), address, psm)))
             }
             Next::Advertise { beacon } => bluetooth.advertise(beacon),
+            Next::SaveMeter { meter } => drop(unsaved.send_replace(Some(meter))),
             Next::Wait { time } => tokio::select! {
                 () = node.peers.rescheduled.notified() => {}
                 () = sleep(time.unwrap_or_default()), if time.is_some() => {}
@@ -114,6 +128,17 @@ async fn dial(node: Arc<Node>, bluetooth: Arc<Bluetooth>, address: String, psm: 
     let report = tokio::spawn(meeting).await.unwrap_or_else(|panic| Err(ErrorCode::Failed.because(panic)));
     let report = report.inspect_err(|error| tracing::debug!(address, %error, "could not meet a peer")).ok();
     node.peers.reschedule(|schedule| schedule.ended(&address, report.as_ref()));
+}
+
+/// Beside the dialing, so that a slow disk holds up no revocation.
+async fn save_meters(node: &Node, mut meters: watch::Receiver<Option<Meter>>) {
+    while meters.changed().await.is_ok() {
+        let Some(meter) = meters.borrow_and_update().clone() else { continue };
+        let device = node.device.clone();
+        if let Some(Err(error)) = threads::run(move || device.save_meter(&meter)).await {
+            tracing::warn!(%error, "could not note what the metered link has moved, so a restart may renew its cap");
+        }
+    }
 }
 
 async fn watch_for_news(node: &Arc<Node>) {

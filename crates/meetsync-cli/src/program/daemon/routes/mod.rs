@@ -104,6 +104,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(declare_handed_in_again))
         .routes(routes!(watching::events))
         .routes(routes!(watching::peers))
+        .routes(routes!(watching::battery))
         .routes(routes!(watching::metrics))
         .routes(routes!(fleet::enroll_all))
         .routes(routes!(fleet::consent_to_successor))

@@ -9,11 +9,11 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Sse, sse};
 use meetsync::{Event, Watcher};
-use meetsync_cli::api::{ApiError, ErrorCode, EventsQuery, PastMeetings, Peers};
+use meetsync_cli::api::{ApiError, Battery, ErrorCode, EventsQuery, PastMeetings, Peers};
 use tokio::sync::watch;
 
 use super::Shared;
-use super::plumbing::{Query, Reply, bad_request, blocking, respond};
+use super::plumbing::{Json, Query, Reply, bad_request, blocking, respond};
 use crate::daemon::Node;
 use crate::daemon::metrics::Format;
 
@@ -93,6 +93,13 @@ pub async fn past_meetings(State(node): Shared) -> Reply {
 #[utoipa::path(get, path = "/v1/peers", responses((status = OK, body = Peers)))]
 pub async fn peers(State(node): Shared) -> Reply {
     respond(&node.peers.describe())
+}
+
+/// Says whether the battery is low. While it is, and until the daemon stops, it dials less for ordinary facts.
+#[utoipa::path(post, path = "/v1/battery", request_body = Battery, responses((status = OK, body = Battery)))]
+pub async fn battery(State(node): Shared, Json(battery): Json<Battery>) -> Reply {
+    node.peers.reschedule(|schedule| schedule.set_low_battery(battery.low));
+    respond(&battery)
 }
 
 /// Metrics in Prometheus's text format, or in OpenMetrics if `Accept` names that.

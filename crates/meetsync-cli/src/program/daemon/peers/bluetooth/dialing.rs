@@ -8,13 +8,13 @@ use bluer::gatt::remote::Characteristic;
 use bluer::l2cap::SocketAddr;
 use bluer::{Adapter, Address, Device, Uuid};
 use meetsync::Report;
-use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest};
+use meetsync_cli::api::{ApiError, ErrorCode};
 use tokio::time::timeout;
 
 use super::channel::{Packets, RadioChannel, l2cap_socket};
 use super::{Error, PSM, Result, SERVICE, TO_DIALER, TO_LISTENER, name_of};
 use crate::daemon::Node;
-use crate::daemon::meetings::{self, IfMeetingAlready};
+use crate::daemon::meetings::{self, IfMeetingAlready, Limits};
 
 const CONNECT_TIME: Duration = Duration::from_secs(15);
 
@@ -31,8 +31,10 @@ pub async fn meet(
     let was_connected = device.is_connected().await.unwrap_or(false);
     let meeting = async {
         let channel = timeout(CONNECT_TIME, open(adapter, &device, psm)).await??;
-        let request = MeetRequest { address: name_of(address), limit_ms: None };
-        channel.carry(|socket| Ok(meetings::dial_over(node, socket, request, IfMeetingAlready::HangUp))).await
+        let (name, limits) = (name_of(address), Limits::default());
+        channel
+            .carry(|socket| Ok(meetings::dial_over(node, socket, name, limits, IfMeetingAlready::HangUp)))
+            .await
     };
     let report = meeting.await;
     if !was_connected && let Err(error) = device.disconnect().await {

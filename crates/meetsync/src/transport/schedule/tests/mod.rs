@@ -1,3 +1,5 @@
+mod budgets;
+
 use parking_lot::Mutex;
 
 use super::*;
@@ -6,6 +8,7 @@ use crate::store::sums::{Digest, Sum};
 use crate::transport::holdings::Marks;
 
 const KEY: Key = Key([1; 32]);
+const OWN_KEY: Key = Key([0; 32]);
 const SECOND: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -34,7 +37,13 @@ fn holdings(facts: u64, revoked: &[u8]) -> Holdings {
     Holdings {
         end: facts + revoked.len() as u64,
         last_revocation: ids.clone().next_back(),
+        recently_revoked: revoked
+            .iter()
+            .map(|number| [KEY, Key([*number; 32])].into_iter().collect())
+            .collect(),
         unstored: Vec::new(),
+        decisions: Default::default(),
+        is_stale: false,
         marks: Marks { count: revoked.len() as u64, digest },
         members_secret: Some(MembersSecret::from_bytes([7; 32])),
     }
@@ -42,7 +51,7 @@ fn holdings(facts: u64, revoked: &[u8]) -> Holdings {
 
 fn holding(holdings: Holdings) -> (Schedule, Arc<TestClock>) {
     let clock = Arc::new(TestClock::default());
-    let mut schedule = Schedule::new(100 * SECOND, clock.clone(), [0; 32]);
+    let mut schedule = Schedule::new(OWN_KEY, 100 * SECOND, DAY / 4, clock.clone(), [0; 32]);
     schedule.update(holdings);
     (schedule, clock)
 }
@@ -300,7 +309,7 @@ fn a_revocation_that_comes_into_the_spare_again_is_no_news() {
     let (mut schedule, _) = empty();
     schedule.listed("a".into());
     for (key, is_news) in [(1, true), (2, true), (1, false), (2, false)] {
-        schedule.update(Holdings { unstored: vec![crate::fact::Key([key; 32])], ..holdings(0, &[]) });
+        schedule.update(Holdings { unstored: vec![(Key([key; 32]), None)], ..holdings(0, &[]) });
         assert_eq!(matches!(schedule.next_task(), Next::Dial { .. }), is_news);
         if is_news {
             schedule.ended("a", None);

@@ -1,0 +1,84 @@
+//! When a try that is due can be afforded, and what it costs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::entry::AddressEntry;
+use super::meter::{Meter, Ration};
+use super::routine::{Account, RoutineBudget};
+use crate::meeting::Report;
+
+pub struct Budget {
+    pub routine: RoutineBudget,
+    pub meter: Option<Meter>,
+    metered: BTreeSet<String>,
+    /// No peer is kept waiting for longer, so that neither of the two goes stale.
+    longest_wait: Duration,
+}
+
+#[derive(Clone, Copy)]
+pub struct Payment {
+    account: Option<Account>,
+    ration: Option<Ration>,
+}
+
+impl Payment {
+    pub fn byte_limit(&self) -> Option<u64> {
+        self.ration.map(|ration| ration.limit_bytes)
+    }
+
+    pub fn is_used_up_by(&self, report: &Report) -> bool {
+        self.byte_limit().is_some_and(|limit| moved_bytes(report) >= limit)
+    }
+}
+
+impl Budget {
+    pub fn new(longest_pause: Duration, longest_wait: Duration) -> Self {
+        let routine = RoutineBudget::new(longest_pause, longest_wait);
+        Self { routine, meter: None, metered: BTreeSet::new(), longest_wait }
+    }
+
+    pub fn set_metered(&mut self, addresses: BTreeSet<String>, mut meter: Meter, now: Duration) {
+        if let Some(earlier) = &self.meter {
+            meter.go_on_from(earlier, now);
+        }
+        (self.metered, self.meter) = (addresses, Some(meter));
+    }
+
+    pub fn is_metered(&self, address: &str) -> bool {
+        self.metered.contains(address)
+    }
+
+    pub fn allows_at(&self, address: &str, entry: &AddressEntry, is_stale: bool) -> Duration {
+        let routine = entry.account().map(|account| self.routine.allows_at(account, is_stale));
+        let meter = self.meter.as_ref().filter(|_| !entry.is_urgent && self.is_metered(address));
+        routine
+            .max(meter.map(Meter::allows_at))
+            .unwrap_or_default()
+            .min(entry.connected_at + self.longest_wait)
+    }
+
+    pub fn pay(&mut self, address: &str, entry: &AddressEntry, now: Duration) -> Payment {
+        let can_wait = !entry.is_urgent && now < entry.connected_at + self.longest_wait;
+        let account = entry.account().filter(|_| can_wait);
+        if let Some(account) = account {
+            self.routine.charge(account, now);
+        }
+        let meter = self.meter.as_mut().filter(|_| self.metered.contains(address));
+        Payment { account, ration: meter.map(|meter| meter.ration(can_wait, entry.has_backlog, now)) }
+    }
+
+    /// A try that got no connection is free.
+    pub fn settle(&mut self, payment: Payment, report: Option<&Report>, now: Duration) {
+        if let Some(account) = payment.account.filter(|_| report.is_none()) {
+            self.routine.refund(account);
+        }
+        if let Some((meter, ration)) = self.meter.as_mut().zip(payment.ration) {
+            meter.settle(ration, report.map_or(0, moved_bytes), now);
+        }
+    }
+}
+
+fn moved_bytes(report: &Report) -> u64 {
+    report.bytes_sent.saturating_add(report.bytes_received)
+}
