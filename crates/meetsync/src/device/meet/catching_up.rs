@@ -23,8 +23,10 @@ impl Device {
         let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
         // A start puts the chain back, and the revocations of the second copy.
         let (view, chain) = (trust.view(), self.0.identity.chain.len());
-        let is_empty = view.len() <= (chain + view.revoked_keys(0..view.end(), usize::MAX)?.len()) as u64;
-        if !self.store().is_caught_up() && (is_empty || self.store().is_made_with(&self.key())) {
+        let is_empty = || {
+            view.revoked_keys(0..view.end(), usize::MAX).map(|keys| view.len() <= (chain + keys.len()) as u64)
+        };
+        if !self.store().is_caught_up() && (is_empty()? || self.store().is_made_with(&self.key())) {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
