@@ -6,7 +6,8 @@ use std::{fs, io};
 
 use parking_lot::Mutex;
 
-use super::{Disk, File, Folder};
+use super::shared_start::WithSharedStart;
+use super::{Disk, File, Folder, SHARED_START};
 
 /// The one file of a folder that means nothing in another.
 pub(crate) const SEAL: &str = "seal";
@@ -80,11 +81,24 @@ impl SecondFolder {
         }
         folder.clone()
     }
+
+    /// The name of a file's shared part, if it has one. Only a lab gives it one.
+    fn shared_start(&self, name: &str) -> Option<String> {
+        Some([name, SHARED_START].concat()).filter(|start| self.path.join(start).exists())
+    }
+
+    /// For a file that has been replaced. A crash in between leaves one that holds both, and reads as damaged.
+    fn drop_shared_start(&self, name: &str) -> io::Result<()> {
+        let Some(start) = self.shared_start(name) else { return Ok(()) };
+        self.sync_names().and_then(|()| self.remove(&start))
+    }
 }
 
 impl Disk for SecondFolder {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        self.held().open(name)
+        let own = self.held().open(name)?;
+        let Some(start) = self.shared_start(name) else { return Ok(own) };
+        Ok(Arc::new(WithSharedStart::new(self.held().open(&start)?, own)?))
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -96,7 +110,7 @@ impl Disk for SecondFolder {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.held().rename(from, to)
+        self.held().rename(from, to).and_then(|()| self.drop_shared_start(to))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {

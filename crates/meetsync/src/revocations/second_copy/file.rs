@@ -51,6 +51,11 @@ impl CopyFile {
         }
     }
 
+    #[cfg(feature = "internals")]
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     fn open_to_read(&self) -> Result<Arc<dyn File>> {
         if self.skips_bad_sectors {
             skipping::open(&self.disk, &self.name)

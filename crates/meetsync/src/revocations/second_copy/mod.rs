@@ -9,6 +9,8 @@ mod checking;
 pub(super) mod file;
 mod ledger;
 mod rewritten;
+#[cfg(feature = "internals")]
+mod sharing;
 pub(super) mod skipping;
 
 use std::ops::Range;

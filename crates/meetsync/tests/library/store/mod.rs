@@ -13,6 +13,7 @@ mod packing;
 mod pending;
 mod power_cuts;
 mod second_copy;
+mod shared_second_copy;
 mod snapshots;
 mod sums;
 
