@@ -120,8 +120,19 @@ pub struct RunArgs {
     out: PathBuf,
     #[command(flatten)]
     speed: SpeedArgs,
+    /// The `meetsync` program of the devices that begin on an earlier release
+    #[arg(long, value_name = "FILE")]
+    earlier_meetsync: Option<PathBuf>,
     #[command(flatten)]
     paths: Paths,
+}
+
+impl RunArgs {
+    fn options(self) -> Result<(PathBuf, Options)> {
+        let options = self.paths.options(self.out, self.speed.into())?;
+        let earlier = self.earlier_meetsync.map(|path| options.program.other(&path)).transpose()?;
+        Ok((self.scenario, Options { earlier, ..options }))
+    }
 }
 
 #[derive(Args)]
@@ -160,7 +171,8 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             Timetable::of(&script, machines, speed.into())?.inspect(|timetable| println!("{timetable}"));
         }
         FleetCommand::Simulate { costs, parameters, out } => {
-            let forecast = parameters.simulate(&link_costs(&costs)?)?;
+            let Costs { link_costs, partial_link_costs } = report::read(&costs)?;
+            let forecast = parameters.simulate(&link_costs, &partial_link_costs)?;
             serde_json::to_writer(create(&out.with_added_extension("json"))?, &forecast)?;
             create(&out.with_added_extension("svg"))?.write_all(forecast.plot()?.as_bytes())?;
             print!("{}", forecast.summary());
@@ -175,12 +187,13 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
             let forecast = Totals::forecast(&Scenario::read(&scenario)?, &link_costs(&costs)?)?;
             println!("forecast: {forecast}\nmeasured: {}", Totals::measured(&report::read(&report)?));
         }
-        FleetCommand::Run(RunArgs { scenario, out, speed, paths }) => {
-            return play(&Scenario::read(&scenario)?, &paths.options(out, speed.into())?);
+        FleetCommand::Run(args) => {
+            let (scenario, options) = args.options()?;
+            return play(&Scenario::read(&scenario)?, &options);
         }
-        FleetCommand::Play { args: RunArgs { scenario, out, speed, paths }, hosts, index, start } => {
-            let options = Options { hosts: Hosts::read(&hosts, index)?, ..paths.options(out, speed.into())? };
-            return play_part(&scenario, &options, start);
+        FleetCommand::Play { args, hosts, index, start } => {
+            let (scenario, options) = args.options()?;
+            return play_part(&scenario, &Options { hosts: Hosts::read(&hosts, index)?, ..options }, start);
         }
         FleetCommand::Check { scenario, histories, partition, out } => {
             let report = Report::of_machines(&Scenario::read(&scenario)?, &histories, partition)?;
@@ -191,11 +204,14 @@ pub fn execute(command: FleetCommand) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+#[derive(serde::Deserialize)]
+struct Costs {
+    link_costs: Vec<LinkCosts>,
+    #[serde(default)]
+    partial_link_costs: Vec<LinkCosts>,
+}
+
 fn link_costs(report: &Path) -> Result<Vec<LinkCosts>> {
-    #[derive(serde::Deserialize)]
-    struct Costs {
-        link_costs: Vec<LinkCosts>,
-    }
     Ok(report::read::<Costs>(report)?.link_costs)
 }
 

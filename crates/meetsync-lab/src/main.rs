@@ -98,7 +98,15 @@ impl Paths {
         let program = self.meetsync.map_or_else(Program::beside_lab, |path| Program::at(&path))?;
         let cache = self.cache.map_or_else(Cache::of_user, |path| Cache::at(&path))?;
         let program = program.on_flash(self.fsync_ms.map(|ms| Flash::new(ms, cache.root())).transpose()?);
-        Ok(Options { out, speed, hosts: Hosts::only_this(), program, cache, after_boot: false })
+        Ok(Options {
+            out,
+            speed,
+            hosts: Hosts::only_this(),
+            program,
+            earlier: None,
+            cache,
+            after_boot: false,
+        })
     }
 }
 

@@ -16,13 +16,14 @@ use crate::script::{Action, Control, NodeRef, Script, Step};
 pub type WallMs = u32;
 
 /// Neighbours are dealt out over this many machines: nearly every meeting crosses the network, and yet a range
-/// of machines is a part of the map.
-const MACHINES_PER_DISTRICT: usize = 20;
+/// of machines is a part of the map. It is odd, or some machines would get all the drivers and admins.
+const MACHINES_PER_DISTRICT: usize = 25;
 /// A meeting has its devices to itself for this long, or for 10 round trips if that is more, unless it is shorter.
 const HEAD_START_MS: f64 = 1000.0;
 /// Covers the differences between the machines' clocks.
 const GAP_MS: f64 = 200.0;
 const START_TAKES_MS: f64 = 2000.0;
+const UPGRADE_TAKES_MS: f64 = 10_000.0;
 const MINUTE_MS: f64 = 60_000.0;
 
 /// How fast the schedule is played. A meeting's own length and link are never sped up.
@@ -102,6 +103,10 @@ impl Timetable {
                     (std::slice::from_ref(node), 0.0, 0.0)
                 }
                 Action::Control(node, Control::Start) => (std::slice::from_ref(node), START_TAKES_MS, 0.0),
+                Action::Control(node, Control::Upgrade) => {
+                    start = start.max(idle[*node]);
+                    (std::slice::from_ref(node), UPGRADE_TAKES_MS, 0.0)
+                }
                 _ => {
                     bail!("line {}: `{}` cannot be played on many machines; use `run`", step.line, step.verb)
                 }

@@ -9,6 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
 use meetsync_lab::history::{MachineEvent, MachineHistory, Seen};
+use meetsync_lab::processes::Program;
 use meetsync_lab::report::Report;
 use tempfile::TempDir;
 
@@ -137,6 +138,28 @@ fn a_device_that_comes_back_with_fewer_facts_is_a_broken_promise() {
     assert_eq!(fleet.lab(&play(0)).wait().unwrap().code(), Some(1));
     machines.iter_mut().for_each(|machine| _ = machine.wait().unwrap());
     assert!(fleet.report().violations.iter().any(|violation| violation.what.contains("d3 lacks")));
+}
+
+#[test]
+fn devices_share_their_files_and_some_are_upgraded() {
+    let fleet = Fleet::new();
+    let story = "--hours 0.3 --facts 2000 --teams 4 --flood 0 --thefts 1 --days-behind 0.5";
+    fleet.must(&format!("generate --devices 48 {story} --earlier 0.2 --upgrades 1 --out scenario"));
+    let program =
+        std::env::var_os("MEETSYNC").map_or_else(Program::beside_lab, |path| Program::at(path.as_ref()));
+    let earlier = program.unwrap().command().get_program().display().to_string();
+    let run = "run scenario --out report --speed 300 --max-rate 20";
+    assert_eq!(fleet.lab(run).wait().unwrap().code(), Some(2));
+    fleet.lab(&format!("{run} --earlier-meetsync {earlier}")).wait().unwrap();
+
+    let report: Report = meetsync_lab::report::read(&fleet.path("report/report.json")).unwrap();
+    assert_eq!(report.violations.len(), 0, "{:?}", report.violations);
+    let upgrades = report.failures.interrupted_upgrades;
+    assert!(upgrades.of > 0 && upgrades.hits == 0);
+    assert!(report.revoked_round_trips_if_upgraded.samples < report.figures.revoked_round_trips.samples);
+    assert!(report.load.refusals["just_started"].all > 0);
+    let disks = report.load.unshared_mb;
+    assert!(disks.without_junk.max.unwrap() < 3.0 && disks.begun_on_earlier_release.p50.unwrap() > 3.0);
 }
 
 #[test]

@@ -279,7 +279,14 @@ fn each_kind_of_radio_hastens_a_revocation_and_none_changes_the_meetings() {
         "{alone} {stations} {earshot} {both}"
     );
 
-    let plain = super::Parameters { devices: 800, days: DAYS, rates: Vec::new(), links: Vec::new(), seed: 1 };
-    let plain = plain.simulate(&costs).unwrap().reach_among_those_always_on;
+    let plain = super::Parameters {
+        devices: 800,
+        days: DAYS,
+        rates: Vec::new(),
+        links: Vec::new(),
+        whole: super::Whole::All,
+        seed: 1,
+    };
+    let plain = plain.simulate(&costs, &[]).unwrap().reach_among_those_always_on;
     assert_eq!(plain.curve, cases[0].reach_among_those_always_on.curve);
 }

@@ -1,6 +1,7 @@
 //! Weeks, and fleets, too large to run: the generator's contacts, with a real run's costs for a meeting.
 
 mod datagrams;
+mod keeping;
 mod model;
 mod replay;
 mod revocations;
@@ -13,8 +14,9 @@ use serde::Serialize;
 use crate::progress;
 use crate::report::LinkCosts;
 use crate::report::plots::lines;
-use crate::schedule::{Camps, Contact, HOUR_S, LinkKind};
+use crate::schedule::{Camps, Contact, HOUR_S, LinkKind, REGIONS, region_of};
 pub use datagrams::DatagramParameters;
+use keeping::{Keeps, Whole};
 use model::{Capacity, Holdings};
 pub use replay::Totals;
 use revocations::{Reach, Revocations};
@@ -36,6 +38,9 @@ pub struct Parameters {
     /// The links to try them on
     #[arg(long, value_delimiter = ',', default_value = "mixed")]
     pub links: Vec<Links>,
+    /// Who keeps every fact. The others keep their own region
+    #[arg(long, default_value = "all")]
+    pub whole: Whole,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -56,7 +61,10 @@ pub struct Forecast {
     pub devices: u32,
     pub days: u32,
     pub meetings: u64,
+    pub whole: Whole,
     pub costs: Vec<LinkCosts>,
+    /// Of a meeting with a partial device. If the run had none, it is taken to cost what others do.
+    pub partial_costs: Vec<LinkCosts>,
     /// On mixed links.
     pub reach_among_those_always_on: Reach,
     pub reach_among_all: Reach,
@@ -68,8 +76,18 @@ pub struct Backlog {
     pub links: Links,
     pub facts_a_day: u32,
     pub percent_of_meetings_cut: f64,
-    /// At the end of each day, among the devices that are always on: of the median one, and of the 99th percentile.
+    /// At the end of each day, among the whole devices that are always on: of the median one, and of the 99th percentile.
     pub by_day: Vec<[f64; 2]>,
+    /// The same among the partial ones, if there are any, in what they keep.
+    pub partial_by_day: Vec<[f64; 2]>,
+}
+
+/// What all trials have in common.
+struct Fleet<'a> {
+    keeps: Vec<Keeps>,
+    always_on: Vec<u32>,
+    costs: &'a [LinkCosts],
+    partial_costs: &'a [LinkCosts],
 }
 
 /// One rate on one kind of link.
@@ -80,7 +98,7 @@ struct Trial {
 }
 
 impl Parameters {
-    pub fn simulate(&self, costs: &[LinkCosts]) -> Result<Forecast> {
+    pub fn simulate(&self, costs: &[LinkCosts], partial_costs: &[LinkCosts]) -> Result<Forecast> {
         ensure!(
             self.devices >= 2 && !self.rates.contains(&0),
             "it takes two devices at least, and rates above 0"
@@ -88,13 +106,21 @@ impl Parameters {
         let hours = self.days as usize * 24;
         let mut camps = Camps::new(self.devices, self.seed);
         let always_on = (0..self.devices).filter(|&device| !camps.takes_days_off(device)).collect_vec();
+        let fleet = &Fleet { keeps: self.whole.keeps(&camps), always_on, costs, partial_costs };
         let trial = |(&links, &facts_a_day)| Trial {
-            backlog: Backlog { links, facts_a_day, percent_of_meetings_cut: 0.0, by_day: Vec::new() },
+            backlog: Backlog {
+                links,
+                facts_a_day,
+                percent_of_meetings_cut: 0.0,
+                by_day: Vec::new(),
+                partial_by_day: Vec::new(),
+            },
             holdings: Holdings::new(
                 self.devices as usize,
                 hours * PARCELS_PER_HOUR,
                 f64::from(facts_a_day) / (24 * PARCELS_PER_HOUR) as f64,
-            ),
+            )
+            .keeping(fleet.keeps.clone()),
             cut: 0,
         };
         let mut trials = self.links.iter().cartesian_product(&self.rates).map(trial).collect_vec();
@@ -103,9 +129,9 @@ impl Parameters {
         for hour in 0..hours {
             let contacts = camps.contacts(hour as f64 * HOUR_S..(hour + 1) as f64 * HOUR_S, 1.0);
             for contact in &contacts {
-                revocations.meet(contact, Links::Mixed.capacity(contact, costs)?);
+                revocations.meet(contact, fleet.capacity(Links::Mixed, contact)?);
             }
-            trials.par_iter_mut().try_for_each(|trial| trial.play(hour, &contacts, costs, &always_on))?;
+            trials.par_iter_mut().try_for_each(|trial| trial.play(hour, &contacts, fleet))?;
             meetings += contacts.len() as u64;
             bar.inc(1);
         }
@@ -119,7 +145,9 @@ impl Parameters {
             devices: self.devices,
             days: self.days,
             meetings,
+            whole: self.whole,
             costs,
+            partial_costs: partial_costs.to_vec(),
             reach_among_those_always_on,
             reach_among_all,
             backlogs,
@@ -140,28 +168,39 @@ impl Links {
     }
 }
 
+impl Fleet<'_> {
+    fn capacity(&self, links: Links, contact: &Contact) -> Result<Capacity> {
+        let is_partial = contact.sides.iter().any(|&side| self.keeps[side as usize].is_some());
+        let is_measured = is_partial && !self.partial_costs.is_empty();
+        links.capacity(contact, if is_measured { self.partial_costs } else { self.costs })
+    }
+}
+
 impl Trial {
-    /// New facts come at even steps through the hour, each to a device that is about to dial.
-    fn play(
-        &mut self,
-        hour: usize,
-        contacts: &[Contact],
-        costs: &[LinkCosts],
-        always_on: &[u32],
-    ) -> Result<()> {
+    /// New facts come at even steps through the hour, each to a device of its region that is about to dial.
+    fn play(&mut self, hour: usize, contacts: &[Contact], fleet: &Fleet) -> Result<()> {
         let start = |parcel| contacts.len() * parcel / PARCELS_PER_HOUR;
         for parcel in 0..PARCELS_PER_HOUR {
-            self.holdings.give(contacts[start(parcel)].sides[0] as usize, hour * PARCELS_PER_HOUR + parcel);
+            let (maker, number) = (contacts[start(parcel)].sides[0], hour * PARCELS_PER_HOUR + parcel);
+            self.holdings.give(maker as usize, number);
+            self.holdings.place_in_region(region_of(maker), number);
             for contact in &contacts[start(parcel)..start(parcel + 1)] {
-                let capacity = self.backlog.links.capacity(contact, costs)?;
+                let capacity = fleet.capacity(self.backlog.links, contact)?;
                 self.cut +=
                     u64::from(!self.holdings.meet(contact.sides.map(|side| side as usize), capacity.facts));
             }
         }
         if hour % 24 == 23 {
-            let backlogs = always_on.iter().map(|&device| self.holdings.backlog(device as usize).round());
-            let backlogs = backlogs.sorted_by(f64::total_cmp).collect_vec();
-            self.backlog.by_day.push([50, 99].map(|percent| backlogs[backlogs.len() * percent / 100]));
+            for (is_partial, by_day) in
+                [(false, &mut self.backlog.by_day), (true, &mut self.backlog.partial_by_day)]
+            {
+                let devices = fleet.always_on.iter().map(|&device| device as usize);
+                let alike = devices.filter(|&device| fleet.keeps[device].is_some() == is_partial);
+                let backlogs = alike.map(|device| self.holdings.backlog(device).round());
+                let backlogs = backlogs.sorted_by(f64::total_cmp).collect_vec();
+                let percentiles = || [50, 99].map(|percent| backlogs[backlogs.len() * percent / 100]);
+                by_day.extend((!backlogs.is_empty()).then(percentiles));
+            }
         }
         Ok(())
     }
@@ -170,15 +209,48 @@ impl Trial {
 impl Backlog {
     /// Whether the median device keeps up, and whether the 99th percentile does.
     pub fn keeps_up(&self) -> [bool; 2] {
-        let later = &self.by_day[(self.by_day.len() - 1) / 2..];
-        let made = f64::from(self.facts_a_day) * (later.len() - 1) as f64;
-        [0, 1].map(|rank| later[later.len() - 1][rank] - later[0][rank] < STEADY_GROWTH * made)
+        is_steady(&self.by_day, self.facts_a_day.into())
     }
+
+    fn lines(&self) -> String {
+        let Self { links, facts_a_day, percent_of_meetings_cut: cut, by_day, partial_by_day } = self;
+        let line = |start: String, last: &[f64; 2], keeps_up: [bool; 2]| {
+            let cell =
+                |(facts, keeps_up)| format!(" {facts:9} {:7}", if keeps_up { "steady" } else { "growing" });
+            start + last.iter().zip(keeps_up).map(cell).join("").trim_end() + "\n"
+        };
+        let of_region = f64::from(*facts_a_day) / f64::from(REGIONS);
+        let whole = by_day
+            .last()
+            .map(|last| line(format!("{links:9} {facts_a_day:11} {cut:12.1}%"), last, self.keeps_up()));
+        let partial = partial_by_day.last().map(|last| {
+            line(
+                format!("{:35}", "  partial, in their own region"),
+                last,
+                is_steady(partial_by_day, of_region),
+            )
+        });
+        whole.into_iter().chain(partial).collect()
+    }
+}
+
+fn is_steady(by_day: &[[f64; 2]], facts_a_day: f64) -> [bool; 2] {
+    let later = &by_day[(by_day.len() - 1) / 2..];
+    let made = facts_a_day * (later.len() - 1) as f64;
+    [0, 1].map(|rank| later[later.len() - 1][rank] - later[0][rank] < STEADY_GROWTH * made)
 }
 
 impl Forecast {
     pub fn summary(&self) -> String {
         let mut text = format!("{} devices, {} days, {} meetings\n", self.devices, self.days, self.meetings);
+        if self.whole != Whole::All {
+            let costs = if self.partial_costs.is_empty() {
+                "are assumed to be a whole one's"
+            } else {
+                "were measured"
+            };
+            text += &format!("whole: {}. A partial device's costs {costs}\n", self.whole);
+        }
         for (whom, reach) in
             [("always on", &self.reach_among_those_always_on), ("in all", &self.reach_among_all)]
         {
@@ -192,15 +264,7 @@ impl Forecast {
             }
         }
         text += "backlog at the end, among those always on:\nlinks     facts a day  meetings cut     median device   99th percentile\n";
-        for backlog in &self.backlogs {
-            let Backlog { links, facts_a_day, percent_of_meetings_cut: cut, by_day } = backlog;
-            text += &format!("{links:9} {facts_a_day:11} {cut:12.1}%");
-            for (facts, keeps_up) in by_day[by_day.len() - 1].into_iter().zip(backlog.keeps_up()) {
-                text += &format!(" {facts:9} {:7}", if keeps_up { "steady" } else { "growing" });
-            }
-            text = text.trim_end().to_owned() + "\n";
-        }
-        text
+        text + &self.backlogs.iter().map(Backlog::lines).join("")
     }
 
     pub fn plot(&self) -> Result<String> {
@@ -226,8 +290,14 @@ fn a_small_fleet_keeps_up_with_a_trickle_of_facts() {
         median_revoked_ms: Some(100.0),
     });
     for devices in [2, 40] {
-        let parameters =
-            Parameters { devices, days: 6, rates: vec![1000], links: vec![Links::Standard], seed: 1 };
-        assert!(parameters.simulate(&costs).unwrap().backlogs[0].keeps_up()[0], "{devices} devices");
+        let parameters = Parameters {
+            devices,
+            days: 6,
+            rates: vec![1000],
+            links: vec![Links::Standard],
+            whole: Whole::All,
+            seed: 1,
+        };
+        assert!(parameters.simulate(&costs, &[]).unwrap().backlogs[0].keeps_up()[0], "{devices} devices");
     }
 }

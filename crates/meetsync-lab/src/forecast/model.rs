@@ -2,8 +2,10 @@
 
 use rand::{RngExt, SeedableRng};
 
+use super::keeping::Keeps;
 use crate::link::Shape;
 use crate::report::LinkCosts;
+use crate::schedule::REGIONS;
 use crate::world::Random;
 
 /// What a meeting can do, as measured in a real run.
@@ -31,12 +33,29 @@ pub struct Holdings {
     /// One more than the last parcel that was handed out.
     parcels: usize,
     random: Random,
+    keeps: Vec<Keeps>,
+    /// A row for each region, with its parcels.
+    regions: Vec<u64>,
 }
 
 impl Holdings {
     pub fn new(devices: usize, most_parcels: usize, facts_per_parcel: f64) -> Self {
         let (width, random) = (most_parcels.div_ceil(64).max(1), Random::seed_from_u64(0));
-        Self { facts_per_parcel, width, bits: vec![0; devices * width], parcels: 0, random }
+        let (keeps, regions) = (vec![None; devices], vec![0; REGIONS as usize * width]);
+        Self { facts_per_parcel, width, bits: vec![0; devices * width], parcels: 0, random, keeps, regions }
+    }
+
+    pub fn keeping(self, keeps: Vec<Keeps>) -> Self {
+        Self { keeps, ..self }
+    }
+
+    pub fn place_in_region(&mut self, region: u32, parcel: usize) {
+        self.regions[region as usize * self.width + parcel / 64] |= 1 << (parcel % 64);
+    }
+
+    /// The parcels of one word that `device` keeps.
+    fn kept(&self, device: usize, word: usize) -> u64 {
+        self.keeps[device].map_or(u64::MAX, |region| self.regions[region as usize * self.width + word])
     }
 
     pub fn give(&mut self, device: usize, parcel: usize) {
@@ -44,7 +63,7 @@ impl Holdings {
         self.parcels = self.parcels.max(parcel + 1);
     }
 
-    /// Moves up to `facts`, in both directions together. Returns whether the two are left the same.
+    /// Moves up to `facts`, in both directions together. Returns whether the two are left the same in all that both keep.
     pub fn meet(&mut self, [a, b]: [usize; 2], facts: f64) -> bool {
         // Rounded at random, so that large parcels cross at the right rate on average.
         let mut room = (facts / self.facts_per_parcel + self.random.random::<f64>()) as u32;
@@ -57,6 +76,7 @@ impl Holdings {
             if differing == 0 {
                 continue;
             }
+            differing &= self.kept(a, word) & self.kept(b, word);
             let excess = differing.count_ones().saturating_sub(room);
             (0..excess).for_each(|_| differing &= differing - 1);
             room -= differing.count_ones();
@@ -68,11 +88,12 @@ impl Holdings {
         true
     }
 
-    /// The facts that exist and that `device` lacks.
+    /// The facts that exist, and that `device` would keep but lacks.
     pub fn backlog(&self, device: usize) -> f64 {
         let held: u32 =
             self.bits[device * self.width..][..self.width].iter().map(|word| word.count_ones()).sum();
-        (self.parcels - held as usize) as f64 * self.facts_per_parcel
+        let of_region = |_| (0..self.width).map(|word| self.kept(device, word).count_ones() as usize).sum();
+        (self.keeps[device].map_or(self.parcels, of_region) - held as usize) as f64 * self.facts_per_parcel
     }
 }
 
@@ -88,5 +109,17 @@ mod tests {
         assert_eq!(holdings.backlog(0) + holdings.backlog(1), 2000.0);
         assert!(holdings.meet([1, 0], 2000.0));
         assert_eq!(holdings.backlog(0) + holdings.backlog(1), 0.0);
+    }
+
+    #[test]
+    fn a_partial_device_carries_only_its_own_region() {
+        let mut holdings = Holdings::new(3, 10, 1.0).keeping(vec![None, Some(1), None]);
+        for parcel in 0..10 {
+            holdings.give(0, parcel);
+            holdings.place_in_region(u32::from(parcel < 3), parcel);
+        }
+        assert_eq!([1, 2].map(|device| holdings.backlog(device)), [3.0, 10.0]);
+        assert!(holdings.meet([0, 1], 100.0) && holdings.meet([1, 2], 100.0));
+        assert_eq!([1, 2].map(|device| holdings.backlog(device)), [0.0, 7.0]);
     }
 }

@@ -1,5 +1,6 @@
 //! The files that a machine writes while it plays, and from which the report is made.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::marker::PhantomData;
@@ -39,8 +40,20 @@ pub enum MachineEvent {
         run: RunId,
         machine: usize,
         at: WallMs,
+        /// Set if its nodes have a slow flash.
+        #[serde(default)]
+        fsync_ms: Option<u16>,
     },
     Sample(Sample),
+    /// Of the nodes that a sample asked about their own team, by reason.
+    Refusals(BTreeMap<String, Refusals>),
+    /// A node's store has been migrated, or its machine died before that was seen to be over.
+    Upgrade {
+        node: String,
+        interrupted: bool,
+    },
+    /// One for each node, at the end.
+    Disks(Vec<DiskUse>),
     /// A node that was due to answer about its own team began to refuse.
     Refusal {
         node: String,
@@ -49,6 +62,21 @@ pub enum MachineEvent {
     },
     /// It played to the end.
     Finished,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Refusals {
+    pub all: u64,
+    /// By nodes that were due to answer.
+    pub when_due: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskUse {
+    pub unshared_kib: u64,
+    pub has_junk: bool,
+    /// An earlier release cannot share its second copy.
+    pub began_earlier: bool,
 }
 
 /// A look at a whole machine. Times and facts are sums over its nodes.

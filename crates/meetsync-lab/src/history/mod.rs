@@ -11,7 +11,8 @@ use crate::link::Shape;
 use crate::scenario::{Answer, Outcome, Version};
 use crate::script::{Meeting, Script};
 pub use files::{
-    HISTORY_FILE, JsonLines, MACHINE_FILE, MachineEvent, MachineHistory, RunId, SAMPLE_EVERY, Sample, read,
+    DiskUse, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineEvent, MachineHistory, Refusals, RunId,
+    SAMPLE_EVERY, Sample, read,
 };
 
 /// The new keys and signatures of an average fact, which nothing can compress.

@@ -1,5 +1,6 @@
 //! One device's process. Any thread may kill it at any moment, also while it starts.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
@@ -9,14 +10,14 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meetsync_admin::Audit;
 use meetsync_cli::api::Ready;
 use meetsync_cli::{Client, DeviceFolder};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::Sandbox;
+use super::{Program, Sandbox};
 
 /// A node that is silent for this long hangs.
 const TIMEOUT: Duration = Duration::from_secs(300);
@@ -26,6 +27,7 @@ pub struct Daemon {
     pub folder: DeviceFolder,
     /// Its standard error, over all its starts.
     pub log: PathBuf,
+    program: Mutex<Program>,
     process: Mutex<Option<Process>>,
 }
 
@@ -38,9 +40,22 @@ struct Process {
 
 impl Daemon {
     pub(super) fn new(sandbox: Arc<Sandbox>, folder: DeviceFolder, log: PathBuf) -> Self {
-        // An earlier run may have left one.
-        std::fs::remove_file(&log).ok();
-        Self { sandbox, folder, log, process: Mutex::new(None) }
+        // An earlier run may have left one. A node that is taken up again keeps its own.
+        if !folder.path().exists() {
+            std::fs::remove_file(&log).ok();
+        }
+        Self { program: sandbox.program.clone().into(), sandbox, folder, log, process: Mutex::new(None) }
+    }
+
+    /// It runs this from its next start on.
+    pub fn install(&self, program: Program) {
+        *self.program.lock() = program;
+    }
+
+    /// Leaves it down, with the sandbox's own program.
+    pub fn upgrade(&self) {
+        self.kill();
+        self.install(self.sandbox.program.clone());
     }
 
     /// Returns once the process is ready or has died. [`Self::address`] tells which.
@@ -132,8 +147,16 @@ impl Daemon {
         serde_json::from_str(&text).with_context(|| format!("`meetsync audit` printed `{}`", text.trim()))
     }
 
+    /// Runs a command that must succeed.
+    pub fn run(&self, verb: &str, arguments: &[&OsStr]) -> Result<()> {
+        let output = self.command(verb)?.args(arguments).output().context("cannot start `meetsync`")?;
+        let text = String::from_utf8_lossy(&output.stdout);
+        ensure!(output.status.success(), "`meetsync {verb}` printed `{}`", text.trim());
+        Ok(())
+    }
+
     fn command(&self, verb: &str) -> Result<Command> {
-        let mut command = self.sandbox.program.command();
+        let mut command = self.program.lock().command();
         command.args([verb, "--json", "--dir"]).arg(self.folder.path());
         command.stdin(Stdio::null()).stderr(self.open_log()?);
         self.sandbox.watchdog.adopt(&mut command);

@@ -35,9 +35,24 @@ impl Daemon {
         Ok(())
     }
 
+    /// What its folder takes on the disk, less the files that it shares.
+    pub fn unshared_bytes(&self) -> u64 {
+        unshared_bytes(self.folder.path())
+    }
+
     fn backup(&self) -> PathBuf {
         self.folder.path().with_extension("backup")
     }
+}
+
+/// A file that goes meanwhile counts for nothing.
+fn unshared_bytes(folder: &Path) -> u64 {
+    let bytes = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => unshared_bytes(&entry.path()),
+        Ok(metadata) if metadata.nlink() == 1 => metadata.blocks() * 512,
+        _ => 0,
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(bytes).sum()
 }
 
 fn replace(from: &Path, to: &Path) -> Result<()> {

@@ -10,7 +10,7 @@ const SOURCE: &str = include_str!("flash.c");
 #[derive(Clone, Debug)]
 pub struct Flash {
     library: PathBuf,
-    flush_ms: u16,
+    pub(super) flush_ms: u16,
 }
 
 impl Flash {

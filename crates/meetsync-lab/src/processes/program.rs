@@ -36,6 +36,20 @@ impl Program {
         Self::at(&program)
     }
 
+    /// Tells one build from another.
+    pub fn fingerprint(&self) -> Result<String> {
+        Ok(format!("{:.12}", blake3::hash(&std::fs::read(&self.path)?).to_hex()))
+    }
+
+    pub fn fsync_ms(&self) -> Option<u16> {
+        self.flash.as_ref().map(|flash| flash.flush_ms)
+    }
+
+    /// Another program, on the same flash.
+    pub fn other(&self, path: &Path) -> Result<Self> {
+        Ok(Self::at(path)?.on_flash(self.flash.clone()))
+    }
+
     pub fn on_flash(self, flash: Option<Flash>) -> Self {
         Self { flash, ..self }
     }

@@ -42,6 +42,11 @@ pub fn groups(merged: &Merged) -> Vec<Group> {
     add("on quiet machines", &|step, _| !is_busy(merged, step));
     add("quiet, and with no flood", &|step, m| !is_busy(merged, step) && m.floods.is_empty());
     add("beside another meeting", &|_, m| m.overlapped);
+    add("with an earlier release", &|step, _| merged.has_earlier_release(step));
+    add("on a phone's flash", &|step, _| {
+        let nodes = merged.script.steps[step].nodes();
+        nodes.into_iter().any(|node| merged.machines[merged.machine_of(node)].has_slow_flash)
+    });
     for (least, next) in SIZES.into_iter().chain([u64::MAX]).tuple_windows() {
         let name = match next {
             1 => "0 differing facts".into(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::merged::Merged;
 use super::{Distribution, Ratio, Rows, count, rounded};
 use crate::catalog::FactSet;
-use crate::history::{SAMPLE_EVERY, Sample};
+use crate::history::{DiskUse, Refusals, SAMPLE_EVERY, Sample};
 use crate::script::Action;
 use crate::timetable::WallMs;
 
@@ -29,7 +29,19 @@ pub struct Load {
     /// Over all samples: of the running devices that had had a meeting of 3 s with a witness since their start, stolen
     /// ones and the flooders' teams aside, how many answered about their own team.
     pub answering_when_due: Ratio,
+    /// Over the same samples, and all running devices.
+    pub refusals: BTreeMap<String, Refusals>,
+    pub unshared_mb: UnsharedDisk,
     pub over_time: Vec<Moment>,
+}
+
+/// What a device's folder takes at the end, less the files that it shares.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnsharedDisk {
+    pub without_junk: Distribution,
+    pub with_junk: Distribution,
+    /// These have a second copy of their own, and are in neither of the above.
+    pub begun_on_earlier_release: Distribution,
 }
 
 /// Means over the machines that were up.
@@ -54,7 +66,17 @@ impl Load {
             merged.meetings().map(|(_, meeting)| meeting).filter(|meeting| meeting.was_held()).collect_vec();
         let per_meeting = |total: u64| rounded(total as f64 / held.len().max(1) as f64);
         let over_time = over_time(merged);
+        let disks = |is_in: fn(&&DiskUse) -> bool| {
+            let disks = merged.machines.iter().flat_map(|machine| &machine.disks).filter(is_in);
+            Distribution::of(disks.map(|disk| Some(rounded(disk.unshared_kib as f64 * 1024e-6))))
+        };
         Self {
+            refusals: merged.refusals.clone(),
+            unshared_mb: UnsharedDisk {
+                without_junk: disks(|disk| !disk.began_earlier && !disk.has_junk),
+                with_junk: disks(|disk| !disk.began_earlier && disk.has_junk),
+                begun_on_earlier_release: disks(|disk| disk.began_earlier),
+            },
             most_devices_running: over_time.iter().map(|moment| moment.devices_running).max().unwrap_or(0),
             device_cpu_ms_per_side: per_meeting(
                 samples().map(|sample| sample.devices_cpu_ms).sum::<u64>() / 2,
@@ -104,7 +126,23 @@ impl Load {
             ("a machine's processor, over 5 s", format!("p50 {p50}%, p99 {p99}%, max {max}% busy")),
             ("link-up late by, in ms", self.late_ms.describe(0).unwrap_or_default()),
         ];
-        rows.into_iter().map(|(label, value)| (label.into(), value)).collect()
+        let disks = [
+            ("unshared MB, without junk", self.unshared_mb.without_junk),
+            ("  with junk", self.unshared_mb.with_junk),
+            ("  begun on an earlier release", self.unshared_mb.begun_on_earlier_release),
+        ];
+        let disks = disks.into_iter().filter(|(_, disk)| disk.samples > 0).map(|(label, disk)| {
+            let [p50, p99, max] = disk.percentiles(1);
+            (label, format!("p50 {p50}, p99 {p99}, max {max} ({} devices)", disk.samples))
+        });
+        rows.into_iter().chain(disks).map(|(label, value)| (label.into(), value)).collect()
+    }
+
+    pub fn refusal_rows(&self) -> Rows {
+        let row = |(reason, Refusals { all, when_due }): (&String, &Refusals)| {
+            (reason.clone(), format!("{}, of which {} when due to answer", count(*all), count(*when_due)))
+        };
+        self.refusals.iter().map(row).collect()
     }
 }
 

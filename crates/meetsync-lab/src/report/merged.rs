@@ -1,6 +1,6 @@
 //! A script, when its steps began, and all the machines' histories, side by side.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::str::FromStr;
 
@@ -8,9 +8,11 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{MachineEvent, MachineHistory, MeetingRecord, Record, RunId, Sample, Seen};
+use crate::history::{
+    DiskUse, MachineEvent, MachineHistory, MeetingRecord, Record, Refusals, RunId, Sample, Seen,
+};
 use crate::scenario::Scenario;
-use crate::script::{Action, NodeRef, Script};
+use crate::script::{Action, Control, NodeRef, Script};
 use crate::timetable::{Timetable, WallMs};
 
 /// The network was split in two. A machine cannot tell that from a fault of the lab, so whoever split it says so.
@@ -56,6 +58,10 @@ pub struct MachineLife {
     /// When it was playing: more than one span if it died and rejoined, and none if it left no history.
     pub up: Vec<Range<WallMs>>,
     pub samples: Vec<Sample>,
+    pub has_slow_flash: bool,
+    pub disks: Vec<DiskUse>,
+    /// For each upgrade, whether the machine died during it.
+    pub upgrades: Vec<bool>,
 }
 
 pub struct Merged<'a> {
@@ -70,7 +76,10 @@ pub struct Merged<'a> {
     /// The steps that handed a node a fact which it did not acknowledge, and that were not made up for.
     pub failed_gives: HashSet<usize>,
     pub end: WallMs,
+    pub refusals: BTreeMap<String, Refusals>,
     timetable: Option<Timetable>,
+    /// The step at which each node is upgraded.
+    upgrades: HashMap<NodeRef, usize>,
     /// By step. Every meeting of the script has one.
     meetings: Vec<Option<MeetingRecord>>,
 }
@@ -89,7 +98,13 @@ impl<'a> Merged<'a> {
             Action::Meet(meeting) => Some(MeetingRecord::lost(script, meeting)),
             _ => None,
         };
+        let upgrades = script.steps.iter().enumerate().filter_map(|(number, step)| match step.action {
+            Action::Control(node, Control::Upgrade) => Some((node, number)),
+            _ => None,
+        });
         let mut merged = Self {
+            refusals: BTreeMap::new(),
+            upgrades: upgrades.collect(),
             script,
             machines: vec![MachineLife::default(); run.machines],
             run,
@@ -113,7 +128,8 @@ impl<'a> Merged<'a> {
         let (mut life, mut number) = (MachineLife::default(), None);
         for event in events {
             match (event, life.up.last_mut()) {
-                (MachineEvent::Joined { machine, at, .. }, _) => {
+                (MachineEvent::Joined { machine, at, fsync_ms, .. }, _) => {
+                    life.has_slow_flash = fsync_ms.is_some();
                     number = Some(machine);
                     life.up.push(at..at);
                 }
@@ -121,6 +137,15 @@ impl<'a> Merged<'a> {
                     up.end = sample.at;
                     life.samples.push(sample);
                 }
+                (MachineEvent::Refusals(refusals), _) => {
+                    for (reason, more) in refusals {
+                        let count = self.refusals.entry(reason).or_default();
+                        count.all += more.all;
+                        count.when_due += more.when_due;
+                    }
+                }
+                (MachineEvent::Upgrade { interrupted, .. }, _) => life.upgrades.push(interrupted),
+                (MachineEvent::Disks(disks), _) => life.disks = disks,
                 (MachineEvent::Finished, Some(up)) => up.end = WallMs::MAX,
                 _ => {}
             }
@@ -181,6 +206,13 @@ impl<'a> Merged<'a> {
     /// Whether a failure of the machines or the network prevented a meeting.
     pub fn is_excused(&self, step: usize) -> bool {
         self.loss(step).is_some_and(|loss| loss != Loss::Unexplained)
+    }
+
+    /// Whether a node of this step then ran an earlier release.
+    pub fn has_earlier_release(&self, step: usize) -> bool {
+        self.script.steps[step].nodes().iter().any(|node| {
+            self.script.earlier.contains(node) && self.upgrades.get(node).is_none_or(|&at| at > step)
+        })
     }
 
     /// From a meeting's link-up until its time is up.

@@ -48,6 +48,8 @@ const ON_TIME_IF_OWED_TARGET: f64 = 0.9999;
 const ANSWERING_TARGET: f64 = 0.99;
 /// For the slowest 1% of revocations, over all meetings.
 const ROUND_TRIPS_TARGET: f64 = 4.0;
+/// The same, between devices of this release.
+const UPGRADED_ROUND_TRIPS_TARGET: f64 = 3.0;
 /// Of the meetings that had twice the time they needed, the share that must finish.
 const FINISH_TARGET: f64 = 0.99;
 const FLOOD_ROWS_IN_SUMMARY: usize = 6;
@@ -73,6 +75,8 @@ pub struct Report {
     /// Over all meetings but those that a failed machine or a partition prevented.
     #[serde(flatten)]
     pub figures: Figures,
+    /// Over those in which neither side ran an earlier release.
+    pub revoked_round_trips_if_upgraded: Distribution,
     /// The same figures for each kind of link, the most used first.
     pub by_link: Vec<LinkFigures>,
     pub link_costs: Vec<LinkCosts>,
@@ -98,6 +102,8 @@ pub struct Failures {
     pub machines_that_rejoined: usize,
     /// With those that left no history.
     pub machines_that_never_came_back: usize,
+    /// The upgrades that a machine's death interrupted, of those and all that were seen to end.
+    pub interrupted_upgrades: Ratio,
     pub partition: Option<Partition>,
     pub lost_meetings: BTreeMap<Loss, usize>,
 }
@@ -135,8 +141,10 @@ impl Report {
     ) -> Result<Self> {
         let merged = Merged::new(scenario, script, histories, partition)?;
         let (records, machines) = (&merged.records, &merged.machines);
-        let meetings =
-            merged.meetings().filter(|&(step, _)| !merged.is_excused(step)).map(|(_, m)| m).collect_vec();
+        let counted = || merged.meetings().filter(|&(step, _)| !merged.is_excused(step));
+        let meetings = counted().map(|(_, m)| m).collect_vec();
+        let upgraded =
+            counted().filter(|&(step, _)| !merged.has_earlier_release(step)).map(|(_, m)| m).collect_vec();
         let link_figures = |link| {
             let on_link = meetings.iter().copied().filter(|meeting| meeting.link == link).collect_vec();
             LinkFigures { link, figures: Figures::of(&on_link) }
@@ -167,6 +175,7 @@ impl Report {
                 machines_that_never_came_back: (machines.iter())
                     .filter(|machine| machine.up.last().is_none_or(|up| up.end != WallMs::MAX))
                     .count(),
+                interrupted_upgrades: machines.iter().flat_map(|it| &it.upgrades).copied().collect(),
                 partition: merged.partition.clone(),
                 lost_meetings: merged
                     .meetings()
@@ -176,6 +185,7 @@ impl Report {
                     .collect(),
             },
             figures: Figures::of(&meetings),
+            revoked_round_trips_if_upgraded: Distribution::of(figures::revoked_round_trips(&upgraded)),
             by_link: links
                 .iter()
                 .copied()
@@ -196,12 +206,13 @@ impl Report {
         })
     }
 
-    /// Writes `report.json`, `report.html` with a `story` before its figures, and the chief plot, `spreading.svg`.
+    /// Writes `report.json`, `report.html` with a `story` before its figures, and the chief plots.
     pub fn write(&self, out: &Path, story: Option<Markup>) -> Result<()> {
         let files = [
             ("report.json", Some(serde_json::to_string_pretty(self)? + "\n")),
             ("report.html", Some(page::render(self, story)?)),
             ("spreading.svg", plots::spreading(&self.spreading, plots::WIDE)?),
+            ("each-revocation.svg", plots::each_revocation(&self.spreading)?),
         ];
         let write =
             |(name, text): (_, Option<String>)| text.map_or(Ok(()), |text| fs::write(out.join(name), text));
@@ -217,8 +228,13 @@ impl Report {
         let at_least = |target: f64, ratio: Ratio, what| {
             (ratio.share() >= target, format!("{ratio} {what}; the target is {}%", rounded(target * 100.0)))
         };
-        let revoked = self.figures.revoked_round_trips;
-        let [_, slowest, _] = revoked.percentiles(2);
+        let at_most = |target: f64, revoked: Distribution, what| {
+            let [_, slowest, _] = revoked.percentiles(2);
+            (
+                revoked.p99.is_some_and(|p99| p99 <= target),
+                format!("{what}: {slowest}; the target is {target}"),
+            )
+        };
         vec![
             at_least(
                 ON_TIME_TARGET,
@@ -232,11 +248,15 @@ impl Report {
                 self.load.answering_when_due,
                 "times a device that had met a witness answered for its team",
             ),
-            (
-                revoked.p99.is_some_and(|p99| p99 <= ROUND_TRIPS_TARGET),
-                format!(
-                    "Round trips for the slowest 1% of revocations: {slowest}; the target is {ROUND_TRIPS_TARGET}"
-                ),
+            at_most(
+                UPGRADED_ROUND_TRIPS_TARGET,
+                self.revoked_round_trips_if_upgraded,
+                "Round trips for the slowest 1% of revocations between upgraded devices",
+            ),
+            at_most(
+                ROUND_TRIPS_TARGET,
+                self.figures.revoked_round_trips,
+                "The same, whatever their releases",
             ),
         ]
     }
@@ -271,7 +291,17 @@ impl Report {
             .iter()
             .map(|(loss, &n)| ("meetings lost".into(), format!("{} {loss}", count(n as u64))));
         let answers = ("privileged answers checked".into(), count(self.answers_checked).to_string());
-        self.spreading.rows().into_iter().chain(lost).chain([answers]).chain(self.load.rows()).collect()
+        let upgrades = Some(self.failures.interrupted_upgrades).filter(|upgrades| upgrades.of > 0);
+        let upgrades =
+            upgrades.map(|upgrades| ("upgrades that a crash cut short".into(), upgrades.to_string()));
+        self.spreading
+            .rows()
+            .into_iter()
+            .chain(lost)
+            .chain(upgrades)
+            .chain([answers])
+            .chain(self.load.rows())
+            .collect()
     }
 
     pub fn summary(&self) -> String {
@@ -291,6 +321,7 @@ impl Report {
             add(&"the slowest 1% of revocations", self.slowest_revocations.rows());
             add(&"the floods", self.flood_cost_rows(FLOOD_ROWS_IN_SUMMARY));
             add(&"the fleet", self.fleet_rows());
+            add(&"refusals to answer for one's own team", self.load.refusal_rows());
         }
         let violations = self.violations.iter().take(VIOLATIONS_IN_SUMMARY);
         lines.extend(violations.map(|Violation { line, what }| format!("line {line}: {what}")));

@@ -71,6 +71,7 @@ fn heading(report: &Report) -> Markup {
                 " Of the " (count(report.machines as u64)) " machines, " (failures.machines_that_rejoined)
                 " died and rejoined, and " (failures.machines_that_never_came_back) " never came back."
             }
+            @if failures.interrupted_upgrades.of > 0 { " A machine died during " (failures.interrupted_upgrades) " upgrades." }
             @if let Some(partition) = &failures.partition {
                 " The network was split before machine " (partition.boundary) " from " (partition.during_s.start) " to "
                 (partition.during_s.end) " s of wall time."
@@ -165,6 +166,11 @@ fn spreading(spreading: &Spreading) -> Result<Markup> {
              can be ahead of that, since shorter meetings often do too. Devices that are off keep both short of 100%.",
             Some(&picture),
         ))
+        (figure(
+            "",
+            "Each by itself, for as long as it spread, and up to the share of the devices that is given.",
+            plots::each_revocation(spreading)?.as_deref(),
+        ))
         (table(&spreading.rows()))
         table.grid {
             tr { @for title in titles { th { (title) } } }
@@ -195,12 +201,13 @@ fn load(report: &Report) -> Result<Markup> {
              had a meeting of 3 s with a witness, unless it is stolen or in a flooder's team.",
             plots::over_time(load, "%", &answering)?.as_deref().filter(|_| report.max_rate.is_some()),
         ))
+        @if !load.refusals.is_empty() { h2 { "Refusals, by reason" } (table(&load.refusal_rows())) }
         (figure(
             "Backlog",
             "The facts that exist somewhere and that the average device lacks, floods aside.",
             plots::over_time(load, "facts", &[("", |moment| Some(moment.backlog))])?.as_deref(),
         ))
-        h2 { "Memory and processor" }
+        h2 { "Memory, processor and disk" }
         (table(&load.rows()))
         (figure("", "A device's own memory, on average.", plots::over_time(load, "MiB", &[("", |moment| Some(moment.device_mib))])?.as_deref()))
         (figure(

@@ -98,20 +98,57 @@ pub fn unit_of_time(longest_s: f64) -> (&'static str, f64) {
     if longest_s < 1800.0 { ("seconds", 1.0) } else { ("hours", 3600.0) }
 }
 
-/// The ideal is a broad pale band, so that the run can be seen to lie on it.
+/// Of the run, the ideal, and the ideal had nothing failed. The ideal is a broad pale band, so that the run can be seen
+/// to lie on it.
+fn spreading_styles() -> [ShapeStyle; 3] {
+    [INK.stroke_width(1), RGBColor(244, 196, 120).stroke_width(5), GUIDE.mix(0.6).stroke_width(1)]
+}
+
+fn risers(curve: &[(f64, [f64; 3])]) -> impl Iterator<Item = (f64, [f64; 3])> {
+    let later = curve.iter().tuple_windows().flat_map(|(from, to)| [(to.0, from.1), *to]);
+    curve.iter().copied().take(1).chain(later)
+}
+
+/// A small picture for each revocation, on a scale of its own.
+pub fn each_revocation(spreading: &Spreading) -> Result<Option<String>> {
+    const COLUMNS: usize = 6;
+    const MAX_ROWS: usize = 10;
+    const ROW_HEIGHT: u32 = 100;
+    if spreading.revocations.len() < 2 {
+        return Ok(None);
+    }
+    let (rows, mut svg) = (spreading.revocations.len().div_ceil(COLUMNS).min(MAX_ROWS), String::new());
+    {
+        let area = SVGBackend::with_string(&mut svg, (WIDE.0, rows as u32 * ROW_HEIGHT)).into_drawing_area();
+        area.fill(&WHITE)?;
+        for (cell, revocation) in area.split_evenly((rows, COLUMNS)).iter().zip(&spreading.revocations) {
+            let curve = &revocation.curve;
+            let end_s = largest(curve.iter().map(|point| point.0)).unwrap_or(0.0).max(0.1);
+            let top = largest(curve.iter().flat_map(|point| point.1)).unwrap_or(0.0).max(0.01);
+            let mut chart = ChartBuilder::on(cell)
+                .margin(6)
+                .caption(format!("{}: {top:.1}%", revocation.key), (FONT.0, 13))
+                .build_cartesian_2d(0.0..end_s, 0.0..top)?;
+            for which in [1, 2, 0] {
+                let points = risers(curve).map(|(seconds, percents)| (seconds, percents[which]));
+                chart.draw_series(LineSeries::new(points, spreading_styles()[which]))?;
+            }
+        }
+        area.present()?;
+    }
+    Ok(Some(svg))
+}
+
 pub fn spreading(spreading: &Spreading, size: (u32, u32)) -> Result<Option<String>> {
     let curves = || spreading.revocations.iter().map(|revocation| &revocation.curve);
     let Some(end_s) = largest(curves().flatten().map(|(seconds, _)| *seconds)) else { return Ok(None) };
     let (unit, unit_s) = unit_of_time(end_s);
     let x = format!("{unit} of the schedule since it was signed");
     let picture = plot(size, (&x, end_s.max(0.1) / unit_s), ("% of the honest devices", 100.0), |chart| {
-        let styles =
-            [INK.stroke_width(1), RGBColor(244, 196, 120).stroke_width(5), GUIDE.mix(0.6).stroke_width(1)];
+        let styles = spreading_styles();
         for (which, label) in [(1, "the ideal"), (2, "had nothing failed"), (0, "the run")] {
             for curve in curves() {
-                let risers = curve.iter().tuple_windows().flat_map(|(from, to)| [(to.0, from.1), *to]);
-                let points = curve.iter().copied().take(1).chain(risers);
-                let points = points.map(|(seconds, percents)| (seconds / unit_s, percents[which]));
+                let points = risers(curve).map(|(seconds, percents)| (seconds / unit_s, percents[which]));
                 chart.draw_series(LineSeries::new(points, styles[which]))?;
             }
             let key = move |(x, y)| PathElement::new([(x, y), (x + 20, y)], styles[which]);

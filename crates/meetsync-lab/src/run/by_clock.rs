@@ -1,6 +1,5 @@
 //! Starting each step at its time in the [`Timetable`], whatever else is going on.
 
-use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, sleep};
@@ -11,19 +10,24 @@ use itertools::Itertools;
 
 use super::machine::Machine;
 use super::remote::{CONNECT_AHEAD, GRACE, RemoteLab};
-use crate::catalog::FactSet;
-use crate::script::{Action, NodeRef, Step};
+use crate::script::{Action, NodeRef, Shares, Step};
 use crate::timetable::{Timetable, WallMs, is_setup};
 
 impl Machine<'_> {
-    /// Hands the nodes the state that the run starts from.
-    pub fn set_up(&self) -> Result<()> {
-        let mut shares = BTreeMap::<NodeRef, FactSet>::new();
+    /// What the nodes start the run with, besides the world.
+    pub fn starting_shares(&self) -> Shares {
+        let mut shares = Shares::new();
         for step in self.script.steps.iter().filter(|step| is_setup(step)) {
             for (node, facts) in self.shares(&step.action) {
                 *shares.entry(node).or_default() |= facts;
             }
         }
+        shares
+    }
+
+    /// Hands the nodes what they lack of those.
+    pub fn set_up(&self, mut shares: Shares) -> Result<()> {
+        shares.iter_mut().for_each(|(node, share)| *share -= &self.nodes[node].state().disk.held);
         self.give_in_bulk(shares.into_iter().collect())?;
         // Compacting a flood's index would otherwise take the processor from the first meetings.
         self.nodes.values().try_for_each(|node| node.daemon.wait_for_maintenance())?;

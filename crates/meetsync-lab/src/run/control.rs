@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use super::machine::Machine;
-use super::node::Disk;
+use super::node::{Disk, Node, State};
 use crate::catalog::CHARTER;
 use crate::history::Seen;
 use crate::script::{Control, NodeRef};
@@ -24,13 +24,8 @@ impl Machine<'_> {
                 node.read_feed(state);
                 node.daemon.kill();
             }
-            Control::Start => {
-                node.start(state)?;
-                let deferred = std::mem::take(&mut state.deferred);
-                if !deferred.is_empty() {
-                    self.hand_in_bulk(node, state, &deferred)?;
-                }
-            }
+            Control::Start => self.switch_on(node, state)?,
+            Control::Upgrade => self.upgrade(node, state)?,
             Control::Pause => node.daemon.set_paused(true)?,
             Control::Resume => node.daemon.set_paused(false)?,
             Control::Backup => {
@@ -55,5 +50,15 @@ impl Machine<'_> {
             }
         }
         Ok(Seen::Node { node: node.name().into(), up: node.daemon.address().is_some() })
+    }
+
+    /// Starts it, and hands it what it missed while it was down.
+    pub fn switch_on(&self, node: &Node, state: &mut State) -> Result<()> {
+        node.start(state)?;
+        let deferred = std::mem::take(&mut state.deferred);
+        if !deferred.is_empty() {
+            self.hand_in_bulk(node, state, &deferred)?;
+        }
+        Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use meetsync::Standing;
 use meetsync_cli::api::Arrivals;
 
+use super::journal::Entry;
 use super::node::{Disk, Node, State};
 use crate::catalog::{FactRef, FactSet};
 use crate::history::FloodBytes;
@@ -49,11 +50,7 @@ impl Node<'_> {
             shown -= catalog.invalid();
         }
         let new = &shown - &state.disk.held;
-        if let Some(Err(error)) =
-            self.journal.as_ref().filter(|_| !new.is_empty()).map(|j| j.holds(self.number, &new))
-        {
-            self.blame(format_args!("could not be followed: {error:#}"));
-        }
+        self.note_held(&new);
         self.confirm_revocations(state, &new);
         let Disk { held, cursor, not_in_force, .. } = &mut state.disk;
         let is_news = |&fact: &FactRef| {
@@ -64,6 +61,16 @@ impl Node<'_> {
         *held |= new;
         *cursor = page.next.max(*cursor);
         shown
+    }
+
+    /// It must still hold `facts` if its machine dies and rejoins.
+    pub fn note_held(&self, facts: &FactSet) {
+        if !facts.is_empty()
+            && let Err(error) =
+                self.write_down(Entry::Holds { node: self.number, facts: facts.iter().collect() })
+        {
+            self.blame(format_args!("could not be followed: {error:#}"));
+        }
     }
 
     /// The feed says that a revocation is in force. This sees that it is, and that its bytes are the signer's.

@@ -78,6 +78,8 @@ impl Node<'_> {
         state.disk.handed.extend(facts.iter().filter(|&&fact| !state.disk.held.contains(fact)));
         let Some(results) = self.request(state, |client| client.add_facts(&bytes)) else { return Ok(None) };
         let (mut acknowledged, mut complaint) = (FactSet::new(), None);
+        let stored = facts.iter().zip(&results).filter(|(_, result)| matches!(result.fate, Fate::Stored));
+        self.note_held(&(stored.map(|(&fact, _)| fact).collect::<FactSet>() - catalog.invalid()));
         for (&fact, result) in facts.iter().zip(results) {
             let is_valid = !catalog.invalid().contains(fact);
             complaint =

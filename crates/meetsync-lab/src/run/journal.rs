@@ -14,21 +14,49 @@ use crate::script::NodeRef;
 
 pub const FILE: &str = "journal.jsonl";
 
+/// What a node was provisioned with.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Origin {
+    /// The catalog's facts before this one.
+    pub facts: FactRef,
+    /// Where those end in its feed.
+    pub cursor: Position,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Upgrade {
+    Begun,
+    /// Its maintenance has nothing left to do, or the history tells that it was interrupted.
+    Over,
+}
+
 #[derive(Serialize, Deserialize)]
-enum Entry {
+pub enum Entry {
+    Provisioned {
+        node: NodeRef,
+        origin: Origin,
+    },
     /// The nodes have their folders and their backlog.
-    Prepared { world_ends: Position },
-    /// A node's feed showed these facts as durable.
-    Holds { node: NodeRef, facts: Vec<FactRef> },
+    Prepared {},
+    /// A node acknowledged these facts, or its feed showed them as durable.
+    Holds {
+        node: NodeRef,
+        facts: Vec<FactRef>,
+    },
+    Upgrade {
+        node: NodeRef,
+        stage: Upgrade,
+    },
 }
 
 pub struct Journal(JsonLines<Entry>);
 
-/// What an earlier start of the lab saw.
-pub struct Earlier {
-    /// Where the world ends in a node's feed.
-    pub world_ends: Position,
-    pub held: HashMap<NodeRef, FactSet>,
+/// What an earlier start of the lab saw of a node.
+#[derive(Default)]
+pub struct Past {
+    pub origin: Origin,
+    pub held: FactSet,
+    pub upgrade: Option<Upgrade>,
 }
 
 impl Journal {
@@ -37,22 +65,20 @@ impl Journal {
     }
 
     /// `None` unless the nodes were prepared.
-    pub fn read(folder: &Path) -> Result<Option<Earlier>> {
-        let (path, mut prepared, mut held) = (folder.join(FILE), None, HashMap::<_, FactSet>::new());
+    pub fn read(folder: &Path) -> Result<Option<HashMap<NodeRef, Past>>> {
+        let (path, mut is_prepared, mut nodes) = (folder.join(FILE), false, HashMap::<_, Past>::new());
         for entry in if path.exists() { history::read(&path)? } else { Vec::new() } {
             match entry {
-                Entry::Prepared { world_ends } => prepared = Some(world_ends),
-                Entry::Holds { node, facts } => held.entry(node).or_default().extend(facts),
+                Entry::Provisioned { node, origin } => nodes.entry(node).or_default().origin = origin,
+                Entry::Prepared {} => is_prepared = true,
+                Entry::Holds { node, facts } => nodes.entry(node).or_default().held.extend(facts),
+                Entry::Upgrade { node, stage } => nodes.entry(node).or_default().upgrade = Some(stage),
             }
         }
-        Ok(prepared.map(|world_ends| Earlier { world_ends, held }))
+        Ok(is_prepared.then_some(nodes))
     }
 
-    pub fn prepared(&self, world_ends: Position) -> Result<()> {
-        self.0.add(&Entry::Prepared { world_ends })
-    }
-
-    pub fn holds(&self, node: NodeRef, facts: &FactSet) -> Result<()> {
-        self.0.add(&Entry::Holds { node, facts: facts.iter().collect() })
+    pub fn add(&self, entry: &Entry) -> Result<()> {
+        self.0.add(entry)
     }
 }

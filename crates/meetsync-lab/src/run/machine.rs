@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use super::node::Node;
 use super::remote::RemoteLab;
 use super::{Hosts, Observer, Options};
-use crate::history::{HISTORY_FILE, JsonLines, Learnt, MACHINE_FILE, MachineEvent, Record, RunId, Seen, ms};
+use crate::history::{
+    DiskUse, HISTORY_FILE, JsonLines, Learnt, MACHINE_FILE, MachineEvent, Record, RunId, Seen, ms,
+};
 use crate::script::{Action, NodeRef, Script, Step, TimedKill};
 
 pub struct Machine<'a> {
@@ -20,6 +22,7 @@ pub struct Machine<'a> {
     /// Whether steps start by a timetable. Its scenarios ask no questions, so the lab asks its own.
     pub is_by_clock: bool,
     pub run: RunId,
+    fsync_ms: Option<u16>,
     /// When the run begins.
     pub start: Instant,
     pub events: JsonLines<MachineEvent>,
@@ -42,6 +45,7 @@ impl<'a> Machine<'a> {
             is_by_clock: run.speed.max_rate.is_some(),
             start: Instant::now(),
             run,
+            fsync_ms: options.program.fsync_ms(),
             events: JsonLines::open(options.out.join(MACHINE_FILE))?,
             history: JsonLines::open(options.out.join(HISTORY_FILE))?,
             observer: Mutex::new(observer),
@@ -62,7 +66,7 @@ impl<'a> Machine<'a> {
     /// Records that the machine plays from now on.
     pub fn announce(&self) -> Result<()> {
         let (run, machine, at) = (self.run.clone(), self.hosts.index, self.ms_at(Instant::now()) as _);
-        self.events.add(&MachineEvent::Joined { run, machine, at })?;
+        self.events.add(&MachineEvent::Joined { run, machine, at, fsync_ms: self.fsync_ms })?;
         self.write_notes(self.nodes.keys().copied(), None, Vec::new())
     }
 
@@ -109,15 +113,20 @@ impl<'a> Machine<'a> {
 
     /// Takes a last look at every node, and stops it.
     pub fn finish(self) -> Result<()> {
-        crate::in_parallel(self.nodes.values(), |node| {
+        let disks = crate::in_parallel(self.nodes.values(), |node| {
             if self.is_by_clock {
                 node.probe(&self.script.named_facts);
             }
             node.note_junk(&mut node.state());
             node.note_death();
             node.daemon.kill();
-            Ok(())
+            Ok(DiskUse {
+                unshared_kib: node.daemon.unshared_bytes() >> 10,
+                has_junk: node.glance.lock().junk > 0,
+                began_earlier: self.script.earlier.contains(&node.number),
+            })
         })?;
+        self.events.add(&MachineEvent::Disks(disks))?;
         self.write_notes(self.nodes.keys().copied(), self.script.steps.last(), Vec::new())?;
         self.events.add(&MachineEvent::Finished)
     }

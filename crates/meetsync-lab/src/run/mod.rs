@@ -6,6 +6,7 @@
 //! [`Timetable`], so that no machine ever waits for another.
 
 mod audit;
+mod bases;
 mod by_clock;
 mod control;
 mod feed;
@@ -13,20 +14,23 @@ mod give;
 mod hosts;
 mod in_order;
 mod journal;
+mod layout;
 mod machine;
 mod meet;
 mod node;
+mod provisioning;
 mod questions;
 mod remote;
 #[cfg(test)]
 mod tests;
+mod upgrade;
 mod usage;
 
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use meetsync::STORE_FORMAT;
 use meetsync_cli::Config;
@@ -35,11 +39,11 @@ use crate::history::{self, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineHistory
 use crate::processes::{Program, Sandbox};
 use crate::report::Report;
 use crate::scenario::Scenario;
-use crate::script::{NodeRef, Script};
+use crate::script::{NodeRef, Script, Shares};
 use crate::timetable::{Playback, Timetable};
 use crate::world::Cache;
 pub use hosts::Hosts;
-use journal::Journal;
+use journal::{Entry, Journal};
 use machine::Machine;
 use node::Node;
 
@@ -49,6 +53,8 @@ pub struct Options {
     pub speed: Playback,
     pub hosts: Hosts,
     pub program: Program,
+    /// For the nodes that begin on an earlier release.
+    pub earlier: Option<Program>,
     pub cache: Cache,
     /// The nodes begin as after a boot, and so wait for a second word. Otherwise they have been running.
     pub after_boot: bool,
@@ -77,7 +83,8 @@ pub fn run(scenario: &Scenario, options: &Options, observer: Observer) -> Result
 }
 
 fn forget_earlier_run(Options { out, .. }: &Options) -> Result<()> {
-    for name in [HISTORY_FILE, MACHINE_FILE, journal::FILE, "report.json", "report.html", "spreading.svg"] {
+    let report = ["report.json", "report.html", "spreading.svg", "each-revocation.svg"];
+    for name in [HISTORY_FILE, MACHINE_FILE, journal::FILE].into_iter().chain(report) {
         fs::remove_file(out.join(name)).ok();
     }
     fs::create_dir_all(out)
@@ -121,6 +128,10 @@ impl<'a> Part<'a> {
         let config = scenario.header.config(speed.factor)?;
         let mut script = Script::outline(scenario, speed.of_steps())?;
         let timetable = Timetable::of(&script, hosts.addresses.len(), *speed)?;
+        ensure!(
+            script.earlier.is_empty() || options.earlier.is_some(),
+            "some nodes begin on an earlier release; play this with `fleet`, and name that program with --earlier-meetsync"
+        );
         let snapshot = script.sign(cache, kept_in.as_ref().map(|folder| folder.join("facts")).as_deref())?;
         let sandbox = match &kept_in {
             Some(folder) => Sandbox::lasting(program.clone(), folder.join("devices"), out.join("logs"))?,
@@ -163,26 +174,14 @@ impl<'a> Part<'a> {
         let is_here =
             |&node: &NodeRef| self.timetable.as_ref().is_none_or(|t| t.machine_of(node) == hosts.index);
         let numbers = (0..script.nodes.len()).filter(is_here).collect_vec();
-        let earlier = Journal::read(out)?;
+        let past = Journal::read(out)?;
         let journal = self.kept_in.is_some().then(|| Journal::open(out).map(Arc::new)).transpose()?;
         let new_node =
             |&number| Node::new(script, number, &self.sandbox, config.stale_after, journal.clone());
         let nodes = numbers.iter().map(new_node).collect_vec();
-        let bar = crate::progress::bar("starting the nodes", nodes.len());
-        if let Some(earlier) = &earlier {
-            crate::in_parallel(&nodes, |node| node.resume(earlier).map(|()| bar.inc(1)))?;
-        } else {
-            // All folders first: a process forked while one is being laid out would hold on to its lock for a moment.
-            crate::in_parallel((1..).zip(&nodes), |(place, node)| {
-                node.provision(
-                    &Config { listen: hosts.node_address(place)?.into(), ..config.clone() },
-                    &self.snapshot,
-                    self.options.after_boot,
-                )
-            })?;
-            crate::in_parallel(&nodes, |node| node.launch().map(|()| bar.inc(1)))?;
+        for node in nodes.iter().filter(|node| script.earlier.contains(&node.number)) {
+            self.options.earlier.iter().for_each(|program| node.daemon.install(program.clone()));
         }
-        let world_ends = nodes.first().and_then(|node| node.state().disk.world_ends).unwrap_or(0);
         let run = RunId {
             scenario: self.scenario_hash.clone(),
             machines: hosts.addresses.len(),
@@ -190,9 +189,18 @@ impl<'a> Part<'a> {
             start,
         };
         let machine = Machine::new(script, self.options, nodes, run, observer)?;
-        if earlier.is_none() && self.timetable.is_some() {
-            machine.set_up()?;
-            journal.map_or(Ok(()), |journal| journal.prepared(world_ends))?;
+        if let Some(past) = past {
+            crate::in_parallel(machine.nodes.values(), |node| {
+                let past = past.get(&node.number).context("the journal lacks a node; delete it")?;
+                machine.note_interrupted_upgrade(node, past).and_then(|()| node.resume(past))
+            })?;
+        } else if self.timetable.is_some() {
+            let shares = machine.starting_shares();
+            self.provision(&machine.nodes.values().collect_vec(), &shares)?;
+            machine.set_up(shares)?;
+            journal.map_or(Ok(()), |journal| journal.add(&Entry::Prepared {}))?;
+        } else {
+            self.provision(&machine.nodes.values().collect_vec(), &Shares::new())?;
         }
         Ok(machine)
     }

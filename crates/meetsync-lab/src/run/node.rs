@@ -1,23 +1,21 @@
 //! A node: its process, and what the lab has seen it to hold.
 
 use std::fmt::Display;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meetsync::store::Position;
-use meetsync_cli::{Client, ClientError, Config, DeviceFolder};
+use meetsync_cli::{Client, ClientError};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::journal::{Earlier, Journal};
+use super::journal::{Entry, Journal, Origin, Past};
 use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::history::FloodBytes;
 use crate::judge::{CatchUp, NodeView, WitnessMeeting};
 use crate::processes::{Daemon, Sandbox};
 use crate::script::{Action, NodeRef, Script};
-use crate::world::credentials;
 
 pub struct Node<'a> {
     pub script: &'a Script,
@@ -43,6 +41,7 @@ pub struct Glance {
     /// Whether it has had a meeting since its start that was long enough for it to answer.
     pub has_met: bool,
     pub is_refusing: bool,
+    pub is_upgrading: bool,
 }
 
 pub struct State {
@@ -58,6 +57,7 @@ pub struct State {
     pub deferred: FactSet,
     /// The named facts whose effect the lab has asked it about.
     pub probed: FactSet,
+    pub is_upgraded: bool,
 }
 
 /// What a node's disk is known to hold. It is backed up, restored and wiped with the disk.
@@ -70,23 +70,22 @@ pub struct Disk {
     pub owed: FactSet,
     /// Revocations that its feed showed, but that it did not act on.
     pub not_in_force: FactSet,
-    /// Where the world ends in its feed. `None` once it has been wiped.
-    pub world_ends: Option<Position>,
+    /// `None` once it has been wiped.
+    pub origin: Option<Origin>,
     /// What the lab has handed it, and it did not hold already.
     pub handed: FactSet,
     pub catch_up: CatchUp,
 }
 
 impl Disk {
-    /// The world, which ends at `cursor` in the node's feed.
-    fn of_world(script: &Script, cursor: Position) -> Self {
-        let held = set_of(0..script.world.end);
-        Self { held, cursor, world_ends: Some(cursor), catch_up: CatchUp::Confirmed, ..Self::wiped() }
+    fn provisioned(origin: Origin) -> Self {
+        let (held, cursor) = (set_of(0..origin.facts), origin.cursor);
+        Self { held, cursor, origin: Some(origin), catch_up: CatchUp::Confirmed, ..Self::wiped() }
     }
 
     pub fn wiped() -> Self {
         let (held, (owed, not_in_force, handed)) = (FactSet::from([CHARTER]), Default::default());
-        Self { held, cursor: 0, owed, not_in_force, world_ends: None, handed, catch_up: CatchUp::Behind }
+        Self { held, cursor: 0, owed, not_in_force, origin: None, handed, catch_up: CatchUp::Behind }
     }
 }
 
@@ -119,46 +118,39 @@ impl<'a> Node<'a> {
             deliveries: 0,
             deferred: FactSet::new(),
             probed: FactSet::new(),
+            is_upgraded: false,
         });
         let (is_killed_midway, notes, glance) = Default::default();
         Self { script, number, key, daemon, stale_after, journal, is_killed_midway, state, notes, glance }
     }
 
-    /// Makes its folder, with the world and its own chain if that is in the world.
-    pub fn provision(&self, config: &Config, snapshot: &Path, after_boot: bool) -> Result<()> {
-        let catalog = &self.script.catalog;
-        let enrollment = catalog.enrollments(self.key).next().filter(|&fact| fact < self.script.world.end);
-        let (secret, credentials) =
-            (catalog.keys.secret(self.key), credentials(catalog, enrollment.unwrap_or(CHARTER))?);
-        let folder =
-            DeviceFolder::create(self.daemon.folder.path(), &secret, &credentials, config, Some(snapshot))?;
-        if !after_boot {
-            folder.declared_current(config)?;
-        }
-        Ok(())
-    }
-
-    /// Its first start, with just the world.
-    pub fn launch(&self) -> Result<()> {
+    /// Its first start, with all facts before `facts`.
+    pub fn launch(&self, facts: FactRef) -> Result<()> {
         self.daemon.start()?;
-        let (state, name, world) = (&mut *self.state(), self.name(), self.script.world.end);
+        let (state, name) = (&mut *self.state(), self.name());
         let failure = || format!("{name} did not start; see {}", self.daemon.log.display());
         let status = state.client.status().with_context(failure)?.device;
-        ensure!(
-            status.facts == u64::from(world),
-            "{name} starts with {} facts, not the world's {world}",
-            status.facts
-        );
-        state.disk = Disk::of_world(self.script, status.cursor);
+        ensure!(status.facts == u64::from(facts), "{name} starts with {} facts, not {facts}", status.facts);
+        let origin = Origin { facts, cursor: status.cursor };
+        state.disk = Disk::provisioned(origin);
         self.check_start(state);
-        Ok(())
+        self.write_down(Entry::Provisioned { node: self.number, origin })
+    }
+
+    /// In the journal, if there is one.
+    pub fn write_down(&self, entry: Entry) -> Result<()> {
+        self.journal.as_ref().map_or(Ok(()), |journal| journal.add(&entry))
     }
 
     /// Starts it on the folder that an earlier start of the lab left.
-    pub fn resume(&self, earlier: &Earlier) -> Result<()> {
+    pub fn resume(&self, past: &Past) -> Result<()> {
         let state = &mut *self.state();
-        state.disk = Disk::of_world(self.script, earlier.world_ends);
-        state.disk.held.extend(earlier.held.get(&self.number).into_iter().flatten());
+        state.disk = Disk::provisioned(past.origin);
+        state.disk.held |= &past.held;
+        if past.upgrade.is_some() {
+            self.daemon.upgrade();
+            state.is_upgraded = true;
+        }
         for step in &self.script.steps {
             if let Action::Flood { facts, to } = &step.action
                 && to.contains(&self.number)
@@ -186,9 +178,9 @@ impl<'a> Node<'a> {
             self.daemon.kill();
         }
         let before = state.disk.clone();
-        let world = before.world_ends.map_or(CHARTER + 1, |_| self.script.world.end);
-        state.disk.held = set_of(0..world);
-        state.disk.cursor = before.world_ends.unwrap_or(0);
+        let origin = before.origin.unwrap_or(Origin { facts: CHARTER + 1, cursor: 0 });
+        state.disk.held = set_of(0..origin.facts);
+        state.disk.cursor = origin.cursor;
         state.disk.owed |= &before.held;
         let is_relearnt = self.read_feed(state);
         let known = self.script.revocations_known_from(&before.held);

@@ -40,6 +40,7 @@ fn violations(mislead: impl FnOnce(&Case)) -> String {
         speed: Playback::AS_WRITTEN,
         hosts: Hosts::only_this(),
         program: program.unwrap(),
+        earlier: None,
         cache: Cache::at(folder.path()).unwrap(),
         after_boot: false,
     };

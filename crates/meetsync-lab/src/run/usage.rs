@@ -1,15 +1,17 @@
 //! Samples of the machine while it plays. Processor time and memory come from Linux's `/proc`, and are 0 elsewhere.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, sleep};
 use std::time::Instant;
 
 use anyhow::Result;
+use meetsync_cli::ClientError;
+use serde_json::json;
 
 use super::machine::Machine;
 use super::node::{Glance, Node};
-use crate::history::{MachineEvent, SAMPLE_EVERY, Sample};
+use crate::history::{MachineEvent, Refusals, SAMPLE_EVERY, Sample};
 use system::{cpu_ms, machine_ticks, own_kib};
 
 impl Machine<'_> {
@@ -43,7 +45,12 @@ impl Machine<'_> {
             sample.flood_facts += junk;
         }
         if self.is_by_clock {
-            self.nodes.values().try_for_each(|node| self.ask_about_own_team(node, &mut sample))?;
+            let mut refusals = BTreeMap::new();
+            for node in self.nodes.values() {
+                self.ask_about_own_team(node, &mut sample, &mut refusals)?;
+                self.note_finished_upgrade(node)?;
+            }
+            self.events.add(&MachineEvent::Refusals(refusals))?;
             // A node that dies between its meetings is then on record even if its machine never comes back.
             self.write_notes(self.nodes.keys().copied(), None, Vec::new())?;
         }
@@ -51,7 +58,12 @@ impl Machine<'_> {
     }
 
     /// Counts whether a node answers if its own key may act for its team. A node that fails to is counted as refusing.
-    fn ask_about_own_team(&self, node: &Node, sample: &mut Sample) -> Result<()> {
+    fn ask_about_own_team(
+        &self,
+        node: &Node,
+        sample: &mut Sample,
+        refusals: &mut BTreeMap<String, Refusals>,
+    ) -> Result<()> {
         let catalog = &self.script.catalog;
         let team_of = |key| Some(catalog.grant(catalog.enrollments(key).next()?, key)?.scope);
         let Some(team) = team_of(node.key).filter(|_| node.daemon.is_awake()) else { return Ok(()) };
@@ -69,6 +81,11 @@ impl Machine<'_> {
         sample.answering += u32::from(answer.is_ok());
         sample.due_to_answer += u32::from(is_due);
         sample.due_and_answering += u32::from(is_due && answer.is_ok());
+        if let Err(error) = &answer {
+            let count = refusals.entry(reason(error)).or_default();
+            count.all += 1;
+            count.when_due += u64::from(is_due);
+        }
         let refusal = answer.err().filter(|_| is_due);
         let was_refusing = std::mem::replace(&mut node.glance.lock().is_refusing, refusal.is_some());
         let Some(error) = refusal.filter(|_| !was_refusing) else { return Ok(()) };
@@ -82,6 +99,13 @@ impl Machine<'_> {
     fn pids(&self) -> impl Iterator<Item = u32> {
         self.nodes.values().filter_map(|node| node.daemon.pid())
     }
+}
+
+/// As the local API names it.
+fn reason(error: &ClientError) -> String {
+    let ClientError::Api(error) = error else { return "no_answer".into() };
+    let error = json!(error);
+    error["stale"]["reason"].as_str().or(error["code"].as_str()).unwrap_or_default().into()
 }
 
 #[derive(Default)]

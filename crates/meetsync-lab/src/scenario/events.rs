@@ -23,6 +23,7 @@ pub enum Event {
     Same { nodes: Vec<String> },
     Kill { node: String, after_ms: Option<f64> },
     Start { node: String },
+    Upgrade { node: String },
     Pause { node: String },
     Resume { node: String },
     Backup { node: String },

@@ -84,6 +84,9 @@ pub struct Header {
     pub seed: u64,
     pub world: WorldSpec,
     pub nodes: Nodes,
+    /// The nodes that begin on an earlier release.
+    #[serde(default)]
+    pub earlier: Vec<String>,
     pub link: Option<Shape>,
     pub stale_after_s: Option<f64>,
 }

@@ -77,6 +77,15 @@ impl Camps {
         self.days_off[device as usize].1 > 0.0
     }
 
+    /// Each camp has one: the most active of the devices that stay there and are always on.
+    pub fn is_depot(&self, device: DeviceNumber) -> bool {
+        let first = device - device % CAMP_SIZE;
+        let camp = first..(first + CAMP_SIZE).min(self.devices());
+        let staying = camp.filter(|&other| !is_driver(other) && !self.takes_days_off(other));
+        staying.max_by(|&a, &b| self.activity[a as usize].total_cmp(&self.activity[b as usize]))
+            == Some(device)
+    }
+
     pub fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
         let (phase_s, off_s) = self.days_off[device as usize];
         off_s == 0.0 || (at_s + phase_s).rem_euclid(DAYS_OFF_CYCLE_S) >= off_s

@@ -13,12 +13,19 @@ pub use story::Story;
 pub use trace::read_trace;
 
 pub const TEAM_SIZE: u32 = 16;
+/// Unless there are fewer teams.
+pub const REGIONS: u32 = 25;
 pub const HOUR_S: f64 = 3600.0;
 /// A meeting of this many round trips must pass a revocation on.
 pub const ENOUGH_ROUND_TRIPS: f64 = 10.0;
 
 /// A device's number: 17 is `d17`.
 pub type DeviceNumber = u32;
+
+/// Teams are dealt out to the regions, so a camp has five.
+pub fn region_of(device: DeviceNumber) -> u32 {
+    device / TEAM_SIZE % REGIONS
+}
 
 /// Two devices come within range.
 #[derive(Clone, Copy, Debug)]

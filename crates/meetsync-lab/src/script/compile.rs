@@ -21,6 +21,7 @@ pub type Problem = String;
 #[derive(Default)]
 pub struct Compiled {
     pub nodes: Vec<KeyRef>,
+    pub earlier: HashSet<NodeRef>,
     pub steps: Vec<Step>,
     pub floods: Vec<Range<FactRef>>,
     pub revocations: IndexMap<FactRef, usize>,
@@ -74,6 +75,8 @@ pub fn compile(
         link: scenario.header.link.unwrap_or_default(),
         speed,
     };
+    let earlier = compiler.nodes(&scenario.header.earlier);
+    compiler.out.earlier.extend(earlier.map_err(|problem| ScenarioError { line: 1, problem })?);
     compiler.steps(&scenario.lines).map_err(|problem| ScenarioError { line: compiler.line, problem })?;
     Ok(compiler.out)
 }
@@ -148,6 +151,7 @@ impl Compiler<'_> {
             Event::Same { nodes } => Action::Same(self.nodes(nodes)?),
             Event::Kill { node, .. } => self.control(node, Control::Kill)?,
             Event::Start { node } => self.control(node, Control::Start)?,
+            Event::Upgrade { node } => self.control(node, Control::Upgrade)?,
             Event::Pause { node } => self.control(node, Control::Pause)?,
             Event::Resume { node } => self.control(node, Control::Resume)?,
             Event::Backup { node } => self.control(node, Control::Backup)?,

@@ -8,6 +8,7 @@ mod signing;
 mod spool;
 mod subtrees;
 
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -28,10 +29,15 @@ use spool::Spool;
 /// A node's place in the header's list.
 pub type NodeRef = usize;
 
+/// The facts that each node is to be handed.
+pub type Shares = BTreeMap<NodeRef, FactSet>;
+
 pub struct Script {
     pub world: World,
     pub catalog: Catalog,
     pub nodes: Vec<KeyRef>,
+    /// Those that begin on an earlier release.
+    pub earlier: HashSet<NodeRef>,
     pub steps: Vec<Step>,
     /// All that `flood` events sign.
     pub junk: FactSet,
@@ -112,6 +118,7 @@ pub struct RosterQuestion {
 pub enum Control {
     Kill,
     Start,
+    Upgrade,
     Pause,
     Resume,
     Backup,
@@ -126,7 +133,7 @@ impl Script {
     /// The steps and the facts, which are not yet [signed](Self::sign). `speed` divides `at` and `wait`.
     pub fn outline(scenario: &Scenario, speed: f64) -> Result<Self> {
         let (world, mut catalog, filler) = World::plan(scenario.header.world)?;
-        let Compiled { nodes, steps, floods, revocations } =
+        let Compiled { nodes, earlier, steps, floods, revocations } =
             compile::compile(scenario, speed, &world, &mut catalog, filler)?;
         let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
         // A flood's first fact is signed by the flooder itself.
@@ -143,6 +150,7 @@ impl Script {
             world,
             catalog,
             nodes,
+            earlier,
             steps,
             junk,
             flooders,

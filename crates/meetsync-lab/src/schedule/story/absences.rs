@@ -43,7 +43,11 @@ impl Absences {
     }
 
     pub fn allow(&self, contact: &Contact) -> bool {
-        contact.sides.iter().all(|side| self.0.get(side).is_none_or(|off| !off.contains(&contact.at_s)))
+        contact.sides.iter().all(|&side| self.is_on(side, contact.at_s))
+    }
+
+    pub fn is_on(&self, device: DeviceNumber, at_s: f64) -> bool {
+        self.0.get(&device).is_none_or(|off| !off.contains(&at_s))
     }
 
     pub fn kills_and_starts(&self, end_s: f64) -> impl Iterator<Item = Event> {

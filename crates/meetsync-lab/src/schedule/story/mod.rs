@@ -1,6 +1,7 @@
 //! What happens to a fleet while its devices meet, written as a scenario.
 
 mod absences;
+mod variety;
 
 use std::collections::HashSet;
 use std::io::Write;
@@ -13,9 +14,10 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::camps::DEVICES_PER_DRIVER;
-use super::{Camps, Contact, DeviceNumber, HOUR_S, LinkKind, TEAM_SIZE, is_driver};
+use super::{Camps, Contact, DeviceNumber, HOUR_S, LinkKind, REGIONS, TEAM_SIZE, is_driver};
 use crate::world::{Random, SECONDS_PER_FACT, WorldSpec};
 use absences::{Absences, recent_news};
+use variety::Variety;
 
 /// The contacts of so long before the start decide who holds the latest facts.
 const PAST_S: f64 = 6.0 * HOUR_S;
@@ -50,6 +52,8 @@ pub struct Story {
     /// The most days of facts that a device which was off has missed. All others are handed those before the start
     #[arg(long, default_value_t = 3.0)]
     pub days_behind: f64,
+    #[command(flatten)]
+    variety: Variety,
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
 }
@@ -121,18 +125,24 @@ impl Story {
         events.extend(self.thefts(self.thefts.min(devices / DEVICES_PER_THEFT), contacts, random)?);
         events.extend(self.double_version());
         events.extend(absences.kills_and_starts(self.at(1.0)));
+        // Drawn last, so that the rest of the story is the same with them and without.
+        let earlier = self.variety.earlier(devices, random);
+        events.extend(self.variety.upgrades(&earlier, self.during(SURGE), &absences, random));
         events.sort_by(|a, b| a.0.total_cmp(&b.0));
 
         let world = WorldSpec {
-            regions: self.teams.min(25),
+            regions: self.teams.min(REGIONS),
             teams: self.teams,
             team_size: TEAM_SIZE,
             facts: self.facts,
         };
-        let header = json!({
+        let mut header = json!({
             "scenario": name, "seed": self.seed, "world": world, "nodes": devices,
             "link": LinkKind::Standard.shape(),
         });
+        if !earlier.is_empty() {
+            header["earlier"] = earlier.into_iter().map(self::name).collect();
+        }
         writeln!(out, "{header}")?;
         let meetings = contacts.iter().map(meeting);
         for (at_s, mut event) in events.into_iter().merge_by(meetings, |a, b| a.0 <= b.0) {

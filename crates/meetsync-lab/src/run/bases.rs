@@ -1,0 +1,168 @@
+//! The snapshots from which a fleet's nodes start.
+//!
+//! Nearly every node starts with the world and the same days of facts after it. Handed to each, those would cost it
+//! seconds and 20 MB. So one device takes them, in order, and leaves a snapshot wherever enough nodes stop.
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use meetsync_cli::Config;
+
+use super::layout::{self, SECOND_FOLDER};
+use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef};
+use crate::processes::{Daemon, Program, Sandbox};
+use crate::script::Script;
+use crate::world::credentials;
+
+/// A snapshot reads the whole store, and a fact takes so many times as long to verify as to read.
+const READS_PER_VERIFICATION: u32 = 20;
+/// What its syncs cost, in facts.
+const LEAST_WORTH: u32 = 10_000;
+const BATCH_FACTS: usize = 16_384;
+
+pub struct Base {
+    /// It holds the catalog's facts before this one.
+    pub facts: FactRef,
+    pub snapshot: PathBuf,
+    /// The second folder of the device that took it, if nodes are to share that too.
+    pub second_folder: Option<PathBuf>,
+}
+
+/// In ascending order.
+pub struct Bases(Vec<Base>);
+
+impl Bases {
+    pub fn only_the_world(script: &Script, snapshot: &Path) -> Self {
+        Self(vec![Base { facts: script.world.end, snapshot: snapshot.into(), second_folder: None }])
+    }
+
+    /// The largest for a node that is to start with all facts before `reach`.
+    pub fn within(&self, reach: FactRef) -> &Base {
+        &self.0[self.0.partition_point(|base| base.facts <= reach) - 1]
+    }
+}
+
+/// The first fact after the world that is not in `share`, or is junk.
+pub fn reach(script: &Script, share: Option<&FactSet>) -> FactRef {
+    let honest = share.map(|share| share - &script.junk).unwrap_or_default();
+    let unbroken = honest.iter().zip(script.world.end..).take_while(|(fact, next)| fact == next);
+    script.world.end + unbroken.count() as FactRef
+}
+
+/// A root's device, which takes the facts and the snapshots. It is handled as a user would, so it can be of any release.
+pub struct Source<'a> {
+    script: &'a Script,
+    config: &'a Config,
+    program: &'a Program,
+    daemon: Daemon,
+}
+
+impl<'a> Source<'a> {
+    pub fn new(
+        name: &str,
+        script: &'a Script,
+        config: &'a Config,
+        program: &'a Program,
+        sandbox: &Arc<Sandbox>,
+    ) -> Self {
+        let daemon = sandbox.daemon(name);
+        daemon.install(program.clone().on_flash(None));
+        Self { script, config, program, daemon }
+    }
+
+    /// The world as its program stores it. It is made once, beside `ours`.
+    pub fn own_world(&self, ours: &Path) -> Result<PathBuf> {
+        let snapshot = ours.with_file_name(format!("snapshot-{}", self.program.fingerprint()?));
+        let lock = File::create(snapshot.with_extension("lock"))?;
+        lock.lock()?;
+        if !snapshot.exists() {
+            let unfinished = snapshot.with_extension("unfinished");
+            fs::remove_dir_all(&unfinished).ok();
+            self.start(None)?;
+            self.take(CHARTER + 1..self.script.world.end)?;
+            self.daemon.client().declare_current()?;
+            self.daemon.client().snapshot(&unfinished)?;
+            self.remove()?;
+            fs::rename(unfinished, &snapshot)?;
+        }
+        Ok(snapshot)
+    }
+
+    /// For nodes with these `reaches`.
+    pub fn bases(&self, world: &Path, reaches: Vec<FactRef>) -> Result<Bases> {
+        let (mut bases, mut held) = (Vec::new(), self.script.world.end);
+        self.start(Some(world))?;
+        for facts in stops(reaches, held, (held / READS_PER_VERIFICATION).max(LEAST_WORTH)) {
+            let folder = self.daemon.folder.path().with_extension(facts.to_string());
+            let (mut snapshot, second_folder) = (world.to_owned(), folder.join(SECOND_FOLDER));
+            self.take(held..facts)?;
+            copy_folder(&self.daemon.folder.path().join(SECOND_FOLDER), &second_folder)?;
+            if std::mem::replace(&mut held, facts) < facts {
+                snapshot = folder.join("snapshot");
+                self.daemon.client().snapshot(&snapshot)?;
+            }
+            bases.push(Base { facts, snapshot, second_folder: Some(second_folder) });
+        }
+        self.remove().map(|()| Bases(bases))
+    }
+
+    fn start(&self, snapshot: Option<&Path>) -> Result<()> {
+        let catalog = &self.script.catalog;
+        let (secret, credentials) = (catalog.keys.secret(KeyRef::ROOTS[0]), credentials(catalog, CHARTER)?);
+        layout::by_commands(&self.daemon, &secret, &credentials, self.config, snapshot)?;
+        self.daemon.start()?;
+        self.daemon.address().map(drop).with_context(|| format!("see {}", self.daemon.log.display()))
+    }
+
+    fn take(&self, facts: Range<FactRef>) -> Result<()> {
+        let mut client = self.daemon.client();
+        for batch in &facts.chunks(BATCH_FACTS) {
+            let results = client.add_facts(&crate::in_parallel(batch, |fact| self.script.bytes(fact))?)?;
+            ensure!(results.iter().all(|it| it.fate.is_acknowledged()), "a fact to start with was refused");
+        }
+        self.daemon.wait_for_maintenance()
+    }
+
+    fn remove(&self) -> Result<()> {
+        self.daemon.kill();
+        Ok(fs::remove_dir_all(self.daemon.folder.path())?)
+    }
+}
+
+/// Where to leave a snapshot: wherever the nodes above would otherwise be handed more than it is `worth`.
+fn stops(reaches: Vec<FactRef>, world: FactRef, worth: u32) -> Vec<FactRef> {
+    let (mut stops, mut above, mut handed) = (Vec::new(), 0, 0);
+    for (reach, lower) in reaches.into_iter().sorted().rev().chain([world]).tuple_windows() {
+        above += 1;
+        handed += above * u64::from(reach - lower);
+        if handed > worth.into() {
+            stops.push(reach);
+            (above, handed) = (0, 0);
+        }
+    }
+    stops.extend((above > 0).then_some(world));
+    stops.reverse();
+    stops
+}
+
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let name = entry?.file_name();
+        fs::copy(from.join(&name), to.join(&name))?;
+        File::open(to.join(name))?.sync_all()?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+#[test]
+fn a_snapshot_is_left_only_where_it_saves_more_than_it_costs() {
+    assert_eq!(stops(vec![105, 110], 100, 50), [100]);
+    assert_eq!(stops(vec![900, 905, 910], 100, 50), [900]);
+    assert_eq!(stops(vec![900, 905, 400, 110], 100, 50), [100, 400, 900]);
+}
