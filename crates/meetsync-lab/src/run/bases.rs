@@ -4,12 +4,13 @@
 //! seconds and 20 MB. So one device takes them, in order, and leaves a snapshot wherever enough nodes stop.
 
 use std::fs::{self, File};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use meetsync::platform::Folder;
+use meetsync::store::Snapshot;
 use meetsync_cli::Config;
 
 use super::layout::{self, SECOND_FOLDER};
@@ -83,7 +84,8 @@ impl<'a> Source<'a> {
             let unfinished = snapshot.with_extension("unfinished");
             fs::remove_dir_all(&unfinished).ok();
             self.start(None)?;
-            self.take(CHARTER + 1..self.script.world.end)?;
+            let records = Snapshot::open(Arc::new(Folder::read_only(ours)?))?.records()?;
+            self.take(records.map(|record| Ok(record?.fact.bytes().to_vec())))?;
             self.daemon.client().declare_current()?;
             self.daemon.client().snapshot(&unfinished)?;
             self.remove()?;
@@ -99,7 +101,7 @@ impl<'a> Source<'a> {
         for facts in stops(reaches, held, (held / READS_PER_VERIFICATION).max(LEAST_WORTH)) {
             let folder = self.daemon.folder.path().with_extension(facts.to_string());
             let (mut snapshot, second_folder) = (world.to_owned(), folder.join(SECOND_FOLDER));
-            self.take(held..facts)?;
+            self.take((held..facts).map(|fact| self.script.bytes(fact)))?;
             copy_folder(&self.daemon.folder.path().join(SECOND_FOLDER), &second_folder)?;
             if std::mem::replace(&mut held, facts) < facts {
                 snapshot = folder.join("snapshot");
@@ -118,10 +120,10 @@ impl<'a> Source<'a> {
         self.daemon.address().map(drop).with_context(|| format!("see {}", self.daemon.log.display()))
     }
 
-    fn take(&self, facts: Range<FactRef>) -> Result<()> {
+    fn take(&self, facts: impl Iterator<Item = Result<Vec<u8>>>) -> Result<()> {
         let mut client = self.daemon.client();
         for batch in &facts.chunks(BATCH_FACTS) {
-            let results = client.add_facts(&crate::in_parallel(batch, |fact| self.script.bytes(fact))?)?;
+            let results = client.add_facts(&batch.collect::<Result<Vec<_>>>()?)?;
             ensure!(results.iter().all(|it| it.fate.is_acknowledged()), "a fact to start with was refused");
         }
         self.daemon.wait_for_maintenance()

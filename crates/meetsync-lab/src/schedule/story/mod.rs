@@ -126,7 +126,7 @@ impl Story {
         events.extend(self.double_version());
         events.extend(absences.kills_and_starts(self.at(1.0)));
         // Drawn last, so that the rest of the story is the same with them and without.
-        let earlier = self.variety.earlier(devices, random);
+        let earlier = self.variety.earlier(devices);
         events.extend(self.variety.upgrades(&earlier, self.during(SURGE), &absences, random));
         events.sort_by(|a, b| a.0.total_cmp(&b.0));
 

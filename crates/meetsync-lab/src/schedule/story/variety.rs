@@ -20,8 +20,8 @@ pub struct Variety {
 }
 
 impl Variety {
-    pub fn earlier(&self, devices: u32, random: &mut Random) -> Vec<DeviceNumber> {
-        (0..devices).filter(|_| random.random_bool(self.earlier)).collect()
+    pub fn earlier(&self, devices: u32) -> Vec<DeviceNumber> {
+        (0..devices).filter(|&device| lot(device) < self.earlier).collect()
     }
 
     pub fn upgrades(
@@ -38,6 +38,11 @@ impl Variety {
         };
         earlier.iter().filter_map(upgrade).collect()
     }
+}
+
+/// From 0 to 1, by the golden ratio. That is more even than chance, so no machine's disk gets far more than its share.
+fn lot(device: DeviceNumber) -> f64 {
+    (f64::from(device + 1) * (5.0_f64.sqrt() - 1.0) / 2.0).fract()
 }
 
 fn share(text: &str) -> Result<f64, &'static str> {
