@@ -1,6 +1,6 @@
 # Bug 1220: a revocation is listed while only the log has it
 
-**Found by** [an independent check](../durability-checked.md). **Fixed,** but for a full home. It broke line 3 of [the contract](../../docs/promises.md).
+**Found by** [an independent check](../durability-checked.md). **Fixed.** It broke line 3 of [the contract](../../docs/promises.md).
 
 ## What happened
 
@@ -20,6 +20,9 @@ The home is written before the commit is made visible. The same load then forgot
 
 `group_commit::a_revocation_that_the_second_copy_has_not_taken_is_not_seen_before_it_is_in_two_files` shows it with one thread, and `many_threads` under load.
 
-## What is left
+## A full home
 
-If the home has no room for all of the commit's revocations either, the second copy is still written only after they are visible. That takes a flood, a busy or failing copy, a crash within that wait, and harm to the log. It has no test.
+If the home has no room for all of the commit's revocations either, the second copy was still written only after they were visible. That took a flood, a busy or failing copy, a crash within that wait, and harm to the log.
+
+They are now appended to the copy before they are visible, whatever its state, if its lock is free. If it is busy or fails, the home gets their names first. Names alone would have been simpler, but a provisioning would then fill the home with them.
+The copy may so get a revocation twice, until it is next written anew. The test is `revocations_with_no_room_at_home_are_not_seen_before_they_are_in_the_second_folder`.

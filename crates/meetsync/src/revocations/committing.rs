@@ -80,19 +80,28 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
     // The log has them already, so a key that cannot be looked up must not keep them out of the home.
     let with_stake = |(key, record)| (record, Stake::of(before, &key).unwrap_or(Stake::CutOff));
     // Once they are visible, any other caller may list or acknowledge them.
-    let at_home = (confirmed.is_ok() && !is_copied).then(|| {
+    let (mut at_home, mut appending) = (None, None);
+    if confirmed.is_ok() && !is_copied {
         let new: NewRecords = new.into_iter().map(with_stake).collect();
-        (ledger.home.bring(&new), new)
-    });
+        let copies = ledger.home.bring(&new);
+        if copies.is_none() && ledger.second_copy.is_some() {
+            appending = ledger.try_appending(&new);
+            if appending.is_none() {
+                ledger.home.keep_names_of_stored(&new);
+            }
+        }
+        at_home = Some((copies >= Some(2) || appending.is_some(), new));
+    }
     if confirmed.is_ok() {
         commit.publish();
     }
+    drop(appending);
     copying.into_iter().for_each(|copying| copying.end(confirmed.is_ok()));
     confirmed?;
     store.changed();
-    if let Some((copies, new)) = at_home {
-        if copies < Some(2) && !ledger.copy_now(&new) && copies.is_none() {
-            ledger.home.keep_names_of_stored(&new);
+    if let Some((is_in_second_folder, new)) = at_home {
+        if !is_in_second_folder {
+            ledger.copy_now(&new);
         }
         store.notify();
     }

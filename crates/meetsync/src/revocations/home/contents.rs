@@ -142,7 +142,7 @@ impl Contents {
     }
 
     /// Whether it has these bytes, with at least as strong a claim on the store.
-    fn covers(&self, record: &HomeRecord) -> bool {
+    pub fn covers(&self, record: &HomeRecord) -> bool {
         let strength = |it: &HomeRecord| (it.is_exact(), !it.is_unjudged());
         let covers =
             |origin: &Origin| strength(&HomeRecord { origin: *origin, ..record.clone() }) >= strength(record);

@@ -1,11 +1,13 @@
 //! Brings revocations home: those of a commit, and those that a commit has failed to take.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
 
 use super::contents::{JUDGED_NAMES, Stake, bytes_of, merged_names, records_of};
 use super::doubts::revoked_name;
+use super::draining::is_worth_emptying;
 use super::{Home, HomeHost, State};
 use crate::revocations::{HomeRecord, Loss, NAMES, Name, REVOCATIONS};
 use crate::store::{Result, StoreError};
@@ -53,11 +55,29 @@ impl Home {
         self.mend_soon();
     }
 
+    /// For old revocations that the log alone has. Most of the room stays free for new ones, which a full disk needs.
+    pub(in crate::revocations) fn stand_in_for_copy(&self, stored: &[(HomeRecord, Stake)]) {
+        let mut state = self.state.lock();
+        _ = self.read(&mut state);
+        let lacking = stored.iter().filter(|(it, _)| !state.contents.covers(it)).cloned().collect_vec();
+        // They are not counted as needed: the log has them, so harm to the home alone must raise no alarm.
+        if is_worth_emptying(&state.contents) || !state.contents.insert_all(&lacking) {
+            drop(state);
+            return self.keep_names_of_stored(&lacking);
+        }
+        self.mend_soon();
+        self.save(&mut state);
+    }
+
     /// For revocations that the log has, and neither the home nor the second copy could take. Their names stand in for
     /// them if the store is lost.
     pub(crate) fn keep_names_of_stored(&self, stored: &[(HomeRecord, Stake)]) {
         let state = &mut *self.state.lock();
-        let names = stored.iter().filter_map(|(record, _)| revoked_name(&record.revocation()?)).collect_vec();
+        let names = stored.iter().filter_map(|(record, _)| revoked_name(&record.revocation()?));
+        let mut names = BTreeSet::from_iter(names);
+        state.contents.records().iter().flat_map(HomeRecord::names).for_each(|it| _ = names.remove(it));
+        let names = Vec::from_iter(names);
+        self.mend_soon();
         state.copies.label.loss.is_uncopied |= self.insert_names(state, &names, &Stake::CutOff) < names.len();
         self.save(state);
     }

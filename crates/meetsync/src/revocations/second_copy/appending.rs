@@ -8,6 +8,7 @@ use parking_lot::MutexGuard;
 use super::{CopyEntry, CopyState, SecondCopy, entry_of};
 use crate::ingest::Ledger;
 use crate::platform::Job;
+use crate::revocations::{HomeRecord, Stake};
 use crate::store::{Checkpoint, View};
 
 /// It holds the copy's lock until the commit is visible. A rewrite from an earlier view would drop what it has added.
@@ -40,6 +41,15 @@ impl Ledger {
         let checkpoint = self.store().checkpoint(view, view.end(), state.unread_before).ok()?;
         Some(Copying { copy, size_before: state.file.size(), state, entries, checkpoint, is_copied: false })
     }
+
+    /// Appends `new` whatever the state of the copy, unless that is busy. Keep what it returns until they are visible.
+    pub(in crate::revocations) fn try_appending(
+        &self,
+        new: &[(HomeRecord, Stake)],
+    ) -> Option<impl Sized + use<'_>> {
+        let mut state = self.second_copy.as_ref()?.state.try_lock()?;
+        state.append_anyway(new).then_some(state)
+    }
 }
 
 impl Copying<'_> {
@@ -63,6 +73,6 @@ impl Copying<'_> {
             let copied_up_to = self.copy.copied_up_to.load(Ordering::Acquire);
             (self.state.needs_rewrite, self.state.unread_before) = (true, copied_up_to);
         }
-        self.copy.note_work(&self.state);
+        self.copy.note_work(&mut self.state);
     }
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{CopyEntry, CopyFile, CopyOwner, HomeRecord, SecondCopy, Stake};
+use super::{CopyEntry, CopyFile, CopyOwner, HomeRecord, Origin, SecondCopy, Stake};
 use crate::fact::Fact;
 use crate::ingest::Ledger;
-use crate::store::{Result, View};
+use crate::store::{Record, Result, View};
 
 impl CopyOwner for Ledger {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
@@ -32,6 +32,17 @@ impl CopyOwner for Ledger {
             self.store().mark_lost_facts(view)?;
         }
         self.readmit_with(&lacking, quiet)?.commit_with(0)
+    }
+
+    fn keep_uncopied(&self, view: &View, records: Vec<Record>) -> Result<()> {
+        let mut uncopied = Vec::new();
+        for record in records {
+            let origin = if view.is_quiet(&record)? { Origin::Quiet } else { Origin::Judged };
+            let at_home = record.fact.revocation().map(|it| HomeRecord::of(origin(view.durable_end()), it));
+            uncopied.extend(at_home.map(|it| (it, Stake::CutOff)));
+        }
+        self.home.stand_in_for_copy(&uncopied);
+        Ok(())
     }
 
     fn note_checked(&self) {
@@ -88,8 +99,8 @@ impl Ledger {
         self.second_copy.as_ref().map_or(Ok(true), |copy| copy.is_copied(view))
     }
 
-    pub(crate) fn copy_now(&self, new: &[(HomeRecord, Stake)]) -> bool {
-        self.second_copy.as_ref().is_none_or(|copy| copy.copy_now(self.store(), new))
+    pub(crate) fn copy_now(&self, new: &[(HomeRecord, Stake)]) {
+        self.second_copy.iter().for_each(|copy| copy.copy_now(self.store(), new));
     }
 
     /// For a device that cannot read its store. This takes no lock, which a restore may hold for long.

@@ -12,6 +12,7 @@ mod rewritten;
 #[cfg(feature = "internals")]
 mod sharing;
 pub(super) mod skipping;
+mod uncopied;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use super::home::Stake;
 use super::{CopyEntry, CopyFile, HomeRecord, Origin};
 use crate::fact::{Key, NetworkId};
 use crate::platform::{Clock, Disk};
-use crate::store::{Generation, Position, Result, Store, StoreError, View};
+use crate::store::{Generation, Position, Record, Result, Store, StoreError, View};
 
 /// How many revocations are copied at once. It bounds the memory, and what a start reads.
 const KEYS_PER_BATCH: usize = 512;
@@ -61,6 +62,9 @@ pub(crate) trait CopyOwner {
     /// Stores the revocations of keys that the store does not know to be revoked, however full the disk is.
     fn restore(&self, view: &View, facts: Vec<CopyEntry>, has_lost: &mut bool) -> Result<()>;
 
+    /// Keeps elsewhere the revocations in these records of the log, which the copy lacks and cannot take.
+    fn keep_uncopied(&self, view: &View, records: Vec<Record>) -> Result<()>;
+
     /// A search for damage has ended.
     fn note_checked(&self);
 }
@@ -77,9 +81,22 @@ struct CopyState {
     rewrite_has_failed: bool,
     /// The keys that the last rewrite kept, while the rest is filled in, so that they are not copied again.
     rewritten: Rewritten,
+    /// The owner keeps all that the copy lacks. Finding that reads the whole file, so it is not done at each failure.
+    is_handed_over: bool,
 }
 
 impl CopyState {
+    fn append_anyway(&mut self, new: &[(HomeRecord, Stake)]) -> bool {
+        let entries = new.iter().filter_map(|(record, _)| {
+            Some((record.revocation()?, matches!(record.origin, Origin::Quiet(_))))
+        });
+        self.file.append_anyway(&entries.collect_vec()).is_ok()
+    }
+
+    fn is_incomplete(&self) -> bool {
+        self.needs_rewrite || self.unread_before > 0
+    }
+
     /// A store that is caught up can fill the copy again. Any other may need what a bad sector holds, and waits for it.
     fn file_to_read(&mut self, store: &Store) -> &mut CopyFile {
         self.file.skips_bad_sectors = store.is_caught_up();
@@ -105,14 +122,15 @@ impl SecondCopy {
                 needs_rewrite: true,
                 rewrite_has_failed: false,
                 rewritten: Rewritten::default(),
+                is_handed_over: false,
             }
             .into(),
         }
     }
 
-    fn note_work(&self, state: &CopyState) {
-        let has_work = state.needs_rewrite || state.unread_before > 0;
-        self.has_work.store(has_work, Ordering::Relaxed);
+    fn note_work(&self, state: &mut CopyState) {
+        state.is_handed_over &= state.is_incomplete();
+        self.has_work.store(state.is_incomplete(), Ordering::Relaxed);
     }
 
     /// `at` is the uptime, or `None` to forget the last failure.
@@ -168,7 +186,7 @@ impl SecondCopy {
             } else if self.is_check_due() {
                 self.check(store, owner, state)
             } else {
-                self.fill(store, state, &view)
+                self.fill(store, state, &view).inspect_err(|_| _ = state.hand_over_uncopied(store, owner))
             }
         });
         self.note_work(state);
@@ -192,7 +210,7 @@ impl SecondCopy {
     }
 
     fn fill_all(&self, store: &Store, state: &mut CopyState, view: &View) -> Result<()> {
-        while view.end() > 0 && (state.needs_rewrite || state.unread_before > 0) {
+        while view.end() > 0 && state.is_incomplete() {
             self.fill(store, state, view)?;
             if state.needs_rewrite {
                 break;
@@ -230,16 +248,14 @@ impl SecondCopy {
             && view.revoked_keys(uncopied, 1)?.is_empty())
     }
 
-    /// For the revocations of a commit that the log has, and the home has not twice. Returns whether the copy has them.
+    /// For the revocations of a commit that the log has, and the home has not twice.
     /// Copying reads the store, and may wait for a rewrite. If it has not worked, they are appended as they are.
-    pub fn copy_now(&self, store: &Store, new: &[(HomeRecord, Stake)]) -> bool {
+    pub fn copy_now(&self, store: &Store, new: &[(HomeRecord, Stake)]) {
         self.copy_new(store);
         let from = new.iter().map(|(record, _)| record.log_end()).min().unwrap_or(0);
-        let entries = new.iter().filter_map(|(record, _)| {
-            Some((record.revocation()?, matches!(record.origin, Origin::Quiet(_))))
-        });
-        store.view().and_then(|view| self.is_copied_from(&view, from)).unwrap_or(false)
-            || self.state.lock().file.append_anyway(&entries.collect_vec()).is_ok()
+        if !store.view().and_then(|view| self.is_copied_from(&view, from)).unwrap_or(false) {
+            self.state.lock().append_anyway(new);
+        }
     }
 
     /// Copies the revocations that are new in `view`. What fails is left to maintenance.
@@ -286,7 +302,7 @@ impl SecondCopy {
     ) -> Result<()> {
         // A repair or a compaction has replaced what could not be read.
         self.note_failed_rewrite(state, None);
-        state.rewritten = Rewritten::default();
+        (state.rewritten, state.is_handed_over) = Default::default();
         owner.check_seals(view, &mut || {
             let file = state.file_to_read(store);
             let Some(last) = file.read_checkpoint()? else { return Ok(false) };
@@ -314,14 +330,13 @@ impl SecondCopy {
         }
         // The device lists nothing until the mark below, so a wipe cannot take back what it has listed. A second disk that
         // takes nothing must not stop all answers, though.
-        let copied = store.view().and_then(|now| {
-            view.check()?;
-            self.copy_up_to(store, state, &now);
-            _ = self.fill_all(store, state, &now);
-            Ok(())
-        });
+        let now = store.view()?;
+        view.check()?;
+        self.copy_up_to(store, state, &now);
+        _ = self.fill_all(store, state, &now);
+        state.hand_over_uncopied(store, owner)?;
         self.restored.store(view.generation().into(), Ordering::Release);
-        copied
+        Ok(())
     }
 
     /// Copies one batch of what the store held before the copy was begun.

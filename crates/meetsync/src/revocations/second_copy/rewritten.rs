@@ -25,9 +25,12 @@ impl Rewritten {
     }
 
     pub fn contains(&self, view: &View, key: &Key) -> Result<bool> {
-        let is_set =
-            |(page, byte, bit): (u64, usize, u8)| self.0.get(&page).is_some_and(|page| page[byte] & bit != 0);
-        Ok(!self.0.is_empty() && view.revoked_at(key)?.map(place).is_some_and(is_set))
+        Ok(!self.0.is_empty() && view.revoked_at(key)?.is_some_and(|at| self.has_record(at)))
+    }
+
+    pub fn has_record(&self, at: Position) -> bool {
+        let (page, byte, bit) = place(at);
+        self.0.get(&page).is_some_and(|page| page[byte] & bit != 0)
     }
 }
 

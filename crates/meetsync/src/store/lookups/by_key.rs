@@ -32,6 +32,12 @@ impl View {
         self.index.find(&schema::revocations().with(key), |at| Ok(Some(at)))
     }
 
+    /// The same for every revoked key, in the order of the keys.
+    pub(crate) fn revocation_positions(&self) -> Result<impl Iterator<Item = Result<Position>> + use<'_>> {
+        let mut scan = self.index.scan(&schema::revocations())?;
+        Ok(std::iter::from_fn(move || scan.next_position().transpose()))
+    }
+
     /// The first valid revocation of `key`. Any other would say the same.
     pub fn revocation(&self, key: &Key) -> Result<Option<Fact>> {
         Ok(self.revoking(key)?.and_then(|record| record.fact.revocation().cloned()))

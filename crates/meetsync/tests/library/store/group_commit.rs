@@ -276,7 +276,6 @@ fn a_snapshots_revocations_outlast_the_log_although_the_second_disk_was_full() {
 }
 
 #[test]
-#[should_panic(expected = "it has forgotten them")] // Known issue: bug 1222.
 fn a_shared_snapshots_revocations_do_too() {
     provision_beside_a_full_disk_and_lose_the_log(Provenance::ThisMachine);
 }

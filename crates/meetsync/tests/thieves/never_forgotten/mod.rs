@@ -11,3 +11,4 @@ pub mod notices;
 pub mod old_stores;
 pub mod passed_over;
 pub mod second_copy;
+mod uncopied;

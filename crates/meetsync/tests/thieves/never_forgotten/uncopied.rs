@@ -1,0 +1,91 @@
+//! What the second copy cannot take is in another file before the device shows it.
+
+use std::sync::{Arc, OnceLock};
+
+use meetsync::fact::Fact;
+use meetsync::platform::Disk;
+use meetsync::{Platform, Provenance, provision};
+use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::network::{is_revoked, maintain};
+
+use crate::bulk::device;
+use crate::tablet::{ANY_ROOM, Room, Tablet};
+
+/// As the command does, which leaves the second copy to the first start.
+fn provision_store_alone(scene: &Tablet, history: &[Fact]) {
+    let snapshot = Arc::new(FaultyDisk::default());
+    device(&scene.net, &scene.net.teams[20][4], history).snapshot(&*snapshot).unwrap();
+    let platform = Platform::on(Arc::new(scene.store.clone()));
+    provision(&platform, snapshot, Provenance::ThisMachine, &scene.settings(), &mut |_, _| ()).unwrap();
+}
+
+#[test]
+fn a_bad_sector_at_the_first_start_leaves_no_shown_revocation_in_the_log_alone() {
+    let scene = Tablet::new();
+    let (keys, enrollments, junk) = scene.junk();
+    provision_store_alone(&scene, &[&enrollments[..], &junk, &scene.revocation()].concat());
+    let logs = scene.store.image().into_iter().filter(|(name, _)| name.starts_with("facts"));
+    for (name, bytes) in logs {
+        let place = bytes.windows(32).rposition(|window| window == keys[100].key().0);
+        place.into_iter().for_each(|place| scene.store.spoil(&name, place));
+    }
+    let tablet = scene.start();
+    assert!(scene.store.failed_reads() > 0);
+    let assert_kept_if_shown = || {
+        let is_shown = tablet.trust().is_ok_and(|trust| trust.is_revoked(&scene.stolen().key()).unwrap());
+        let wiped = scene.start_on(Arc::new(FaultyDisk::default()), scene.copy.durable());
+        assert!(!is_shown || is_revoked(&wiped, scene.stolen()), "a wipe has taken it back");
+        is_shown
+    };
+    assert_kept_if_shown();
+    scene.store.stop_failing();
+    maintain(&tablet);
+    assert!(assert_kept_if_shown());
+}
+
+#[test]
+fn a_copy_that_is_lost_on_a_full_disk_and_a_later_wipe_give_no_yes() {
+    for (room, is_restarted) in itertools::iproduct!(ANY_ROOM, [false, true]) {
+        let scene = Tablet::with(*room);
+        let (keys, enrollments, revocations) = scene.junk();
+        provision_store_alone(&scene, &[&enrollments[..], &revocations].concat());
+        let mut tablet = scene.start();
+        maintain(&tablet);
+        let copy = scene.copy.list().unwrap().into_iter().find(|name| name.starts_with("revocations"));
+        scene.copy.remove(&copy.unwrap()).unwrap();
+        scene.copy.leave_free(0);
+        if is_restarted {
+            drop(tablet);
+            tablet = scene.start();
+        }
+        tablet.ledger().check_second_copy_soon();
+        while let Ok(true) = tablet.maintain() {}
+        let wiped = scene.start_on(Arc::new(FaultyDisk::default()), scene.copy.durable());
+        scene.assert_no_yes_after_meetings(&wiped, &enrollments, &keys);
+    }
+}
+
+#[test]
+fn revocations_with_no_room_at_home_are_not_seen_before_they_are_in_the_second_folder() {
+    for is_copy_full in [false, true] {
+        let scene = Tablet::with(Room::Small);
+        let ((keys, enrollments, revocations), tablet) = (scene.junk(), scene.set_up(&[]));
+        maintain(&tablet);
+        if is_copy_full {
+            scene.copy.leave_free(0);
+        } else {
+            // The copy has yet to be written again, so no commit appends to it in the usual way.
+            tablet.ledger().store().compact(&|_| false, &mut |_, _| ()).unwrap();
+        }
+        let (when_seen, key) = (Arc::new(OnceLock::new()), keys[0].key());
+        let (watched, copy, image) = (tablet.clone(), scene.copy.clone(), when_seen.clone());
+        tablet.on_change(move || {
+            if watched.ledger().store().view().unwrap().is_revoked(&key).unwrap() {
+                image.get_or_init(|| copy.durable());
+            }
+        });
+        tablet.ledger().add(&[&enrollments[..40], &revocations[..40]].concat()).unwrap();
+        let wiped = scene.start_on(Arc::new(FaultyDisk::default()), when_seen.wait().clone());
+        scene.assert_no_yes_after_meetings(&wiped, &enrollments, &keys[..40]);
+    }
+}
