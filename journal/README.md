@@ -611,7 +611,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1102](bugs/bug-1102-a-search-stops-in-silence.md) | The search for earlier keys stops in silence | fixed |
 | [1103](bugs/bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
 | [1290](bugs/bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
-| [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | open |
+| [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
 | [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | open |
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |

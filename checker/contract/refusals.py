@@ -33,8 +33,11 @@ def check(history: History, findings: Findings) -> None:
     findings.require(due < LEAST_QUESTIONS or refused <= due * MOST_REFUSED_SHARE, ANSWERS, "the fleet", f"refused {refused} of {due} questions after a finished meeting")
 
 
-def is_answer_due(history: History, call: Call, held: Trust) -> bool:
-    """In the period it has finished a meeting with a sound peer that called itself a witness, and both are still trusted."""
+def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None = None) -> bool:
+    """In the period it has finished a meeting with a sound peer that called itself a witness, and both are still trusted.
+
+    One does not count if its link went down before it had settled `subtree`.
+    """
     run, period = call.run, history.boots[0]["stale_after"]
     if run.on_damage or not held.trusted(history.keys[run.device]):
         return False
@@ -45,9 +48,16 @@ def is_answer_due(history: History, call: Call, held: Trust) -> bool:
             # One that leaves out a thief's subtree is enough, but for a device that has lost its past.
             is_finished = outcome == "complete" or outcome == "partial" and claimed_to_be_witness(run, before)
             is_sound = len(history.far_ends(meeting)) == 1 and not had_disk_trouble(history, peer, meeting.end)
+            is_finished &= not (subtree and was_cut_before(history, meeting, subtree))
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
                 return True
     return False
+
+
+def was_cut_before(history: History, meeting: Call, subtree: str) -> bool:
+    """A partial meeting that ran to its end gives a reason. Release 0.1.0 gives none for one that did not, and no fault."""
+    is_cut = meeting.body.get("fault") == "link" or not meeting.body.get("reason")
+    return is_cut and not {subtree}.union(*history.catalog.lineages(subtree)).isdisjoint(meeting.body.get("unsettled", ()))
 
 
 def claimed_to_be_witness(run: Run, time: float) -> bool:
@@ -80,7 +90,8 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
         case "enrolled_since":
             is_true = any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in met)
         case "no_room" | "fact_awaited" | "not_agreed":
-            is_true, has_cause = True, not is_due if reason == "not_agreed" else lacked_room
+            is_true = True
+            has_cause = not is_answer_due(history, call, after, staleness.get("subtree")) if reason == "not_agreed" else lacked_room
             if not has_cause:
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)

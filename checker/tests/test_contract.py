@@ -2,7 +2,7 @@
 import unittest
 
 from .. import contract
-from ..contract.lines import ANSWERS, CONVERGES, FINAL, HONEST, SAME
+from ..contract.lines import ANSWERS, CONVERGES, FINAL, HONEST, LOCAL, SAME
 from ..judge import agreement, durability, feeds, freshness, judge, meetings, replays, revocations, travel
 from . import test_doctored, test_limits, test_witnesses
 from .limits import Limits
@@ -47,7 +47,7 @@ class Refuser(Story):
         for device in "ab":
             self.start(device, *FIRST)
             self.link(device)
-        self.call("a", "meetings", COMPLETE, address="b")
+        self.call("a", "meetings", COMPLETE, "the meeting", address="b")
         for _ in range(20):
             self.call("a", "trusted", stale("unconfirmed", branch="B"), "each question", key="B")
         self.follow("a")
@@ -94,6 +94,12 @@ class Contract(unittest.TestCase):
     def test_so_does_calling_every_meeting_partial(self):
         self.assertEqual(violations(Skipper, {}), set())
         self.assertEqual(violations(Skipper, {"each meeting": {**COMPLETE, "outcome": "partial", "unsettled": ["A"]}}), {SAME})
+
+    def test_a_link_that_went_down_explains_only_the_subtrees_that_it_left(self):
+        cut = {"outcome": "partial", "unsettled": ["A"], "reason": "the link went down", "fault": "link"}
+        for meeting, subtree, is_explained in (cut, "A", True), ({**cut, "fault": None}, "A", False), ({**cut, "unsettled": ["C"]}, "A", False), (cut, None, False):
+            found = violations(Refuser, {"the meeting": meeting, "each question": stale("not_agreed", subtree=subtree)})
+            self.assertEqual(LOCAL not in found, is_explained, meeting)
 
     def test_only_harm_to_every_copy_excuses_a_forgotten_revocation(self):
         forgotten = {"facts afterwards": page(*FIRST)}

@@ -223,7 +223,7 @@ impl Meeting {
                 session.receive(unread.make_contiguous());
             }
             let mut report = session.finish();
-            if report.outcome == Outcome::Cut && report.reason.is_none() {
+            if matches!(report.outcome, Outcome::Cut | Outcome::Partial) && report.reason.is_none() {
                 report.reason = why_over.or(self.input.inbox.lock().ended).map(String::from);
                 report.fault.get_or_insert(Fault::Link);
             }

@@ -234,7 +234,7 @@ impl Driver {
             report.bytes_sent = report.bytes_sent.saturating_sub(self.unsent.len() as u64);
         }
         // A meeting that has a reason of its own was not cut by the link.
-        if report.outcome == Outcome::Cut && report.reason.is_none() {
+        if matches!(report.outcome, Outcome::Cut | Outcome::Partial) && report.reason.is_none() {
             report.reason = Some(why_ended.into());
             report.fault.get_or_insert(Fault::Link);
         }

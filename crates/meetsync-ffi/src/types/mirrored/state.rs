@@ -158,7 +158,7 @@ struct Report {
     outcome: Outcome,
     /// Why it was not complete, where that is known.
     reason: Option<String>,
-    /// Who or what is at fault, if it was cut and that is known.
+    /// Who or what is at fault, if it ended early and that is known.
     fault: Option<Fault>,
     /// The key that the peer proved. Without one this was no meeting: the caller may have been a recording.
     peer: Option<Key>,

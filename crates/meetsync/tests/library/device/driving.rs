@@ -74,6 +74,23 @@ fn a_cut_meeting_says_why() {
 }
 
 #[test]
+fn a_partial_meeting_that_the_link_has_ended_says_so() {
+    let net = meetsync_testkit::Network::new();
+    let admin = &net.teams[0][0];
+    let (ahead, behind) = (net.device(admin, &admin.subkeys(5000)), net.device(&net.teams[1][3], &[]));
+    let ([near, far], dialer) = (sockets(), driver(&ahead, Side::Dialer));
+    let dialer = thread::spawn(move || dialer.run(near, |_| {}));
+    let report = driver(&behind, Side::Listener).run(&far, |session| {
+        if session.report().outcome == Outcome::Partial {
+            far.shutdown(std::net::Shutdown::Both).ok();
+        }
+    });
+    assert_eq!((report.outcome, &report.unsettled[..]), (Outcome::Partial, &[admin.key()][..]));
+    assert_eq!((report.reason.as_deref(), report.fault), (Some("the link went down"), Some(Fault::Link)));
+    dialer.join().unwrap();
+}
+
+#[test]
 fn a_meeting_that_is_cut_for_its_memory_ends_though_the_link_stays_up() {
     let net = meetsync_testkit::Network::new();
     let mut settings = meetsync_testkit::network::settings();
