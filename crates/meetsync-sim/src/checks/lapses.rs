@@ -79,6 +79,24 @@ impl Observer {
             && self.model.live_grants(self.key).any(|grant| !grant.chain_to(self.key).contains(branch))
     }
 
+    /// Whether `why` names a key for which a witness had spoken by another enrollment, in a subtree that has been full since.
+    pub(super) fn has_lost_first_slot(&self, why: &Staleness, given: &Given) -> bool {
+        let Staleness::EnrolledSince { key } = why else { return false };
+        let has_slot =
+            |full: &Vec<Key>| self.model.grants_of(*key).any(|grant| grant.above.starts_with(full));
+        self.declined_since(given.calls).iter().any(has_slot)
+    }
+
+    /// The subtrees in which it may have declined a fact, since it had made so many calls.
+    pub fn declined_since(&self, calls: u64) -> Vec<Vec<Key>> {
+        self.declined_in.iter().filter(|(_, last)| **last >= calls).map(|(it, _)| it.clone()).collect()
+    }
+
+    /// Its next call may act on what it has declined there.
+    pub fn note_declined_again(&mut self, subtrees: Vec<Vec<Key>>) {
+        self.declined_in.extend(subtrees.into_iter().map(|subtree| (subtree, self.calls + 1)));
+    }
+
     /// Under an alarm it answers nothing.
     pub(super) fn may_be_alarmed(&self, why: &Staleness) -> bool {
         self.may_have_alarm && matches!(why, Staleness::RevocationDeclined { .. })
@@ -94,9 +112,7 @@ impl Observer {
 
     /// Whether a full subtree or a full disk may keep it from answering, since it had made so many calls.
     pub fn may_withhold(&self, question: &Question, calls: u64) -> bool {
-        let declined = self.declined_in.iter().filter(|(_, last)| **last >= calls);
-        let mut full =
-            with_crowds(declined.map(|(subtree, _)| subtree.clone()).collect(), self.caps.left_out);
+        let mut full = with_crowds(self.declined_since(calls), self.caps.left_out);
         // A witness may take back what it has agreed in a meeting that is still open, and nothing older.
         full.extend(
             self.retracted.iter().filter(|(began, _)| *began <= calls).map(|(_, subtree)| subtree.clone()),

@@ -22,6 +22,8 @@ pub struct End {
     pub session: Option<Session>,
     /// It checks and commits for the session, whenever the link lets it.
     pub worker: Option<Rc<Worker>>,
+    /// Where that may have declined facts. The session takes back agreements there only in its next call.
+    pub declined_by_worker: Vec<Vec<Key>>,
     pub report: Report,
     /// Its store could not be read when it began, so it only listens for revocations.
     pub is_listening: bool,
@@ -76,6 +78,7 @@ impl End {
             is_listening,
             session: Some(session),
             worker: None,
+            declined_by_worker: Vec::new(),
             report: Report::default(),
             arriving: VecDeque::new(),
             heard: Vec::new(),

@@ -1,16 +1,17 @@
 //! Calling a session, and what must hold of a meeting after each call.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
 use meetsync::meeting::wire::{Message, Omission, OrphanMessage};
-use meetsync::{Outcome, Report, Session, Side};
+use meetsync::{Caps, Outcome, Report, Session, Side};
 use meetsync_testkit::Model;
 
 use super::{Link, wire};
 use crate::checks::Items;
-use crate::checks::{Checked, Item, Observer, Question, Says, ensure};
+use crate::checks::{Checked, Item, Question, Says, ensure};
 use crate::node::Node;
 use crate::world::genesis::GENESIS;
 
@@ -60,6 +61,8 @@ impl Link {
         end.was_witness |= was_confirmed && !end.was_confirmed_here;
         node.offer(end.traffic.offered.iter().filter_map(Fact::revoked_key));
         node.observer.offered.clone_from(&end.traffic.offered);
+        node.observer.note_declined_again(std::mem::take(&mut end.declined_by_worker));
+        node.observer.planted.clone_from(&end.traffic.planted);
         let (errors, failed_reads) = (node.disk.errors(), node.disk.failed_reads());
         let (result, report) = end.budget.charge(|| call(&mut end.session));
         // After a failed read it cannot tell that it holds them already. After a failed write the meeting may not count,
@@ -137,7 +140,7 @@ impl Link {
             };
             // Once orphans have been named, one whose enrollment is held or came with it need not have been.
             let is_late = |key: &Key| {
-                self.ends.iter().any(|end| end.traffic.has_named_orphans)
+                self.ends.iter().any(|end| end.traffic.held_when_named.is_some())
                     && (is_known(*key)
                         || self.ends[index]
                             .traffic
@@ -335,9 +338,14 @@ impl Link {
             let (givers, taker) =
                 (&nodes[self.ends[giver].node].observer.model, &nodes[self.ends[1 - giver].node]);
             let unheard = self.ends[giver].at_start.model.revoked.difference(&taker.observer.model.revoked);
+            let when_named = self.ends[1 - giver].traffic.held_when_named.as_ref();
+            let observers = [&nodes[self.ends[giver].node].observer, &taker.observer];
             let is_offered = |key: &&Key| {
-                !nodes[self.ends[giver].node].observer.quiet.contains(key)
-                    || givers.live_grants(**key).next().is_some()
+                let is_enrolled = |model: &Model| model.live_grants(**key).next().is_some();
+                !observers[0].quiet.contains(key)
+                    || (is_enrolled(givers)
+                        && when_named
+                            .is_none_or(|[givers, takers]| is_enrolled(givers) || is_enrolled(takers)))
             };
             // Its enrollment may have come to the giver after the offer was made.
             let is_orphan = |key: Key| {
@@ -345,8 +353,15 @@ impl Link {
                 givers.live_grants(key).next().is_none() || (was_one && !taker.observer.model.is_trusted(key))
             };
             let may_stay = |key: Key| {
-                is_orphan(key)
-                    && is_past_a_bound(&nodes[self.ends[giver].node].observer, &taker.observer, key)
+                let caps = observers.map(|it| &it.caps);
+                // A third device may since have enrolled the key, or others whose orphans took the room.
+                let was_left_out = |[givers, takers]: &[Rc<Model>; 2]| {
+                    let taken = givers.revocations().filter(|fact| taker.observer.model.holds(fact));
+                    [givers, takers].iter().all(|model| model.live_grants(key).next().is_none())
+                        && is_past_a_bound(caps, [givers, &takers.with(taken)], key)
+                };
+                (is_orphan(key) && is_past_a_bound(caps, observers.map(|it| &*it.model), key))
+                    || when_named.is_some_and(was_left_out)
             };
             let key = unheard.filter(is_offered).find(|key| is_due(giver, **key) && !may_stay(**key))?;
             Some(format!("{} lacks the revocation of {key:?}", taker.name()))
@@ -379,10 +394,9 @@ impl Link {
 }
 
 /// Whether the orphan of `key` may be one too many for the giver to name, or for the taker's room.
-fn is_past_a_bound(giver: &Observer, taker: &Observer, key: Key) -> bool {
-    let [offered, wanted] = [giver, taker].map(|it| it.caps.orphans_per_group.min(it.caps.orphans_per_offer));
-    let named = offered.min(wanted).min(giver.caps.orphans_of_strangers);
-    let (caps, giver, taker) = (&taker.caps, &giver.model, &taker.model);
+fn is_past_a_bound([givers, caps]: [&Caps; 2], [giver, taker]: [&Model; 2], key: Key) -> bool {
+    let [offered, wanted] = [givers, caps].map(|it| it.orphans_per_group.min(it.orphans_per_offer));
+    let named = offered.min(wanted).min(givers.orphans_of_strangers);
     let signers = |model: &Model| {
         let is_orphan =
             |fact: &&Fact| fact.revoked_key().is_some_and(|key| model.live_grants(key).next().is_none());

@@ -34,7 +34,8 @@ pub struct Traffic {
     asked: BTreeSet<[u8; 8]>,
     /// The first bytes of the keys that it has been offered as orphans, and of those that it has been asked for.
     pub orphans_named: BTreeSet<[u8; 8]>,
-    pub has_named_orphans: bool,
+    /// What its peer and it held when the first of those were named.
+    pub held_when_named: Option<[Rc<Model>; 2]>,
     pub orphans_wanted: BTreeSet<[u8; 8]>,
     /// The same, of a refused peer's last words.
     pub last_named: BTreeSet<[u8; 8]>,
@@ -43,6 +44,8 @@ pub struct Traffic {
     pub pages_offered: Vec<[u8; 8]>,
     /// What a liar has sent it as facts, less the real ones. A forged enrollment gets an answer too.
     forgeries: Vec<Vec<u8>>,
+    /// The real ones, message by message.
+    pub planted: Vec<Rc<[Fact]>>,
     /// The keys that it was asked about, knew to be revoked and has acknowledged, and the keys whose revocations it has sent.
     pub must_tell: BTreeSet<Key>,
     pub has_told: BTreeSet<Key>,
@@ -77,6 +80,7 @@ impl Link {
             let [own, peers] = [index, 1 - index].map(|end| nodes[self.ends[end].node].can_show_whole_copy());
             self.contact(index).remembers.set(own && (peers || is_from_liar));
         }
+        let held = [1 - index, index].map(|end| nodes[self.ends[end].node].observer.model.clone());
         let end = &mut self.ends[index];
         if let Message::LeftOut(Omission::Changed, subtrees) = message {
             let retracted = subtrees.0.iter().map(|subtree| (end.at_start.calls, subtree.to_vec()));
@@ -108,7 +112,7 @@ impl Link {
         let traffic = &mut end.traffic;
         match message {
             Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
-                traffic.has_named_orphans = true;
+                traffic.held_when_named.get_or_insert(held);
                 traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
                 traffic.pages_offered.extend(chosen.0.iter().chain(further.0.iter().map(|(tag, _)| tag)));
             }
@@ -150,6 +154,7 @@ impl Link {
         }
         if is_from_liar && message.carries_facts() {
             traffic.forgeries.push(without(bytes, &facts));
+            traffic.planted.push(facts.clone().into());
         }
         traffic.offered.extend(facts.into_iter().filter(|fact| !model.holds(fact)));
     }

@@ -23,7 +23,10 @@ impl Link {
         while let Some(worker) = self.ends[end].worker.clone().filter(|worker| worker.has_job()) {
             let mut jobs = Job::ALL;
             self.workers_rng.shuffle(&mut jobs);
+            let node = self.ends[end].node;
+            let calls = nodes[node].observer.calls;
             self.drive(nodes, end, move |_| jobs.into_iter().any(|job| worker.work_on(job)))?;
+            self.ends[end].declined_by_worker = nodes[node].observer.declined_since(calls + 1);
             (has_worked, self.ends[end].is_waiting) = (true, false);
             if self.workers_rng.bool() {
                 break;
