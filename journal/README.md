@@ -151,6 +151,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
 | [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
+| [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
 | [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
@@ -649,3 +650,4 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
 | [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
+| [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |

@@ -2,4 +2,5 @@
 
 mod admission;
 mod answers;
+mod cures;
 mod witnesses;

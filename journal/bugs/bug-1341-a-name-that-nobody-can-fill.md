@@ -1,0 +1,35 @@
+# Bug 1341: a doubted key needs a person if no peer holds its revocation
+
+**Found by** the simulator: [four seeds](../failing-seeds.md), two of them among 20,000 usual ones. **Open.** It breaks the letter of line 10 of [the contract](../../docs/promises.md), which allows an operator only under limit C.
+
+## What happens
+
+A device with a full disk or a damaged store gets more revocations than its home has room for, and keeps the names of the rest. Every other holder is then wiped, refused or gone.
+The device refuses about those keys and their teams for good, and is no witness for them. A peer with no other witness cannot deny an unknown key.
+
+Meeting any holder ends it, and so does revoking the key anew or a key above it (`doubted/cures.rs`). The refusal names these cures.
+
+## How much it takes
+
+| | whole revocations before the first name |
+| --- | --- |
+| the seeds, whose homes have 128 KiB | from about 80 |
+| the usual 4 MiB, on a full disk, all from one team, of 206 bytes each | 4,750, measured in steps of 50 |
+
+A device with a damaged store and the usual home met a carrier of 8,000. It took 480 in that meeting, and refused about none of the 8,000 afterwards.
+
+## Why it stays
+
+The room is bounded and the revocations are not, so past some point a device has at most a name. Then two histories look the same to it: a holder comes tomorrow, or none is left.
+
+| option | why not |
+| --- | --- |
+| give the name up after a period, or after complete meetings | In the first history it says yes for a key whose valid revocation it has seen. The planted bug `doubted-key-trusted` does that, and the judge of the design catches it by seed 21 |
+| say no for that key | Its peers say yes, which breaks line 2, and a name proves nothing to them |
+| keep no name | The contract allows that, as limit A. It is the first option at once |
+
+So line 10 can be kept only by trusting a stolen key, and we would rather break it. **We propose that it read "Only limits A and C can need an operator",** which the alarm for too many names needs too. That takes an independent check of this argument, so the contract is unchanged.
+
+## Test
+
+`names_whose_revocations_no_peer_holds_need_no_person` is expected to fail.

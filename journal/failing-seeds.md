@@ -1,0 +1,38 @@
+# Fifteen failing seeds, and six planted bugs
+
+Fifteen seeds of the simulator failed at `a4971332`, and none was traced. One was a real loss, four are one real stall, and in ten the judge of the design was wrong. The judge of the contract is unchanged.
+
+| seeds | what it is |
+| --- | --- |
+| 930002888 | [Bug 1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md), fixed |
+| 885001071 `--wide-damage`, 912000334, 930001184, 930002233 | [Bug 1341](bugs/bug-1341-a-name-that-nobody-can-fill.md), open. They still fail: the judges were not taught to excuse it |
+
+## Where the judge was wrong
+
+Each cause was read from the trace, with prints added to the library. Each new rule is as narrow as its cause.
+
+| seeds | what happened | the old rule | the new rule |
+| --- | --- | --- | --- |
+| 930002215, 930003579, 930016959 | A shrunk room for strangers' orphans was full when they were named (limit D). Their enrollments, or those of the keys that had the room, came before the meeting ended | The bound is judged by what the two hold at the end | Or by what they held when the first orphan was named, if neither had a live enrollment of that key then. What the taker took from the giver counts towards the room |
+| 930017465 | A quiet revocation's key was enrolled at its holder after that had said its last word | It is due once its key is enrolled | Unless neither side had that enrollment when the orphans were named |
+| 930005202 | A worker declined a fact, the device answered, and six calls later the session took back the agreement on that subtree | An agreement ends in the call that declines | Or in that session's next call |
+| 930015280 | A yes rested on the agreed slot of the key's first enrollment, which was cut off. That subtree then filled | Only a live enrollment's subtree can end an answer | For `enrolled_since`, so can any enrollment's of the key that is named |
+| 930013326 | The witness had two chains. One lacked a second word, and the other had just come. The device named the second | A missing second word excuses `unconfirmed` | Also `enrolled_since`, whose truth is checked apart |
+| 1899, and the fresh 1340000948 `--at-home` | A liar put a small enrollment behind a large fact in one group. Both were declined, and the enrollment was awaited | Only a fact that does not fit can be awaited | Or one that a liar sent behind it in the same message, within that subtree |
+| 914000663, 1270000980 and the fresh 1340001421, all `--at-home` | The home had 5 or 10 bytes for names, and the disk was full or failed. A name was dropped, which raised the alarm, although the key was revoked by the end of that call | The alarm needs a key that stays unstored | With no room for even one name, any revocation that comes to a faulty disk may raise it |
+
+The last alarm is needless, and we left it: with the usual caps it takes 6 MiB of names first.
+
+## The six planted bugs
+
+No seed caught these, because a second defence covers for each. So `found/last_defences.rs` has scenes in which one stands alone. They take a second.
+
+| planted bug | what hid it | caught by |
+| --- | --- | --- |
+| `repair-skips-failed-read` | A read is tried five times, and the first passes over the log end the repair. The scene tries 50 moments; the first 16 were not enough | `NoFactLost` |
+| `probe-needs-an-enrollment`, `full-subtree-not-probed` | The same revocations cross as orphans, unless there are too many | `RevocationsCross` |
+| `full-subtree-not-surveyed` | The first probe names 256 keys. 150 keys did not show it, and 300 do | `RevocationsCross` |
+| `cut-off-midway-untold` | The latest eight revocations are passed on anyway. Six later ones did not hide it, and nine do | `NoWitnessKnewBetter` |
+| `revocation-declined-with-its-group` | **It was no bug any more:** the same call stores a revocation that was passed over. The plant now takes that away too, for a trusted key. A probe still fetches it, so only the judge of the design objects | `RevocationDeclined` |
+
+We ran the six in a development build with all bugs planted. The other 58 were not run again.
