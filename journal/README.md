@@ -116,6 +116,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [cost-of-looking](cost-of-looking.md) | What each request and command costs at 3 million facts, and how lists are paged |
 | [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
+| [radio-budget](radio-budget.md) | A day on one battery: gossip at a bounded rate, quotas for revocations, and metered links |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
 | [console-says-what-is-so](console-says-what-is-so.md) | The console asks the device, where it had guessed |
 | [typed-and-saved](typed-and-saved.md) | One reader each for times, tickets, sheets and folders |
