@@ -54,20 +54,20 @@ impl Entry {
 }
 
 impl RecentlyRevoked {
-    /// The list with one more entry, whose key was first enrolled `at` that position.
-    pub fn with(
-        &self,
+    /// Adds an entry, whose key was first enrolled `at` that position. If that fails, the list is as it was.
+    pub fn insert(
+        &mut self,
         first_subtree: Subtree,
         at: Position,
         most: usize,
         enrolled_at: impl Fn(&Key) -> Result<Position>,
-    ) -> Result<Self> {
-        let newest = Entry { first_subtree, enrolled_at: at.into() };
-        let mut list = Self([newest].into_iter().chain(self.0.iter().cloned()).collect());
-        if list.0.len() > most {
-            list.0.remove(list.to_evict(enrolled_at)?);
+    ) -> Result<()> {
+        self.0.insert(0, Entry { first_subtree, enrolled_at: at.into() });
+        if self.0.len() > most {
+            let place = self.to_evict(enrolled_at).inspect_err(|_| drop(self.0.remove(0)))?;
+            self.0.remove(place);
         }
-        Ok(list)
+        Ok(())
     }
 
     /// The oldest entry of the busiest subtree, apart from those whose keys have been trusted longest.
@@ -90,15 +90,17 @@ impl RecentlyRevoked {
         let mut places = (0..self.0.len()).collect_vec();
         for level in 0..=MAX_CHAIN {
             let most = MOST_IN_SUBTREE.get(level).copied().unwrap_or(1);
-            // They agree on all that is above this level.
+            // They agree on all that is above this level. Nobody can make two keys share 15 bytes, and one number
+            // sorts several times as fast as a key, which counts in a flood.
             let share = |place: &usize| {
                 let chain = &self.0[*place].first_subtree;
-                (chain.get(level), chain.len() > level + 1)
+                let key = chain.get(level).map_or(0, |key| u128::from_be_bytes(key.0.as_chunks().0[0]));
+                (key << 2 | chain.len().saturating_sub(level).min(2) as u128, *place)
             };
-            let by_child = places.iter().copied().sorted_by_key(share).collect_vec();
-            let children = by_child.chunk_by(|a, b| share(a) == share(b));
-            match children.max_by_key(|child| (child.len(), child.last().copied())) {
-                Some(child) if child.len() > most => places = child.to_vec(),
+            let by_child = places.iter().map(share).sorted_by_key(|(share, _)| *share).collect_vec();
+            let children = by_child.chunk_by(|a, b| a.0 == b.0);
+            match children.max_by_key(|child| (child.len(), child.last().map(|(_, place)| *place))) {
+                Some(child) if child.len() > most => places = child.iter().map(|(_, place)| *place).collect(),
                 _ => return (places, level),
             }
         }
@@ -210,8 +212,7 @@ mod tests {
         /// Keys were enrolled in the order of their first bytes.
         fn add(&mut self, first_subtree: Subtree) {
             let at = first_subtree.last().unwrap().0[0].into();
-            *self = self
-                .with(first_subtree, at, crate::Caps::default().recently_revoked, |_| unreachable!())
+            self.insert(first_subtree, at, crate::Caps::default().recently_revoked, |_| unreachable!())
                 .unwrap();
         }
 
