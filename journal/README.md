@@ -58,6 +58,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
 | [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
 | [layout-tried](layout-tried.md) | A newcomer follows a revocation with the architecture page alone |
+| [live-thief](live-thief.md) | What a flood costs while it goes round, a second sketch that leaves it out, and why it is not rationed |
 | [many-revocations](many-revocations.md) | Only one side names its keys, and a team's oldest keys keep their places in the list |
 | [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |
 | [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |

@@ -19,7 +19,7 @@ use snow::{Builder, HandshakeState, TransportState};
 use zeroize::Zeroizing;
 
 use super::frames::{ECHO_BYTES, Opening, SEALED_BYTES};
-use super::hearsay;
+use super::{crowds, hearsay};
 use crate::fact::signature::Claim;
 use crate::fact::{Key, MembersSecret, NetworkId, Purpose, SignError, Signature, Signer};
 use crate::meeting::leftovers::{left_behind, mark_search};
@@ -53,7 +53,7 @@ pub struct Offer {
 
 impl Default for Offer {
     fn default() -> Self {
-        Self { versions: VERSIONS, features: Self::FULL_MEETINGS | Self::SUMMED_KEYS }
+        Self { versions: VERSIONS, features: Self::FULL_MEETINGS | Self::SUMMED_KEYS | Self::CROWDS_APART }
     }
 }
 
@@ -64,6 +64,8 @@ impl Offer {
     pub const UNREADABLE: u32 = 1 << 1;
     /// The sender can compare the revoked keys by their sum.
     pub const SUMMED_KEYS: u32 = 1 << 3;
+    /// The sender answers a sketch that leaves out crowds with one of its own.
+    pub const CROWDS_APART: u32 = 1 << 5;
 
     /// The highest version that both speak.
     pub fn version_with(&self, other: &Self) -> Option<u8> {
@@ -209,9 +211,8 @@ impl Channel {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::FULL_MEETINGS == 0)
     }
 
-    pub(in crate::meeting) fn sums_keys(&self) -> bool {
-        let shared = self.peer.as_ref().map_or(0, |(_, offer)| offer.features & self.offer.features);
-        shared & Offer::SUMMED_KEYS != 0
+    pub(in crate::meeting) fn both_offer(&self, feature: u32) -> bool {
+        self.peer.as_ref().is_some_and(|(_, offer)| offer.features & self.offer.features & feature != 0)
     }
 
     /// A value that both sides know, and that nobody knew before this meeting.
@@ -429,8 +430,14 @@ impl Channel {
             rest = after;
             let is_unknown = |number: &u8| {
                 *number >= FIRST_OPTIONAL_MESSAGE
-                    && ![hearsay::NUMBER, left_behind::NUMBER, mark_search::NUMBER, FURTHER_REASONS]
-                        .contains(number)
+                    && ![
+                        hearsay::NUMBER,
+                        left_behind::NUMBER,
+                        mark_search::NUMBER,
+                        FURTHER_REASONS,
+                        crowds::NUMBER,
+                    ]
+                    .contains(number)
             };
             if body.first().is_none_or(is_unknown) {
                 continue;

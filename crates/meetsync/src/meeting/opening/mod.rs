@@ -3,6 +3,7 @@
 
 pub(super) mod admission;
 pub(super) mod channel;
+pub(super) mod crowds;
 pub(super) mod eager;
 pub(super) mod early;
 pub(super) mod frames;

@@ -4,9 +4,11 @@
 //! Its sketch shows some two dozen, and many more if this side guesses well that they are its latest. No such guess
 //! works if the peer has news too. Then the side with more revocations names its keys. The other asks for those that
 //! it trusts, and with them completes its own guess. Only if that fails too, as beside a flood, does it name its own.
+//! Where the difference seems to lie in a few subtrees, a sketch without those comes before any names (`crowds.rs`).
 
 use itertools::Itertools;
 
+use super::crowds::{self, Apart};
 use super::eager::{self, Announced};
 use crate::fact::Key;
 use crate::meeting::codec::{ShortId, short};
@@ -14,12 +16,13 @@ use crate::meeting::limits::{
     ANNOUNCED_CELLS, EAGER_BYTES_EACH, EAGER_REVOCATIONS, MANY_REVOCATIONS, MAX_GUESSED_REVOCATIONS,
 };
 use crate::meeting::message::{Announcement, Message};
+use crate::meeting::parameters::Parameters;
 use crate::meeting::reconcile::{Difference, EagerPush};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Failure, Host, Result, Side};
 use crate::store::address::{self, Tier};
 use crate::store::sums::{Counts, Sketch, Sum};
-use crate::store::{EnrollmentFilter, Item, Position, View};
+use crate::store::{EnrollmentFilter, Item, Position, Subtree, View};
 
 #[derive(Default)]
 pub struct Replier {
@@ -34,22 +37,31 @@ pub struct Replier {
     has_heard_names: bool,
     /// This side has asked for some of those.
     awaits_answers: bool,
+    /// Set while this side waits for the peer's second sketch.
+    awaits_sketch: Option<Openings>,
+    has_sent_sketch: bool,
+    has_heard_sketch: bool,
 }
 
 /// What to send, in this order.
 #[derive(Default)]
 pub struct Reply {
+    /// Subtrees that are to be reconciled after the others.
+    pub crowds: Vec<Subtree>,
+    /// Trusted keys to ask about.
+    pub probe: Vec<ShortId>,
     pub messages: Vec<Message>,
     /// Marks that the peer lacks.
     pub marks: Vec<Item>,
+    /// The crowds' latest keys, which are seldom news.
+    pub last: Option<Message>,
 }
 
 /// What the peer lacks, by a guess that its sketch has confirmed.
 struct Guessed {
     marks: Vec<Item>,
-    /// Very many were enrolled after the first of those revocations. The revocation of a key that the peer does not
-    /// know is neither urgent nor short, so the peer is left to ask.
-    are_keys_new: bool,
+    /// How many were enrolled after the first of those revocations.
+    new_keys: usize,
     has_peer_news: bool,
 }
 
@@ -84,7 +96,7 @@ impl Replier {
     pub fn reply(
         &mut self,
         view: &View,
-        side: Side,
+        &Parameters { side, sets_crowds_apart, .. }: &Parameters,
         mine: Option<Announced>,
         theirs: &Announcement,
     ) -> Result<(Reply, EagerPush)> {
@@ -109,13 +121,32 @@ impl Replier {
             let keys = eager_push.cut_off.iter().filter_map(|subtree| subtree.last().copied()).collect_vec();
             let messages = Vec::from_iter(may_wait.then(|| self.name(&keys)));
             return Ok((
-                Reply { messages, marks: self.unannounced(view, &openings, difference.mine)? },
+                Reply {
+                    messages,
+                    marks: self.unannounced(view, &openings, difference.mine)?,
+                    ..Reply::default()
+                },
                 eager_push,
             ));
         }
+        let guessed = openings.guess(view, &[])?;
+        // Pushing a crowd's new keys would hold up the first questions, even if they are guessed rightly.
+        let is_due = guessed.as_ref().is_none_or(|guessed| guessed.new_keys > MANY_REVOCATIONS);
+        if sets_crowds_apart && is_due && !self.has_sent_sketch {
+            let crowds = crowds::find(view)?;
+            if !crowds.is_empty() {
+                let seniors = view.seniors_among(&view.recently_revoked_in_turns(), crowds.len())?;
+                let mut reply = self.sketch_without(view, crowds)?;
+                reply.messages.splice(..0, openings.push(view, seniors)?);
+                self.awaits_sketch = Some(openings);
+                return Ok((reply, many));
+            }
+        }
         let mut reply = Reply::default();
-        match openings.guess(view, &[])? {
-            Some(guessed) if guessed.are_keys_new => reply.messages.push(self.name(&guessed.keys(view)?)),
+        match guessed {
+            Some(guessed) if guessed.are_keys_new(view) => {
+                reply.messages.push(self.name(&guessed.keys(view)?))
+            }
             Some(Guessed { marks, has_peer_news, .. }) => {
                 reply.marks = self.unannounced(view, &openings, marks)?;
                 // These may be junk, and the probe for the peer's revocations must not wait behind them.
@@ -135,6 +166,43 @@ impl Replier {
             }
         }
         Ok((reply, many))
+    }
+
+    /// This side sends one such sketch at most.
+    fn sketch_without(&mut self, view: &View, crowds: Vec<Subtree>) -> Result<Reply> {
+        let mut reply = Reply::default();
+        if !std::mem::replace(&mut self.has_sent_sketch, true) {
+            reply.probe = crowds::oldest_keys(view, &crowds)?;
+            reply.messages.push(Message::Apart(Apart::new(view, crowds.clone())?));
+        }
+        Ok(Reply { crowds, ..reply })
+    }
+
+    /// Sends what the peer's second sketch shows it to lack, and names the keys of which that says nothing.
+    pub fn hear_sketch(&mut self, view: &View, theirs: Apart) -> Result<Reply> {
+        if std::mem::replace(&mut self.has_heard_sketch, true) {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        let difference = theirs.decode(view)?;
+        let mut reply = self.sketch_without(view, theirs.crowds.0)?;
+        let unnamed = self.awaits_sketch.take().or(self.postponed.take().map(|(openings, _)| openings));
+        match (difference, unnamed) {
+            (Some(difference), Some(openings)) => {
+                reply.marks = self.unannounced(view, &openings, difference.mine)?;
+                let keys = crowds::latest_keys(view, &reply.crowds)?;
+                reply.last = Some(self.name(&keys));
+                // With so few, the first questions would wait a round trip for nothing.
+                self.awaits_probe = keys.len() > ANNOUNCED_CELLS;
+            }
+            (Some(difference), None) => reply.marks = difference.mine,
+            (None, Some(mut openings)) => {
+                let recent = enrolled(view, view.recently_revoked()?)?;
+                reply.messages.extend(openings.push_a_few(view, &recent)?);
+                reply.messages.push(self.name(&openings.keys_to_name(view, recent)?));
+            }
+            (None, None) => {}
+        }
+        Ok(reply)
     }
 
     /// Sets aside the marks whose revocations were announced, and returns the others.
@@ -168,7 +236,7 @@ impl Replier {
         if let Some((openings, recent)) = self.postponed.take() {
             let view = host.view()?;
             match openings.guess(&view, &trusted)? {
-                Some(guessed) if guessed.are_keys_new => {
+                Some(guessed) if guessed.are_keys_new(&view) => {
                     reply.messages.push(self.name(&guessed.keys(&view)?))
                 }
                 Some(Guessed { marks, .. }) => {
@@ -224,8 +292,8 @@ impl Openings {
         let has_peer_news = !difference.missing.is_empty();
         let marks = difference.mine;
         let is_new = |mark: &&Item| latest.last().is_some_and(|(_, first)| mark.at > *first);
-        let are_keys_new = marks.iter().filter(is_new).count() > view.caps().pushed_new_keys;
-        Ok(Some(Guessed { marks, are_keys_new, has_peer_news }))
+        let new_keys = marks.iter().filter(is_new).count();
+        Ok(Some(Guessed { marks, new_keys, has_peer_news }))
     }
 
     /// The keys of the last revocations to come before link-up. Later ones are mostly the peer's own.
@@ -245,7 +313,10 @@ impl Openings {
 
     /// A few more revocations, unasked: first those that later ones in their own teams would hide, then the latest.
     fn push_a_few(&mut self, view: &View, recent: &[Key]) -> Result<Option<Message>> {
-        let keys = [&view.seniors_among(recent, EAGER_REVOCATIONS / 2)?, recent].concat();
+        self.push(view, [&view.seniors_among(recent, EAGER_REVOCATIONS / 2)?, recent].concat())
+    }
+
+    fn push(&mut self, view: &View, keys: Vec<Key>) -> Result<Option<Message>> {
         let unsent = keys.into_iter().unique().filter(|key| !self.mine.keys.contains(key));
         let (packed, keys) = eager::pack(view, unsent, EAGER_REVOCATIONS * EAGER_BYTES_EACH)?;
         self.mine.keys.extend(keys);
@@ -267,6 +338,11 @@ impl Openings {
 }
 
 impl Guessed {
+    /// The revocation of a key that the peer does not know is neither urgent nor short, so the peer is then left to ask.
+    fn are_keys_new(&self, view: &View) -> bool {
+        self.new_keys > view.caps().pushed_new_keys
+    }
+
     fn keys(&self, view: &View) -> Result<Vec<Key>> {
         self.marks.iter().map(|mark| Ok(view.read(mark.at)?.fact.subject())).flatten_ok().collect()
     }

@@ -139,6 +139,13 @@ impl Reconciler {
         }
     }
 
+    /// The marks of members seem to differ by very many in these subtrees.
+    pub fn note_crowds(&mut self, crowds: &[Subtree]) {
+        if let Self::Leader(leader) = self {
+            leader.note_crowds(crowds);
+        }
+    }
+
     pub fn note_eager_push(&mut self, eager_push: EagerPush) {
         if let Self::Follower(follower) = self {
             follower.eager_push = eager_push;

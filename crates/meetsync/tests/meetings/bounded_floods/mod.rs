@@ -3,3 +3,4 @@
 pub mod allowances;
 pub mod dead_subtrees;
 pub mod floods;
+pub mod going_round;

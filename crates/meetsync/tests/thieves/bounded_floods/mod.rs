@@ -17,6 +17,7 @@ pub mod parting;
 pub mod planted;
 pub mod requests;
 pub mod roster_search;
+pub mod second_sketch;
 pub mod shared_keys;
 pub mod signatures;
 pub mod unpaid_work;

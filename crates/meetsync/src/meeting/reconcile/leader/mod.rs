@@ -19,14 +19,15 @@ use super::{Action, ExchangeContext, PeerState};
 use crate::Caps;
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
-    BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, NEGLIGIBLE_DIFFERENCE, URGENT_ASKS,
+    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, NEGLIGIBLE_DIFFERENCE,
+    URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Schedulable};
 use crate::meeting::{Failure, Result};
-use crate::store::View;
-use crate::store::address::{self, Span, Tier};
+use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::sums::Counts;
+use crate::store::{Subtree, View};
 
 pub struct Leader {
     queue: FairQueue<Task>,
@@ -36,6 +37,8 @@ pub struct Leader {
     /// span has ended.
     cells_to_come: [u8; MAX_OPEN_SPANS as usize],
     own_teams: OwnTeams,
+    /// The crowds' members and their marks, which are asked about apart, and after the other first questions.
+    crowds: Spans,
     /// The fingerprint that the follower answers with if it has the same items as this side had at the start,
     /// and their number.
     if_same: ([u8; 16], u64),
@@ -64,6 +67,7 @@ impl Leader {
             open: BTreeMap::new(),
             cells_to_come: Default::default(),
             own_teams: OwnTeams::default(),
+            crowds: Spans::default(),
             if_same: Default::default(),
             urgent_asks: 0,
             lookahead: Lookahead::default(),
@@ -93,6 +97,11 @@ impl Leader {
             self.ask(context, task)?;
         }
         Ok(std::mem::take(&mut self.actions))
+    }
+
+    pub fn note_crowds(&mut self, crowds: &[Subtree]) {
+        let spans = |crowd| [Tier::RevokedMembers, Tier::Members].map(|tier| tier.subtree(crowd));
+        self.crowds.extend(crowds.iter().flat_map(spans));
     }
 
     pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
@@ -151,7 +160,13 @@ impl Leader {
             matches!(open.state, SpanState::Deferred) && !context.has_revocations_to_send
         };
         for (_, open) in self.open.extract_if(.., is_due).collect_vec() {
-            self.ask(context, Task { is_repeated: true, ..open.task })?;
+            let task = Task { is_repeated: true, ..open.task };
+            if self.crowds.overlaps(&task.span) {
+                let parts = self.crowds.gaps(&task.span).chain(self.crowds.overlapping(&task.span).cloned());
+                parts.collect_vec().into_iter().for_each(|span| self.push(task.anew(span)));
+            } else {
+                self.ask(context, task)?;
+            }
         }
         Ok(())
     }
@@ -272,7 +287,12 @@ impl Leader {
                 task.is_small()
                     && (self.divided_alone < DIVIDED_ALONE_AHEAD || !task.is_divided_alone(context.caps()))
             };
-            let may_start = |task: &Task| is_free(task) || has_room(task);
+            // The usual difference then crosses as fast as it would with no crowd.
+            let is_crowd = |task: &Task| self.crowds.gaps(&task.span).next().is_none();
+            let do_crowds_wait = context.bytes_on_link() < AHEAD_OF_CROWDS_BYTES
+                && self.open.values().any(|open| open.task.level == 0 && !is_crowd(&open.task));
+            let may_start =
+                |task: &Task| (is_free(task) || has_room(task)) && !(do_crowds_wait && is_crowd(task));
             let Some((flow, mut task)) = self.queue.pop(may_start) else { break };
             // Every subtree is divided early, so that each gets its share, and then the link's rate is not known yet.
             let slice = self.lookahead.slice(context, task.tier());
