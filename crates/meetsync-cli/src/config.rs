@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use meetsync::fact::Scope;
 use meetsync::{Allowances, Settings};
 use serde::Deserialize;
 
@@ -38,6 +39,8 @@ pub struct Config {
     pub idle_timeout: Duration,
     /// Empty if there is no such place. [`meetsync::Platform::is_never_restored`] says why that is the default.
     pub never_restored: String,
+    /// [`Settings::keep`] says why it is empty by default.
+    pub keep: Vec<Scope>,
     pub max_meetings: NonZeroUsize,
     pub device_allowance_bytes: u64,
     pub team_allowance_bytes: u64,
@@ -76,6 +79,7 @@ impl Default for Config {
             news_within: settings.news_within,
             idle_timeout: settings.idle_timeout,
             never_restored: String::new(),
+            keep: Vec::new(),
             max_meetings: const { NonZeroUsize::new(64).unwrap() },
             device_allowance_bytes: settings.allowances.device_bytes,
             team_allowance_bytes: settings.allowances.team_bytes,
@@ -99,6 +103,18 @@ impl Config {
         toml::from_str(&lines.join("\n")).unwrap_or_default()
     }
 
+    /// A file's `text`, with another value for `keep`.
+    pub(crate) fn with_keep(text: &str, scopes: &[Scope]) -> Result<String, toml::de::Error> {
+        #[derive(Deserialize)]
+        struct Found {
+            keep: Option<toml::Spanned<toml::Value>>,
+        }
+        Ok(match toml::from_str::<Found>(text)?.keep.map(|old| old.span()) {
+            Some(old) => format!("{}{}{}", &text[..old.start], list_of(scopes), &text[old.end..]),
+            None => format!("{text}\nkeep = {}\n", list_of(scopes)),
+        })
+    }
+
     pub fn settings(&self) -> Settings {
         let defaults = Settings::default();
         Settings {
@@ -114,6 +130,7 @@ impl Config {
                 team_bytes: self.team_allowance_bytes,
                 region_bytes: self.region_allowance_bytes,
             },
+            keep: self.keep.clone(),
             max_pending_facts: self.max_pending_facts,
             disk_reserve_bytes: self.disk_reserve_bytes,
             verify_threads: if self.verify_threads == 0 {
@@ -138,6 +155,7 @@ impl Config {
         let [bulletin_every, news_within] = [&self.bulletin_every, &self.news_within].map(or_off::text);
         let Self { kiss_baud, kiss_callsign, kiss_max_bytes, .. } = self;
         let never_restored = toml::Value::from(self.never_restored.clone());
+        let keep = list_of(&self.keep);
         let kiss_port = toml::Value::from(self.kiss_port.clone());
         let kiss_every = humantime::format_duration(self.kiss_every);
         format!(
@@ -182,6 +200,11 @@ bulletin_every = "{bulletin_every}"
 # has been cut off for longer, and this device's date must be right.
 news_within = "{news_within}"
 
+# Up to 8 scopes to keep, such as ["north"], beside the admins and devices of the whole network. It can
+# be widened later, up to [""] for everything, but never narrowed. With none, the store goes on keeping
+# what it does, and a new one keeps everything. Drivers and depots must keep everything.
+keep = {keep}
+
 # A meeting in which nothing has moved for this long is given up.
 idle_timeout = "{idle_timeout}"
 
@@ -220,6 +243,10 @@ kiss_max_bytes = {kiss_max_bytes}
     }
 }
 
+fn list_of(scopes: &[Scope]) -> toml::Value {
+    scopes.iter().map(Scope::as_str).collect::<Vec<_>>().into()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -238,6 +265,7 @@ mod tests {
             news_within: Some(Duration::from_secs(11)),
             idle_timeout: Duration::from_secs(1),
             never_restored: "/var/a\"b".into(),
+            keep: vec!["north/team-17".parse().unwrap(), Scope::ALL],
             max_meetings: NonZeroUsize::MIN,
             device_allowance_bytes: 1,
             team_allowance_bytes: 2,
@@ -253,6 +281,13 @@ mod tests {
         };
         assert_eq!(toml::from_str::<Config>(&config.to_toml()).unwrap(), config);
         assert_eq!(toml::from_str::<Config>("").unwrap(), Config::default());
+    }
+
+    #[test]
+    fn setting_keep_leaves_the_rest_of_the_file_alone() {
+        let set = |text| Config::with_keep(text, &["north".parse().unwrap()]).unwrap();
+        assert_eq!(set("# Mine.\nkeep = [\n  'a',\n] # Too.\n"), "# Mine.\nkeep = [\"north\"] # Too.\n");
+        assert_eq!(set("kiss_baud = 1"), "kiss_baud = 1\nkeep = [\"north\"]\n");
     }
 
     #[test]

@@ -100,7 +100,11 @@ impl From<Error> for ApiError {
                 ErrorCode::BadRequest
             }
             Error::Caller(
-                CallerError::ForeignStore | CallerError::BadCharter | CallerError::OtherProcess,
+                CallerError::ForeignStore
+                | CallerError::BadCharter
+                | CallerError::KeepsMore(_)
+                | CallerError::TooManyScopes
+                | CallerError::OtherProcess,
             )
             | Error::Disk(DiskError::Io(_) | DiskError::FormatTooNew(_) | DiskError::FormatTooOld(_))
             | Error::Sign(meetsync::fact::SignError::KeyStore(_))

@@ -73,6 +73,10 @@ pub struct Settings {
     /// answering, and a boot costs one meeting. On Android and iOS it is the one beside the store, unless this is empty.
     #[uniffi(default = None)]
     pub never_restored: Option<String>,
+    /// Up to 8 scopes to keep, beside all admins and devices. They can be widened later, up to `""` for everything, but
+    /// never narrowed. Without it a store goes on keeping what it does, and a new one keeps everything.
+    #[uniffi(default = None)]
+    pub keep: Option<Vec<Scope>>,
     /// How often a root, or an admin that a root has enrolled, signs a bulletin. Zero is never.
     #[uniffi(default = None)]
     pub bulletin_every: Option<Duration>,
@@ -98,6 +102,7 @@ impl Settings {
             },
             disk_reserve_bytes: chosen.disk_reserve_bytes.unwrap_or(default.disk_reserve_bytes),
             verify_threads: chosen.verify_threads.map_or(default.verify_threads, |n| n.max(1).into()),
+            keep: chosen.keep.unwrap_or_default(),
             ..default
         }
     }

@@ -96,6 +96,8 @@ impl Record {
             Staleness::FactAwaited { .. } => {
                 ("refused: fact awaited", self.may_suspect_disk() || self.has_been_cramped, None)
             }
+            // Partial devices have a fleet of their own.
+            Staleness::NotKept => ("refused: not kept", false, None),
             // Every simulated device has it.
             Staleness::NoMembersSecret => ("refused: no members' secret", false, None),
             // These questions demand no age.

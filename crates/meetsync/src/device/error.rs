@@ -43,6 +43,18 @@ pub enum CallerError {
     /// A new store or a snapshot needs an empty disk.
     #[error("the folder is not empty; choose one that is")]
     NotEmpty,
+    /// The store keeps these scopes, and [`Settings::keep`](crate::Settings::keep) leaves some of that out.
+    #[error(
+        "`keep` cannot be narrowed, since facts that only this device holds would be stranded; remove the setting, or have it include {:?}. To shrink a device, finish a meeting with a whole one, and then join afresh in a new folder",
+        .0.iter().map(Scope::as_str).collect::<Vec<_>>()
+    )]
+    KeepsMore(Vec<Scope>),
+    /// [`Settings::keep`](crate::Settings::keep) is too long.
+    #[error(
+        "`keep` can name {} scopes at most; name a scope above some of them",
+        crate::store::Keep::MAX_SCOPES
+    )]
+    TooManyScopes,
     /// The device was opened before a fork, and this is the new process.
     #[error(
         "another process opened this device, and then forked; use threads, ask that process, or open it only after the fork"
@@ -184,6 +196,8 @@ impl From<StoreError> for Error {
             StoreError::TooOld(format) => DiskError::FormatTooOld(format).into(),
             StoreError::Foreign => CallerError::ForeignStore.into(),
             StoreError::NotEmpty => CallerError::NotEmpty.into(),
+            StoreError::KeepsMore(held) => CallerError::KeepsMore(held).into(),
+            StoreError::TooManyScopes => CallerError::TooManyScopes.into(),
         }
     }
 }

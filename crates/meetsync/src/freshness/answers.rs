@@ -94,10 +94,11 @@ impl AnswerContext<'_> {
         let unconfirmed = |key: &Key| Staleness::Unconfirmed { branch: *key };
         Ok(declined
             .or(self.doubted.first().map(unconfirmed))
-            .or(self.support_for_everything()?.err())
+            .or(self.support_for_all_kept()?.err())
             .or(self.awaited(|_| Ok(true))?)
             .or(self.any_enrolled_since()?)
-            .or(self.suspects.first().map(unconfirmed)))
+            .or(self.suspects.first().map(unconfirmed))
+            .or(view.keep().map(|_| Staleness::NotKept)))
     }
 
     /// Fails unless the chain of `grant` is agreed on, and with a team, its rosters from its highest version up.

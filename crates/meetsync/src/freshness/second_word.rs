@@ -31,9 +31,9 @@ impl AnswerContext<'_> {
     /// The trusted keys on its witnesses' chains for which no complete meeting with another witness has vouched.
     pub(crate) fn find_suspects(&self, exempt: &[Key]) -> Result<Vec<Key>, NoAnswer> {
         let keys = self.agreements.iter().flat_map(|agreement| self.unvouched_by(agreement).copied());
-        let mut suspects = Vec::new();
+        let (kept, mut suspects) = (self.kept()?, Vec::new());
         'keys: for key in keys.unique().filter(|key| !exempt.contains(key)) {
-            for other in self.others_than(&key).filter(|other| other.is_complete()) {
+            for other in self.others_than(&key).filter(|other| other.covers(&kept)) {
                 if self.has_shown_key(other, &key)? && self.stands(other)? {
                     continue 'keys;
                 }

@@ -103,6 +103,13 @@ too many came to remember them all: give it them all, and then declare that they
          meet a device that has the secret and knows its key, such as the one that enrolled it"
     )]
     NoMembersSecret,
+    /// It keeps only some scopes, and the answer could depend on another. No meeting cures that.
+    #[error(
+        "it keeps only some scopes, and this answer could depend on another: that of the team, of the key or of a \
+         member on the roster; ask a whole device, or add that scope to `keep`. Only a whole device denies a key \
+         that is unknown or cut off"
+    )]
+    NotKept,
     /// The answer would be yes, but an age was demanded, and no bulletin that recent clears the key.
     #[error("{}", no_recent_news(.seconds))]
     NoRecentNews {

@@ -12,6 +12,12 @@ use crate::store::Subtree;
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::trust::{Grant, InForce};
 
+impl Agreement {
+    pub(super) fn covers(&self, spans: &Spans) -> bool {
+        spans.iter().all(|span| self.spans.gaps(span).next().is_none())
+    }
+}
+
 impl AnswerContext<'_> {
     /// The support for one of `grants`. `None` if there are none.
     pub(super) fn support_for_any_grant(&self, grants: &[Grant]) -> Result<Option<Support>, NoAnswer> {
@@ -46,7 +52,13 @@ impl AnswerContext<'_> {
 
     /// Whether there are subtrees that it has never compared with anybody.
     pub(super) fn holds_only_part(&self) -> bool {
-        self.is_only_briefed
+        self.is_only_briefed || self.trust.view().keep().is_some()
+    }
+
+    /// All that the device reconciles.
+    pub(super) fn kept(&self) -> crate::store::Result<Spans> {
+        let kept = |keep| self.trust.kept_spans(keep, self.ledger.options.own_key.as_ref());
+        self.trust.view().keep().map_or_else(|| Ok(Spans::from_iter([address::everything()])), kept)
     }
 
     /// Takes away the `support` for a denial if `key` may be a subkey of a listed member whose subkeys are not held.
@@ -189,16 +201,26 @@ impl AnswerContext<'_> {
     /// The support for saying that a key is unknown. Any fact at all could enroll it, so only a complete
     /// meeting rules that out.
     pub(super) fn support_for_everything(&self) -> Result<Support, NoAnswer> {
+        if self.trust.view().keep().is_some() {
+            return Ok(Err(Staleness::NotKept));
+        }
+        self.support_for_all_kept()
+    }
+
+    pub(super) fn support_for_all_kept(&self) -> Result<Support, NoAnswer> {
         self.with_room(None, self.complete_agreement()?)
     }
 
+    /// The newest valid one on all that the device keeps, after which the orphans have crossed too.
     pub fn complete_agreement(&self) -> Result<Support, NoAnswer> {
+        let kept = self.kept()?;
+        let is_whole = |agreement: &Agreement| agreement.is_exhaustive && agreement.covers(&kept);
         for (index, agreement) in self.agreements.iter().enumerate() {
-            if agreement.is_whole() && self.is_valid(agreement)? {
+            if is_whole(agreement) && self.is_valid(agreement)? {
                 return Ok(Ok(index));
             }
         }
-        Ok(Err(self.untrusted_witness(Agreement::is_whole)?.unwrap_or(self.not_agreed(None))))
+        Ok(Err(self.untrusted_witness(is_whole)?.unwrap_or(self.not_agreed(None))))
     }
 
     /// Skips working out the `basis` if the last meeting was complete, as it is on most days.
@@ -227,6 +249,10 @@ impl AnswerContext<'_> {
                     return Ok(Ok(index));
                 }
             }
+        }
+        let kept = self.kept()?;
+        if missing.iter().any(|span| kept.gaps(span).next().is_some()) {
+            return Ok(Err(Staleness::NotKept));
         }
         let settles = |agreement: &Agreement| {
             missing.iter().all(|span| agreement.leaves_open(span, &needed).is_empty())

@@ -35,6 +35,11 @@ pub enum Refusal {
     /// The disk has room only for revocations.
     #[error("the disk has room only for a fair share of revocations; free some space and try again")]
     DiskFull,
+    /// The device keeps only some scopes, and would never pass it on.
+    #[error(
+        "this device does not keep its scope, or lacks its signer's enrollment; give it to a whole device"
+    )]
+    NotKept,
 }
 
 impl Refusal {
@@ -54,6 +59,7 @@ impl Refusal {
             Self::Unauthorised(_) => "unauthorised",
             Self::TooManyPending => "too_many_pending",
             Self::DiskFull => "disk_full",
+            Self::NotKept => "not_kept",
         }
     }
 }

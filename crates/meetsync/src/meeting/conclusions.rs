@@ -46,7 +46,7 @@ impl Conclusions {
         if std::mem::replace(&mut self.seen, (changes, owes)) != self.seen {
             let unsettled = progress.unsettled().filter(|_| !owes && !may_lack_orphans);
             (report.outcome, report.unsettled) = match unsettled {
-                Some(none) if none.is_empty() => (Outcome::Complete, none),
+                Some(none) if none.is_empty() && !progress.is_limited() => (Outcome::Complete, none),
                 Some(subtrees) => (Outcome::Partial, subtrees),
                 None => (Outcome::Cut, Vec::new()),
             };
@@ -58,13 +58,14 @@ impl Conclusions {
                 log_end: self.log_end,
                 marks: progress.agreed_in(&Tier::of_mark(Role::Device).span()),
             });
-            findings.agreement = (!progress.vouched().is_empty()).then(|| Agreement {
+            let spans = progress.vouched();
+            findings.agreement = (!spans.is_empty()).then(|| Agreement {
                 meeting: self.meeting,
                 witness: exchange.peer().clone(),
                 hearsay: exchange.hearsay().cloned(),
                 as_of: self.started,
                 generation: self.generation,
-                spans: progress.vouched().clone(),
+                spans,
                 shown: match speaks_for_all {
                     true => std::iter::once(0..Position::MAX).collect(),
                     false => exchange.shown().parts.clone(),

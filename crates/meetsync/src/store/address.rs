@@ -127,9 +127,25 @@ pub fn everything() -> Span {
     Tier::RevokedMembers.span().start..Tier::Rest.span().end
 }
 
+/// The enrollments of admins and devices, and their marks. Every device keeps those.
+pub(crate) fn members() -> Span {
+    Tier::RevokedMembers.span().start..Tier::Members.span().end
+}
+
+/// All other items.
+pub(crate) fn beyond_members() -> Span {
+    Tier::RevokedSubkeys.span().start..Tier::Rest.span().end
+}
+
 /// The rosters of `team` that the last key of `signer` signed, from version `lowest` up.
 pub fn rosters(signer: &Subtree, team: &Scope, lowest: u64) -> Span {
     roster_prefix(signer, team, u64::MAX)..successor(&roster_prefix(signer, team, lowest))
+}
+
+/// Those that it signed for `scope` and the teams below it, and for the names that go on with a hyphen.
+pub(crate) fn rosters_within(signer: &Subtree, scope: &Scope) -> Span {
+    let start = [&Tier::Rest.class(signer, Class::Roster), scope.as_str().as_bytes()].concat();
+    start.clone()..successor(&[&start[..], b"/"].concat())
 }
 
 /// All the rosters that the last key of `signer` signed.
@@ -145,7 +161,7 @@ pub(crate) fn rosters_beside(signer: &Subtree, address: &[u8]) -> Span {
 }
 
 /// The notices, and the facts of unknown kinds, that the last key of `signer` signed.
-pub(super) fn notices_and_unknown(signer: &Subtree) -> Span {
+pub(crate) fn notices_and_unknown(signer: &Subtree) -> Span {
     starting_with(Tier::Rest.class(signer, Class::Other))
 }
 
@@ -240,7 +256,7 @@ pub(super) fn of_mark(sponsor: &Subtree, role: Role, key: &Key, id: &FactId) -> 
     [&Tier::of_mark(role).slot_start(sponsor, role, key), &id.0[..]].concat()
 }
 
-pub(super) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {
+pub(crate) fn of_fact(chain: &Subtree, fact: &Fact) -> Address {
     let mut address = match fact.body() {
         Body::Enrollment(body) => Tier::of_enrollment(body.role).slot_start(chain, body.role, &body.key),
         Body::Roster(body) => roster_prefix(chain, &body.team, body.version),

@@ -1,14 +1,69 @@
 //! What the manifest says about a store that holds less than the whole network.
 
+use std::sync::Arc;
+
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{Result, Store, View};
-use crate::fact::FactId;
+use super::manifest::Manifest;
+use super::{Result, Store, StoreError, View};
+use crate::fact::{FactId, Scope};
+use crate::platform::Disk;
 
 /// A manifest without it is that of a whole store with no briefing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Coverage {
     pub briefing: Option<Briefing>,
+    /// `None` in a whole store.
+    pub keep: Option<Keep>,
+}
+
+/// The scopes that a **partial** store keeps, beside all admins and devices. They are sorted, and none holds another.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Keep(Arc<[Scope]>);
+
+impl Keep {
+    /// It is part of the protocol. An agreement has room for the spans of so many.
+    pub const MAX_SCOPES: usize = 8;
+
+    /// `None` if one of `scopes` holds everything, or there are none.
+    pub fn new(scopes: &[Scope]) -> Result<Option<Self>> {
+        if scopes.len() > Self::MAX_SCOPES {
+            return Err(StoreError::TooManyScopes);
+        }
+        let is_widest = |scope: &&Scope| !scopes.iter().any(|other| other != *scope && other.holds(scope));
+        let keep = Self(scopes.iter().filter(is_widest).sorted().dedup().cloned().collect());
+        Ok(Some(keep).filter(|keep| !scopes.is_empty() && !keep.holds(&Scope::ALL)))
+    }
+
+    pub fn scopes(&self) -> &[Scope] {
+        &self.0
+    }
+
+    pub fn holds(&self, scope: &Scope) -> bool {
+        self.0.iter().any(|kept| kept.holds(scope))
+    }
+}
+
+impl Manifest {
+    /// Has an existing store keep `wanted` from now on. If that is more than before, it has to catch up again.
+    ///
+    /// It cannot be less: nobody would fetch the facts that the store has acknowledged outside it.
+    pub(super) fn widen(&mut self, disk: &dyn Disk, wanted: Option<Keep>) -> Result<()> {
+        let held = self.coverage.keep.as_ref().map_or(vec![Scope::ALL], |held| held.scopes().to_vec());
+        match &wanted {
+            _ if wanted == self.coverage.keep => Ok(()),
+            Some(wanted) if !held.iter().all(|scope| wanted.holds(scope)) => Err(StoreError::KeepsMore(held)),
+            _ => self.update(disk, |manifest| (manifest.caught_up, manifest.coverage.keep) = (false, wanted)),
+        }
+    }
+}
+
+impl View {
+    /// `None` if the store is whole.
+    pub fn keep(&self) -> Option<&Keep> {
+        self.keep.as_ref()
+    }
 }
 
 /// What a key above a new device has agreed on with it, besides all the revoked admins and devices.
@@ -21,6 +76,11 @@ pub struct Briefing {
 }
 
 impl Store {
+    /// `None` if the store is whole. It does not change while the store is open.
+    pub fn keep(&self) -> Option<&Keep> {
+        self.options.keep.as_ref()
+    }
+
     pub(crate) fn briefing(&self) -> Option<Briefing> {
         self.manifest_cache.read().briefing.clone()
     }

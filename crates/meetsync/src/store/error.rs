@@ -21,6 +21,10 @@ pub enum StoreError {
     TooOld(u32),
     #[error("the folder is not empty")]
     NotEmpty,
+    #[error("the store keeps more than it is to keep")]
+    KeepsMore(Vec<crate::fact::Scope>),
+    #[error("too many scopes are to be kept")]
+    TooManyScopes,
 }
 
 impl StoreError {
@@ -42,6 +46,8 @@ impl Clone for StoreError {
             Self::TooNew(format) => Self::TooNew(*format),
             Self::TooOld(format) => Self::TooOld(*format),
             Self::NotEmpty => Self::NotEmpty,
+            Self::KeepsMore(held) => Self::KeepsMore(held.clone()),
+            Self::TooManyScopes => Self::TooManyScopes,
         }
     }
 }

@@ -28,13 +28,14 @@ impl Store {
     pub fn open(
         disk: Arc<dyn Disk>,
         network: NetworkId,
-        options: StoreOptions,
+        mut options: StoreOptions,
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<Self> {
         let bad_sectors = BadSectors::on(disk);
         let disk: Arc<dyn Disk> = Arc::new(bad_sectors.clone());
         let health = Arc::<Health>::default();
-        let empty = Manifest::empty(network, options.new_id);
+        let mut empty = Manifest::empty(network, options.new_id);
+        empty.coverage.keep = options.keep.clone();
         let read = Manifest::read_with_format(&*disk);
         let has_earlier_format = matches!(read, Ok((_, ..STORE_FORMAT)));
         let mut manifest = match read {
@@ -58,6 +59,10 @@ impl Store {
         if is_earlier && manifest.caught_up && manifest.made_with.is_none() {
             disk.create(Self::CONFIRMED_AGAIN)?;
         }
+        if options.has_chosen_keep {
+            manifest.widen(&*disk, options.keep)?;
+        }
+        options.keep = manifest.coverage.keep.clone();
         let in_use = [TABLE_FILES.list(&*disk)?, CARD_FILES.list(&*disk)?, manifest.indexing.tables.clone()];
         let last_table = in_use.into_iter().flatten().max();
         let no_log = Log::open(&*disk, &[], network, health.clone())?;

@@ -82,8 +82,18 @@ fn status_text(
     } else {
         String::new()
     };
+    let kept = match &device.keep[..] {
+        [] => String::new(),
+        scopes => format!(": all admins and devices, and otherwise only {}", itertools::join(scopes, ", ")),
+    };
     let answers = match (&device.stale, &device.partly_stale) {
         (Some(why), _) => format!("no, it is STALE: {why}"),
+        (None, Some(meetsync::Staleness::NotKept)) => {
+            format!(
+                "about what it keeps, fresh for {}",
+                HumanDuration(Duration::from_secs(device.fresh_for_seconds))
+            )
+        }
         (None, Some(why)) if device.answers_own_team => {
             format!("about its own team, but not everything: {why}")
         }
@@ -103,7 +113,7 @@ fn status_text(
         format!("network    {}", device.network),
         format!("key        {}", names.key_with_caption(&device.key)),
         format!("standing   {}", describe::standing(device.standing)),
-        format!("holds      {}{pending}", describe::count(device.facts, "fact")),
+        format!("holds      {}{pending}{kept}", describe::count(device.facts, "fact")),
         format!("answers    {answers}"),
         format!("for teams  {teams}"),
         format!("confirmed  {confirmed}"),

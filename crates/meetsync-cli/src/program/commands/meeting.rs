@@ -114,6 +114,8 @@ fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static st
              or was not confirmed. If `meetsync status` on the peer says that it is now, meet it once more. If not, \
              meet another.",
         ),
+        // All that both keep is reconciled.
+        Outcome::Partial if report.unsettled.is_empty() => None,
         Outcome::Partial => Some(
             "Meet again to go on with those subtrees. If one has used up its allowance, `meetsync status` shows \
              that on the device that declines it.",

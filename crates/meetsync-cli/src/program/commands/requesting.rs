@@ -6,9 +6,9 @@
 
 use std::time::{Duration, Instant};
 
-use meetsync::fact::{Consent, Fact, Guardians, Key, KeyUse, NetworkId, Signer};
+use meetsync::fact::{Consent, Fact, Guardians, Key, KeyUse, NetworkId, Scope, Signer};
 use meetsync::ticket::{Invitation, Request, Ticket, WholeRequest};
-use meetsync::{MovePlan, MoveRisk, Standing};
+use meetsync::{MovePlan, MoveRisk, Settings, Standing};
 use meetsync_cli::api::{ConsentRequest, ErrorCode, RevokeRequest};
 use meetsync_cli::{Client, ClientError, Credentials, FolderError};
 use serde_json::json;
@@ -18,9 +18,16 @@ use crate::args::Join;
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 
-pub fn join(context: &Context, args: &Join) -> Result<Exit> {
+pub fn join(context: &Context, args: &Join, keep: &[Scope]) -> Result<Exit> {
     let (folder, invitation) = (&context.folder, input::ticket::<Invitation>(&args.invitation)?);
     let charter = invitation.charter()?;
+    if !keep.is_empty() && folder.store().exists() {
+        return Err(Failure::usage(
+            "this device has a store already, and what that keeps can only be widened, by `keep` in config.toml; to keep \
+             less, give --dir a new folder",
+        ));
+    }
+    Settings { keep: keep.to_vec(), ..Settings::default() }.check()?;
     // If there is no key yet, only one of two commands at once gets to make it.
     let _lock = folder.key().is_ok().then(|| folder.lock_keys(FOLDER_WAIT)).transpose()?;
     let request = match folder.credentials()? {
@@ -40,6 +47,7 @@ pub fn join(context: &Context, args: &Join) -> Result<Exit> {
         // Until a device has a store, a wrong invitation has done no harm.
         _ => first_request(context, args, &invitation, charter)?,
     };
+    folder.write_keep(keep)?;
     show(context, request, args)
 }
 

@@ -45,6 +45,8 @@ enum Staleness {
     },
     /// The device lacks the members' secret. Its welcome has that, and so has the device that enrolled it.
     NoMembersSecret,
+    /// It keeps only some scopes, and the answer could depend on another. Ask a whole device, or keep that scope too.
+    NotKept,
     /// An age was demanded, and no bulletin that recent clears the key. `seconds` is the age of the latest that does.
     NoRecentNews {
         seconds: Option<u64>,
@@ -74,6 +76,8 @@ struct Status {
     answers_own_team: bool,
     /// Without it, the device meets only peers that already know its key.
     has_members_secret: bool,
+    /// The only scopes that it keeps, beside all admins and devices. Empty if it keeps everything.
+    keep: Vec<meetsync::fact::Scope>,
     fresh_for_seconds: u64,
     /// Whether the disk is so full that only revocations are taken.
     disk_full: bool,

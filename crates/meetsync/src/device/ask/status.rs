@@ -1,7 +1,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::device::{AllowanceWarning, Device, DiskError, Error, Staleness};
-use crate::fact::{Key, NetworkId};
+use crate::fact::{Key, NetworkId, Scope};
 use crate::store::Position;
 use crate::trust::{Standing, Trust};
 
@@ -19,6 +19,9 @@ pub struct Status {
     pub standing: Standing,
     /// Valid facts, the charter among them.
     pub facts: u64,
+    /// The only scopes that it keeps, beside all admins and devices. Empty if it keeps everything.
+    #[serde(default)]
+    pub keep: Vec<Scope>,
     /// Facts that wait for their author's enrollment.
     pub pending_facts: u64,
     /// The present, for [`Device::watch_from`] and for a list of arrivals.
@@ -74,6 +77,7 @@ impl Device {
             key: self.key(),
             standing: trust.standing(&self.key())?,
             facts: view.len() + 1,
+            keep: self.keep(),
             pending_facts: view.count_pending()? as u64,
             cursor: view.cursor_at(view.end())?,
             caught_up: self.store().is_caught_up(),

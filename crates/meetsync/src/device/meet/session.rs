@@ -12,7 +12,7 @@ use super::worker::Worker;
 use crate::device::maintain::resuming::OpenMeeting;
 use crate::device::{CallerError, Device, DiskError, Error};
 use crate::fact::{Key, MembersSecret};
-use crate::meeting::{Agreement, Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
+use crate::meeting::{Fault, Host, Meeting, MeetingFindings, Outcome, Report, Share, Side};
 use crate::store::{Generation, StoreError};
 
 /// One side of a meeting, over any reliable byte stream.
@@ -305,7 +305,9 @@ impl Session {
         retracted
             .iter()
             .for_each(|subtree| agreements.lock().withdraw(subtree, |one| one.meeting == meeting.id));
-        let is_complete = agreement.as_ref().is_some_and(Agreement::is_whole);
+        let is_complete = agreement
+            .as_ref()
+            .is_some_and(|it| it.is_whole() || (it.is_exhaustive && self.device.store().keep().is_some()));
         match agreement.map(|agreement| self.device.record(agreement)) {
             Some(Ok(true)) => {
                 self.witnessed.store(true, Ordering::Relaxed);

@@ -294,6 +294,11 @@ impl OrphanSwap {
                     say(OrphanMessage::Same);
                 }
             }
+            // Further messages follow a partial follower's first, unless the meeting is idle and needs none of this.
+            (Side::Dialer, _)
+                if outgoing
+                    .iter()
+                    .any(|said| matches!(said, Message::Keeps(_) | Message::Everything { .. })) => {}
             (Side::Dialer, _) if !outgoing.is_empty() => {
                 let now = self.fingerprint(host)?;
                 if self.followers.replace(now) != Some(now) {

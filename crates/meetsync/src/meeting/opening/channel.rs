@@ -27,7 +27,7 @@ use crate::meeting::limits::{
     FIRST_FLIGHT_BYTES, FIRST_OPTIONAL_MESSAGE, MAX_LIST, MAX_MESSAGE_BYTES, MAX_WAITING_BYTES,
     PADDED_ANNOUNCEMENT_BYTES, VERSIONS,
 };
-use crate::meeting::message::{Announcement, FURTHER_REASONS, Message};
+use crate::meeting::message::{Announcement, FURTHER_REASONS, KEEPS, Message};
 use crate::meeting::{Failure, Fault, Result, Side};
 
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
@@ -62,6 +62,8 @@ impl Offer {
     pub const FULL_MEETINGS: u32 = 1;
     /// The sender cannot read its store, and asks for revocations only. It counts only if nothing else is offered.
     pub const UNREADABLE: u32 = 1 << 1;
+    /// The sender keeps only some scopes, and will say which.
+    pub const PARTIAL: u32 = 1 << 2;
     /// The sender can compare the revoked keys by their sum.
     pub const SUMMED_KEYS: u32 = 1 << 3;
     /// The sender answers a sketch that leaves out crowds with one of its own.
@@ -209,6 +211,10 @@ impl Channel {
 
     pub fn is_peer_outdated(&self) -> bool {
         self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::FULL_MEETINGS == 0)
+    }
+
+    pub(in crate::meeting) fn is_peer_partial(&self) -> bool {
+        self.peer.as_ref().is_some_and(|(_, offer)| offer.features & Offer::PARTIAL != 0)
     }
 
     pub(in crate::meeting) fn both_offer(&self, feature: u32) -> bool {
@@ -435,6 +441,7 @@ impl Channel {
                         left_behind::NUMBER,
                         mark_search::NUMBER,
                         FURTHER_REASONS,
+                        KEEPS,
                         crowds::NUMBER,
                     ]
                     .contains(number)

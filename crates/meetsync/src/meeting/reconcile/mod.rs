@@ -15,6 +15,7 @@ mod lookahead;
 mod open;
 mod own_teams;
 mod sketching;
+mod summary;
 mod sweeps;
 mod task;
 
@@ -32,8 +33,7 @@ use super::transfer::full::FullSubtrees;
 use super::transfer::{Inbox, Outbox};
 use super::{Host, Result, Side};
 use crate::Caps;
-use crate::store::address::{self, Address, Span, Tier};
-use crate::store::sums::Digest;
+use crate::store::address::{Address, Span, Tier};
 use crate::store::{self, Item, Named, Subtree, View};
 
 pub enum Reconciler {
@@ -53,6 +53,8 @@ pub struct ExchangeContext<'a> {
     pub is_idle: bool,
     /// This side has yet to send some of its first probes.
     pub is_probing: bool,
+    /// The peer has said what it keeps.
+    pub has_heard_keeps: bool,
     /// Whether eagerly pushed revocations are still waiting to be sent. It matters only until the first
     /// questions are answered.
     pub has_revocations_to_send: bool,
@@ -157,6 +159,11 @@ impl Reconciler {
         !matches!(self, Self::Follower(follower) if !follower.is_same)
     }
 
+    /// Whether this is a partial follower whose leader knows no such devices, and would wait for an answer for ever.
+    pub fn is_asked_too_much(&self) -> bool {
+        matches!(self, Self::Follower(follower) if follower.is_asked_too_much)
+    }
+
     /// Whether the first fingerprints showed that nothing differs.
     pub fn is_same(&self) -> bool {
         match self {
@@ -197,6 +204,11 @@ impl ExchangeContext<'_> {
         self.host.view()
     }
 
+    /// Whether either side is partial, even if it has not said yet what it keeps.
+    fn is_limited(&self) -> bool {
+        self.progress.is_limited() || self.parameters.is_peer_partial
+    }
+
     fn vouches_for(&self, view: &View) -> bool {
         self.parameters.vouches_for(self.host, view)
     }
@@ -205,17 +217,6 @@ impl ExchangeContext<'_> {
     fn bytes_on_link(&self) -> u64 {
         self.inbox.packed_bytes + self.outbox.packed_bytes
     }
-}
-
-/// The leader's and the follower's fingerprints of all items. They differ, so a peer cannot answer by repeating
-/// one. They cover the revoked keys too.
-fn fingerprints_of_all(context: &ExchangeContext, view: &View) -> Result<[[u8; 16]; 2]> {
-    let (digest, parameters) = (view.sum(&address::everything(), &Digest::default())?, context.parameters);
-    let revoked = parameters.keys_digest.of(context.host, view)?;
-    Ok([Side::Listener, Side::Dialer].map(|side| {
-        let covered = [&[side as u8][..], &revoked].concat();
-        digest.fingerprint(blake3::keyed_hash(&parameters.salt, &covered).as_bytes())
-    }))
 }
 
 /// Where this side's items divide a span.

@@ -75,6 +75,14 @@ impl Leader {
         {
             self.own_teams.split_from(&task.span);
         }
+        // With a partial device, the kept spans take the place of the third question.
+        if task.level == 1
+            && context.is_limited()
+            && task.tier() > Tier::Members
+            && difference > context.caps().own_teams_first_from
+        {
+            self.own_teams.split_from(&address::beyond_members());
+        }
         // The parts' estimates are rough, and must not join the whole span together again. After a failure,
         // each part that differs stands alone, and the others are joined into quarters at most.
         let (is_suspect, half, quarter) = (task.must_divide(), parts.len() / 2, parts.len() / 4);

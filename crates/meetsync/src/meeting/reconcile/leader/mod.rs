@@ -13,6 +13,7 @@ use super::estimator::Estimator;
 use super::lookahead::Lookahead;
 use super::open::{AfterAnswer, End, OpenSpan, SpanState};
 use super::own_teams::OwnTeams;
+use super::summary::Summary;
 use super::sweeps::Sweeps;
 use super::task::{Task, most_beside_others};
 use super::{Action, ExchangeContext, PeerState};
@@ -39,9 +40,8 @@ pub struct Leader {
     own_teams: OwnTeams,
     /// The crowds' members and their marks, which are asked about apart, and after the other first questions.
     crowds: Spans,
-    /// The fingerprint that the follower answers with if it has the same items as this side had at the start,
-    /// and their number.
-    if_same: ([u8; 16], u64),
+    /// What this side held at the start, if it has told the follower.
+    summary: Option<Summary>,
     urgent_asks: usize,
     lookahead: Lookahead,
     divided_alone: usize,
@@ -68,7 +68,7 @@ impl Leader {
             cells_to_come: Default::default(),
             own_teams: OwnTeams::default(),
             crowds: Spans::default(),
-            if_same: Default::default(),
+            summary: None,
             urgent_asks: 0,
             lookahead: Lookahead::default(),
             divided_alone: 0,
@@ -85,16 +85,22 @@ impl Leader {
 
     /// Asks about the revoked members, the members, and all the rest.
     pub fn begin(&mut self, context: &ExchangeContext) -> Result<Vec<Action>> {
-        let (view, everything) = (context.view()?, address::everything());
-        let [fingerprint, answer] = super::fingerprints_of_all(context, &view)?;
-        self.if_same = (answer, view.sum(&everything, &Counts::default())?.count);
-        self.say(Message::Everything { fingerprint, vouches: context.vouches_for(&view) });
-        let rest = Tier::RevokedSubkeys.span().start..Tier::Rest.span().end;
+        // That of a whole store never matches a partial follower's.
+        if context.progress.is_limited() || !context.parameters.is_peer_partial {
+            self.summary = Summary::take(context)?;
+            self.actions.extend(self.summary.iter().map(|summary| Action::Say(summary.message())));
+        }
+        let rest = address::beyond_members();
         let mut first =
             [Tier::RevokedMembers.span(), Tier::Members.span(), rest].map(|span| Task::new(span, Step::Rest));
         self.resume(context, &mut first);
         for task in first {
-            self.ask(context, task)?;
+            // With a partial device the others wait for the first answer, which pays for the scopes in an idle meeting.
+            if context.is_limited() && task.tier() > Tier::RevokedMembers {
+                self.push(Task { level: u8::from(task.tier() > Tier::Members), ..task });
+            } else {
+                self.ask(context, task)?;
+            }
         }
         Ok(std::mem::take(&mut self.actions))
     }
@@ -105,7 +111,7 @@ impl Leader {
     }
 
     pub fn handle(&mut self, context: &ExchangeContext, message: Message) -> Result<Vec<Action>> {
-        self.has_had_answer = true;
+        let is_first_answer = !std::mem::replace(&mut self.has_had_answer, true);
         self.own_teams.has_peer_vouched |= matches!(
             message,
             Message::Contents(Contents { vouches: true, .. }) | Message::Parts { vouches: true, .. }
@@ -114,6 +120,9 @@ impl Leader {
             *self.cells_to_come.get_mut(usize::from(id)).ok_or(Failure::OUT_OF_TURN)? = cells_to_come;
         }
         match message {
+            // A partial follower has sent these behind its summary.
+            Message::Contents(_) | Message::Cells(..) | Message::Parts { .. } | Message::AskAgain(_)
+                if self.is_same && context.parameters.is_peer_partial => {}
             Message::Contents(contents) => {
                 let id = contents.id;
                 if self.asked(id)?.task.level == 0 {
@@ -130,15 +139,37 @@ impl Leader {
                 self.asked(id)?.state = SpanState::Deferred;
             }
             Message::Served(id) => _ = self.open.get_mut(&id).map(OpenSpan::on_served),
-            Message::Everything { fingerprint, vouches } if fingerprint == self.if_same.0 => {
-                self.open.clear();
-                (self.is_same, self.peer.items) = (true, self.if_same.1);
-                self.actions.push(Action::Agree { span: address::everything(), peer_vouches: vouches });
+            Message::Everything { fingerprint, vouches } if is_first_answer => {
+                self.on_everything(context, &fingerprint, vouches)?
             }
             Message::Finished if self.has_finished => self.peer.has_finished = true,
             _ => return Err(Failure::OUT_OF_TURN),
         }
         Ok(std::mem::take(&mut self.actions))
+    }
+
+    /// It is the answer to this side's summary, or a partial follower's own.
+    fn on_everything(
+        &mut self,
+        context: &ExchangeContext,
+        theirs: &[u8; 16],
+        peer_vouches: bool,
+    ) -> Result<()> {
+        let summary = match self.summary.take().filter(|summary| summary.matches(theirs)) {
+            Some(summary) => summary,
+            None if !context.parameters.is_peer_partial => return Err(Failure::OUT_OF_TURN),
+            None => match Summary::take(context)? {
+                Some(summary) if summary.matches(theirs) && !context.host.ledger.has_unstored() => {
+                    self.say(summary.message());
+                    summary
+                }
+                _ => return Ok(()),
+            },
+        };
+        self.open.clear();
+        (self.is_same, self.peer.items) = (true, summary.items);
+        self.actions.extend(summary.agree(peer_vouches));
+        Ok(())
     }
 
     /// Ends the spans that are done, and starts those that there is room for. It stops at the first step with
@@ -273,6 +304,10 @@ impl Leader {
     }
 
     fn start_tasks(&mut self, context: &ExchangeContext) -> Result<()> {
+        // What a partial follower keeps is known from its first answer on.
+        if context.is_limited() && (self.is_same || !self.has_had_answer) {
+            return Ok(());
+        }
         while self.open.len() < MAX_OPEN_SPANS.into() {
             let window = self.lookahead.window(context);
             // Answers queue on the link like facts, and a revocation's next step would wait behind them.

@@ -60,6 +60,9 @@ export async function deviceView(_, status) {
 }
 
 function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds }) {
+  if (partly_stale?.reason === "not_kept") {
+    return headline("good", "Fresh", `It answers for another ${duration(fresh_for_seconds)}. `, whyStale(partly_stale));
+  }
   if (partly_stale) {
     const what = answers_own_team
       ? "This device answers about its own team, but refuses some other questions. "

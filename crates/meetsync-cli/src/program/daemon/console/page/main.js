@@ -48,7 +48,8 @@ async function render() {
 
 function stateBadge({ standing, stale, partly_stale }) {
   if (standing !== "trusted") return badge("bad", "Not trusted");
-  return stale || partly_stale ? badge("warn", stale ? "Stale" : "Partly stale") : badge("good", "Fresh");
+  const isBehind = stale || (partly_stale && partly_stale.reason !== "not_kept");
+  return isBehind ? badge("warn", stale ? "Stale" : "Partly stale") : badge("good", "Fresh");
 }
 
 // Leaves alone what has not changed, so that focus and selected text survive a refresh.

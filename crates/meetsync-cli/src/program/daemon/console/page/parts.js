@@ -78,6 +78,8 @@ export function whyStale({ reason, seconds, subtree, branch, witness, key, signe
           : `The last bulletin that clears this key is ${duration(seconds)} old, which is more than it allows.`,
         " Bring it near a device that has lately heard from the key’s coordinator. If that does not help, check the date on both.",
       ];
+    case "not_kept":
+      return "It keeps only some scopes. For any other, and for a key that is unknown or cut off, ask a whole device.";
     case "witness_untrusted":
       return ["It agreed on this with ", keyLink(witness), `, which is no longer trusted. Bring it near ${WITNESS}.`];
     case "revocation_declined":

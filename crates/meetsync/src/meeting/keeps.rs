@@ -1,0 +1,69 @@
+//! Limits a meeting to what both sides keep.
+//!
+//! Only the scopes cross the link, and each side works out the spans from the admins and devices that it holds. It does so
+//! again once those are reconciled. Both then have the same spans, and a new admin costs no further meeting.
+
+use super::codec::List;
+use super::message::Message;
+use super::parameters::Parameters;
+use super::progress::MeetingProgress;
+use super::{Failure, Host, Result, Side};
+use crate::fact::Scope;
+use crate::store::Keep;
+
+#[derive(Default)]
+pub struct Keeps {
+    peers: Option<Keep>,
+    has_heard: bool,
+    /// The spans were worked out after the admins and devices were reconciled.
+    is_final: bool,
+}
+
+impl Keeps {
+    /// What this side says first. A whole leader tells a partial follower that it will ask only about what that keeps.
+    pub fn opening(host: &Host, parameters: &Parameters) -> Option<Message> {
+        let own = host.ledger.store().keep().map(|keep| keep.scopes().to_vec());
+        let is_expected = parameters.is_peer_partial && parameters.side == Side::Listener;
+        own.or(is_expected.then(Vec::new)).map(|scopes| Message::Keeps(List(scopes)))
+    }
+
+    pub fn has_heard(&self) -> bool {
+        self.has_heard
+    }
+
+    pub fn hear(&mut self, scopes: &[Scope]) -> Result<()> {
+        if std::mem::replace(&mut self.has_heard, true) {
+            return Err(Failure::OUT_OF_TURN);
+        }
+        self.peers = Keep::new(scopes).map_err(|_| Failure::Protocol("it keeps too many scopes"))?;
+        Ok(())
+    }
+
+    /// Tells `progress` what either side keeps.
+    pub fn limit(&self, host: &Host, parameters: &Parameters, progress: &mut MeetingProgress) -> Result<()> {
+        let spans = |keep: Option<&Keep>, key| {
+            keep.map(|keep| host.ledger.trust()?.kept_spans(keep, key)).transpose()
+        };
+        let own_key = host.link_key.owner();
+        let own = spans(host.ledger.store().keep(), Some(&own_key))?;
+        progress.limit_to(own, spans(self.peers.as_ref(), parameters.peer.last())?);
+        Ok(())
+    }
+
+    /// To be called whenever `progress` may have changed.
+    pub fn review(
+        &mut self,
+        host: &Host,
+        parameters: &Parameters,
+        progress: &mut MeetingProgress,
+    ) -> Result<()> {
+        let is_final = progress.is_limited() && progress.has_settled_members();
+        if is_final && !self.is_final {
+            // Or a device could catch up without the subtree of an admin that it has just heard of.
+            self.limit(host, parameters, progress)
+                .inspect_err(|_| progress.exclude_from_vouching(&Default::default()))?;
+        }
+        self.is_final = is_final;
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! The summary by which two devices that hold the same can stop at once.
+
+use super::{Action, ExchangeContext};
+use crate::meeting::limits::LISTING_READS;
+use crate::meeting::message::Message;
+use crate::meeting::{Result, Side};
+use crate::store::address::Span;
+use crate::store::sums::{Counts, Digest, Sum};
+
+/// This side's items in all that both sides keep, at one moment.
+pub struct Summary {
+    spans: Vec<Span>,
+    pub items: u64,
+    /// This side's fingerprint, and that of a peer with the same. They differ, so a peer cannot answer by repeating one.
+    own: [u8; 16],
+    peers: [u8; 16],
+    vouches: bool,
+}
+
+impl Summary {
+    /// `None` if it would take long.
+    pub fn take(context: &ExchangeContext) -> Result<Option<Self>> {
+        let (view, parameters, spans) =
+            (context.view()?, context.parameters, context.progress.kept_by_both());
+        let besides_items = if context.progress.is_limited() {
+            // Their revoked keys always differ. Of those that have no mark in these spans, only the orphans cross.
+            let ledger = context.host.ledger;
+            let Some(orphans) = ledger.orphan_list.digest(ledger.store(), LISTING_READS)? else {
+                return Ok(None);
+            };
+            postcard::to_stdvec(&(orphans, &spans)).expect("any list of bytes can be packed")
+        } else {
+            parameters.keys_digest.of(context.host, &view)?.to_vec()
+        };
+        let (mut digest, mut items) = (Digest::default(), 0);
+        for span in &spans {
+            digest.add(&view.sum(span, &Digest::default())?);
+            items += view.sum(span, &Counts::default())?.count;
+        }
+        let [leaders, followers] = [Side::Listener, Side::Dialer].map(|side| {
+            let covered = [&[side as u8][..], &besides_items].concat();
+            digest.fingerprint(blake3::keyed_hash(&parameters.salt, &covered).as_bytes())
+        });
+        let (own, peers) =
+            if parameters.side == Side::Listener { (leaders, followers) } else { (followers, leaders) };
+        Ok(Some(Self { spans, items, own, peers, vouches: context.vouches_for(&view) }))
+    }
+
+    pub fn message(&self) -> Message {
+        Message::Everything { fingerprint: self.own, vouches: self.vouches }
+    }
+
+    pub fn matches(&self, fingerprint: &[u8; 16]) -> bool {
+        self.peers == *fingerprint
+    }
+
+    pub fn agree(self, peer_vouches: bool) -> impl Iterator<Item = Action> {
+        self.spans.into_iter().map(move |span| Action::Agree { span, peer_vouches })
+    }
+}
