@@ -14,6 +14,7 @@
 //! | [`node`] | a device on its machine, watched after every call |
 //! | [`link`] | a meeting between two nodes, one of which may lie |
 //! | [`fleet`] | draws what happens next; then ends the faults and demands agreement |
+//! | [`partial`] | another fleet, with new and partial devices, and a judge of its own |
 //! | [`fuzzing`] | the bodies of the fuzz targets |
 //! | [`search`] | searches for the flood that does the most harm, over a virtual radio |
 
@@ -25,6 +26,7 @@ pub mod judges;
 pub mod link;
 pub mod machine;
 pub mod node;
+pub mod partial;
 pub mod question;
 pub mod recorder;
 pub mod search;
@@ -51,12 +53,20 @@ pub fn run(seed: u64, trace: bool) -> Run {
 }
 
 pub fn run_with(seed: u64, damage: Damage, trace: bool) -> Run {
+    record(trace, |recorder| fleet::run(seed, damage, recorder))
+}
+
+/// Runs one seed of the fleet with new and partial devices.
+pub fn run_partial(seed: u64, trace: bool) -> Run {
+    record(trace, |recorder| partial::run(seed, recorder))
+}
+
+fn record(trace: bool, play: impl FnOnce(&Recorder) -> checks::Checked) -> Run {
     let recorder = Recorder::new(trace);
-    let verdict =
-        catch_unwind(AssertUnwindSafe(|| fleet::run(seed, damage, &recorder))).unwrap_or_else(|panic| {
-            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-            Err(Violation { check: Check::NoPanic, detail: text.unwrap_or_default().to_owned() })
-        });
+    let verdict = catch_unwind(AssertUnwindSafe(|| play(&recorder))).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(Violation { check: Check::NoPanic, detail: text.unwrap_or_default().to_owned() })
+    });
     let (counts, fingerprint) = recorder.finish();
     Run { verdict, counts, fingerprint }
 }

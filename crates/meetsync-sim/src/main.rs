@@ -41,6 +41,9 @@ struct Options {
     /// As --at-home, on phones: their second disks are never restored, and kills and boots aim at the note at rest.
     #[arg(long, conflicts_with_all = ["wide_damage", "at_home", "bulletins"])]
     resuming: bool,
+    /// Run another fleet, with new and partial devices, and hold every answer against the whole set.
+    #[arg(long, conflicts_with_all = ["wide_damage", "at_home"])]
+    partial: bool,
     /// Which judges may fail a seed.
     #[arg(long, value_enum, default_value_t)]
     judge: Judges,
@@ -77,6 +80,7 @@ fn run_seeds(options: &Options) -> ExitCode {
     let trace = options.seed.is_some();
     let (damage, flag) = match options {
         Options { resuming: true, .. } => (Damage::Resuming, " --resuming"),
+        Options { partial: true, .. } => (Damage::AsDrawn, " --partial"),
         Options { at_home: true, .. } => (Damage::AtHome, " --at-home"),
         Options { wide_damage: true, .. } => (Damage::Widened, " --wide-damage"),
         Options { bulletins: true, .. } => (Damage::WithBulletins, " --bulletins"),
@@ -89,7 +93,10 @@ fn run_seeds(options: &Options) -> ExitCode {
         let seed = seeds[next.fetch_add(1, Ordering::Relaxed)];
         (!has_failed.load(Ordering::Relaxed)).then(|| {
             options.judge.appoint();
-            let run = meetsync_sim::run_with(seed, damage, trace);
+            let run = match options.partial {
+                true => meetsync_sim::run_partial(seed, trace),
+                false => meetsync_sim::run_with(seed, damage, trace),
+            };
             has_failed.fetch_or(options.until_failure && run.verdict.is_err(), Ordering::Relaxed);
             (seed, run)
         })

@@ -67,6 +67,27 @@ fn nor_in_the_same_seeds_with_wider_damage() {
 }
 
 #[test]
+fn nor_in_100_seeds_with_new_and_partial_devices() {
+    let runs: Vec<_> = (0..100).into_par_iter().map(|seed| meetsync_sim::run_partial(seed, false)).collect();
+    for (seed, run) in runs.iter().enumerate() {
+        assert_eq!(
+            run.verdict,
+            Ok(()),
+            "replay it with: cargo run -p meetsync-sim -- --seed {seed} --partial"
+        );
+    }
+    for what in [
+        "answered before catching up",
+        "answered by a partial device",
+        "refused: not kept",
+        "flood",
+        "handover",
+    ] {
+        assert!(runs.iter().any(|run| run.counts.contains_key(what)), "no seed reached: {what}");
+    }
+}
+
+#[test]
 fn nor_in_300_seeds_whose_faults_aim_at_the_home() {
     let runs: Vec<_> = (0..300).into_par_iter().map(|seed| run_with(seed, Damage::AtHome, false)).collect();
     for (seed, run) in runs.iter().enumerate() {

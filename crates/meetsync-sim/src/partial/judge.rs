@@ -1,0 +1,227 @@
+//! Holds new and partial devices to the contract. It knows scopes and facts, and nothing of spans or messages.
+
+use itertools::Itertools;
+use meetsync::fact::{Body, Fact, Key, Role, Scope};
+use meetsync::{Caps, Error, Fault, Report, Staleness};
+use meetsync_testkit::model::Grant;
+use meetsync_testkit::{Member, Model, scope};
+
+use super::Fleet;
+use super::phone::Phone;
+use crate::checks::Checked;
+use crate::contract::{Breach, Promise};
+use crate::question::{Question, Reply};
+use crate::world::genesis::TEAMS;
+
+const LIMIT_H: &str = "limit H: a key was revoked as a subkey of a scope that is not kept";
+
+macro_rules! promise {
+    ($phone:expr, $promise:ident, $holds:expr, $($detail:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            let detail = format!("{} {}", $phone, format_args!($($detail)+));
+            return Err(Breach { promise: Promise::$promise, detail }.into());
+        }
+    };
+}
+
+impl Fleet {
+    /// Asks about every key and team. Each answer must be that of a device which also holds the whole set.
+    pub(super) fn question(&self, index: usize) -> Checked {
+        let phone = &self.phones[index];
+        let (Some(device), Some(status)) = (&phone.device, phone.status()) else { return Ok(()) };
+        let Some(held) = status.stale.is_none().then(|| phone.held()).flatten() else { return Ok(()) };
+        let whole = self.with_whole_set(phone, &held)?;
+        let rosters = TEAMS.map(scope).map(|team| (whole.roster(&team), team));
+        let roster_of =
+            |team: &Scope| rosters.iter().find(|(_, it)| it == team).and_then(|(roster, _)| roster.clone());
+        let about_keys = self.generator.actors.iter().map(Member::key).unique().flat_map(|key| {
+            TEAMS.map(|team| Question::Allowed(key, scope(team))).into_iter().chain([Question::Trusted(key)])
+        });
+        for question in about_keys.chain(TEAMS.map(scope).map(Question::Roster)) {
+            match question.put_to(device) {
+                Reply::Verdict(key, answer) => {
+                    let members = question.team().map(|team| roster_of(team).unwrap_or_default().1);
+                    let right =
+                        members.map_or(whole.is_trusted(key), |members| whole.is_allowed(key, &members));
+                    promise!(
+                        phone,
+                        NoDifferenceLeft,
+                        answer.value == right,
+                        "says {answer:?} to {question:?}"
+                    );
+                }
+                Reply::Roster(team, answer) => {
+                    let given = answer.value.map(|roster| (roster.version, roster.members));
+                    promise!(
+                        phone,
+                        NoWrongRoster,
+                        given == roster_of(&team),
+                        "has {given:?} in force for {team}"
+                    );
+                }
+                Reply::Refusal(error) => {
+                    let is_unkept = matches!(error, Error::Stale(Staleness::NotKept));
+                    let is_true = !is_unkept || !phone.is_bound_to_answer(&held, &question);
+                    promise!(phone, RefusalsAreHonest, is_true, "keeps all that {question:?} needs");
+                    self.recorder.count(if is_unkept { "refused: not kept" } else { "refused: otherwise" });
+                    continue;
+                }
+            }
+            self.recorder.count(match (status.caught_up, status.keep.is_empty()) {
+                (false, _) => "answered before catching up",
+                (true, false) => "answered by a partial device",
+                (true, true) => "answered by a whole device",
+            });
+        }
+        Ok(())
+    }
+
+    /// What it holds, and the whole set of the last round that it must know.
+    fn with_whole_set(&self, phone: &Phone, held: &Model) -> Checked<Model> {
+        let above = held.grants_of(phone.member.key()).flat_map(|grant| &grant.above).collect_vec();
+        let briefings =
+            phone.witnesses.iter().filter(|(key, _)| above.contains(&key) && !phone.has_lost_past);
+        let round = phone.as_witness().map(|(_, round)| round).or(briefings.map(|(_, round)| *round).min());
+        promise!(phone, NoStaleTrust, round.is_some(), "answers, and has neither caught up nor been briefed");
+        let whole = &self.rounds[round.unwrap_or_default()];
+        let is_out_of_sight = |key: Key| {
+            let is_unseen = |grant: &Grant| {
+                grant.role == Role::Subkey && (phone.is_catching_up() || !phone.keeps_subkey(whole, grant))
+            };
+            let is_later =
+                |fact: &Fact| fact.as_enrollment().is_some_and(|it| it.key == key) && !whole.holds(fact);
+            !held.revoked.contains(&key)
+                && whole.live_grants(key).all(is_unseen)
+                && held.valid.values().any(is_later)
+        };
+        let (unseen, due): (Vec<Fact>, Vec<Fact>) =
+            whole.accepted().into_iter().partition(|fact| fact.revoked_key().is_some_and(is_out_of_sight));
+        unseen.iter().for_each(|_| self.recorder.count(LIMIT_H));
+        Ok(held.with(&due))
+    }
+
+    pub(super) fn check_reports(&self, ends: [usize; 2], reports: &[Report; 2]) -> Checked {
+        for (end, report) in ends.into_iter().zip(reports) {
+            self.event("meeting ended", end, (report.outcome, &report.reason, report.witnessed));
+            promise!(
+                self.phones[end],
+                DevicesConverge,
+                report.fault != Some(Fault::Peer),
+                "blames its peer: {report:?}"
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_ended(&self, [dialer, listener]: [usize; 2], has_ended: bool) -> Checked {
+        promise!(
+            self.phones[dialer],
+            DevicesConverge,
+            has_ended,
+            "never ends with {}",
+            self.phones[listener]
+        );
+        Ok(())
+    }
+
+    /// The faults have ended, and it has met the depot until nothing changed.
+    pub(super) fn check_at_rest(&mut self, index: usize, has_agreed: bool) -> Checked {
+        let (phone, round) = (&self.phones[index], self.rounds.len() - 1);
+        let whole = &self.rounds[round];
+        if !whole.is_trusted_peer(phone.member.key()) {
+            return Ok(());
+        }
+        let held = phone.held();
+        promise!(
+            phone,
+            DevicesConverge,
+            has_agreed && held.is_some(),
+            "does not come to agree with the depot"
+        );
+        let Some(held) = held else { return Ok(()) };
+        let is_honest =
+            |fact: &&Fact| !held.chain(fact).chain(whole.chain(fact)).any(|key| self.flooders.contains(&key));
+        for fact in phone.acknowledged.iter().filter(is_honest) {
+            let has_arrived = match fact.revoked_key() {
+                Some(key) => !whole.is_trusted(key),
+                None => whole.holds(fact) || !whole.with(held.valid.values()).is_live(fact),
+            };
+            promise!(phone, NoFactLost, has_arrived, "has acknowledged {fact:?}, and never passes it on");
+        }
+        for fact in whole.live().filter(is_honest).filter(|fact| phone.keeps_fact(whole, fact)) {
+            promise!(phone, DevicesConverge, held.holds(fact), "still lacks {fact:?}");
+        }
+        // With a small cap, or deep below an admin above its scopes, it may keep a wider subtree.
+        if phone.settings.caps.kept_subtrees == Caps::default().kept_subtrees {
+            let surplus = held.live().find(|fact| {
+                fact.as_roster().is_some() && held.chain(fact).count() <= 3 && !phone.keeps_fact(&held, fact)
+            });
+            promise!(phone, NoFloodUnbounded, surplus.is_none(), "holds {surplus:?}");
+        }
+        self.check_answers_again(phone, &held)?;
+        self.phones[index].round = Some(round);
+        self.question(index)
+    }
+
+    fn check_answers_again(&self, phone: &Phone, held: &Model) -> Checked {
+        // A depot has met the other one unless that is revoked, and any other device has met a depot.
+        if !held.is_trusted(self.phones[1].member.key()) {
+            return Ok(());
+        }
+        let about_keys = self.generator.actors.iter().map(|actor| Question::Trusted(actor.key()));
+        for question in about_keys.chain(TEAMS.map(scope).map(Question::Roster)) {
+            if let Some(Reply::Refusal(error)) = phone.device.as_ref().map(|device| question.put_to(device)) {
+                let is_excused = match error {
+                    // It has had the word of one depot only.
+                    Error::Stale(Staleness::Unconfirmed { .. }) => true,
+                    Error::Stale(Staleness::NotKept) => !phone.is_bound_to_answer(held, &question),
+                    // Limit A: the peer whose fact it has declined may be gone.
+                    Error::Stale(Staleness::FactAwaited { .. }) => phone.has_had_disk_trouble,
+                    // A flooder may have enrolled any key.
+                    _ => !self.flooders.is_empty() && question.key().is_some_and(|key| !held.is_trusted(key)),
+                };
+                promise!(phone, DevicesConverge, is_excused, "does not answer {question:?} again: {error}");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Phone {
+    fn keeps_fact(&self, model: &Model, fact: &Fact) -> bool {
+        let is_in_scope = match fact.body() {
+            Body::Enrollment(enrollment) if enrollment.role != Role::Subkey => true,
+            Body::Roster(roster) => self.keeps(&roster.team),
+            _ => false,
+        };
+        is_in_scope || self.keeps_below(model, &model.chain(fact).collect_vec())
+    }
+
+    fn keeps_subkey(&self, model: &Model, grant: &Grant) -> bool {
+        self.keeps_below(model, &grant.above)
+    }
+
+    /// Whether it keeps all that the last key of `chain` has signed.
+    fn keeps_below(&self, model: &Model, chain: &[Key]) -> bool {
+        (1..=chain.len()).any(|depth| {
+            let mut grants = model.grants_at(&chain[..depth]).filter(|grant| grant.role != Role::Subkey);
+            grants.any(|grant| chain[depth - 1] == self.member.key() || self.keeps(&grant.scope))
+        })
+    }
+
+    /// Whether it keeps all that the answer could depend on.
+    fn is_bound_to_answer(&self, held: &Model, question: &Question) -> bool {
+        let is_kept = |grant: &Grant| grant.role != Role::Subkey || self.keeps_subkey(held, grant);
+        self.keeps(&Scope::ALL)
+            || match question {
+                Question::Roster(team) => self.keeps(team),
+                Question::Trusted(key) => held.revoked.contains(key) || held.live_grants(*key).any(is_kept),
+                Question::Allowed(key, team) => {
+                    self.keeps(team)
+                        && held.is_trusted_peer(*key)
+                        && held.roster(team).is_some_and(|it| it.1.contains(key))
+                }
+            }
+    }
+}
