@@ -6,9 +6,9 @@ use meetsync::{Device, Error, Intake};
 
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
 use crate::{
-    Arrivals, Audit, ConflictCursor, ConflictPage, Explanation, ExportFile, ExportPart, HandoverNeeds,
-    HandoverProgress, Inspector, Preview, SuccessorRoster, UrgentChoice, UrgentExport, audit, deputies,
-    explain, export, listing, preview, rescue,
+    Arrivals, Audit, ConflictCursor, ConflictPage, Coverage, Explanation, ExportFile, ExportPart,
+    HandoverNeeds, HandoverProgress, Inspector, Preview, Reach, SuccessorRoster, TeamView, UrgentChoice,
+    UrgentExport, audit, coverage, deputies, explain, export, listing, preview, reach, rescue,
 };
 
 /// What an administrator asks of a [`Device`]. All of it works when the device is stale, so never decide by it.
@@ -50,6 +50,27 @@ pub trait DeviceExt: Borrow<Device> {
     /// Which coordinators have no standing deputy, and whether this device has a late copy to make.
     fn handover_needs(&self) -> Result<HandoverNeeds, Error> {
         deputies::handover_needs(self.borrow())
+    }
+
+    /// Whom the revocation of `key` has reached, as far as this device's meetings prove. Without a key, the same for
+    /// the last few that this device revoked, or that were in, above or below its team.
+    fn reach(&self, key: Option<Key>) -> Result<Vec<Reach>, Error> {
+        reach::reach(self.borrow(), key)
+    }
+
+    /// The cut-off admins and devices of a team that have no trusted new key in it.
+    fn cut_off(&self, team: &Scope) -> Result<Vec<Key>, Error> {
+        reach::cut_off(self.borrow(), team)
+    }
+
+    /// Which teams the device can answer for, and how old that knowledge is.
+    fn coverage(&self) -> Result<Coverage, Error> {
+        coverage::coverage(self.borrow())
+    }
+
+    /// A team's roster with the standing of each member.
+    fn team_view(&self, team: Scope) -> Result<TeamView, Error> {
+        coverage::team_view(self.borrow(), team)
     }
 
     /// Proposes the roster that gives `new` the place of `old`.

@@ -19,22 +19,29 @@
 
 mod audit;
 pub mod bundle;
+mod coverage;
 mod deputies;
 mod device_ext;
 mod explain;
 mod export;
 mod inspector;
+pub mod labels;
 mod listing;
 mod preview;
+mod reach;
 mod rescue;
 mod snapshot;
 
 pub use audit::Audit;
+pub use coverage::{Agreed, Coverage, TeamCoverage, TeamView};
 pub use deputies::HandoverNeeds;
 pub use device_ext::DeviceExt;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportFile, ExportPart, UrgentChoice, UrgentExport};
-pub use inspector::{FoundMembers, Inspector, Placement};
+pub use inspector::{
+    DeviceList, Found, FoundMembers, Inspector, KeySummary, ListedRevocation, ListedTeam, MAX_LIST_ENTRIES,
+    Page, Placement, RevocationList, TeamList,
+};
 pub use listing::{Arrivals, ConflictPage};
 #[doc(inline)]
 pub use meetsync::fact::file as fact_file;
@@ -42,5 +49,6 @@ pub use meetsync::fact::file as fact_file;
 pub use meetsync::ingest::CheckedFacts;
 pub use meetsync::trust::{Conflict, ConflictCursor, Document};
 pub use preview::{Falling, HandoverProgress, Preview, RosterChange};
+pub use reach::{Reach, Reached};
 pub use rescue::SuccessorRoster;
 pub use snapshot::SnapshotInfo;

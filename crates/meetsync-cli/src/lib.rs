@@ -22,7 +22,6 @@ pub mod duration;
 pub mod folder;
 pub mod keys;
 pub mod kiss;
-pub mod labels;
 pub mod text;
 
 pub use address::{Address, AddressError, USUAL_PORT};
@@ -30,3 +29,4 @@ pub use callsign::Callsign;
 pub use client::{Client, ClientError};
 pub use config::Config;
 pub use folder::{Credentials, DeviceFolder, FolderError};
+pub use meetsync_admin::labels;

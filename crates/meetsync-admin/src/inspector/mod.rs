@@ -1,7 +1,9 @@
 //! Looking at what a device holds, for screens and lists.
 
 mod flagged;
+mod lists;
 mod search;
+mod summaries;
 
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::store::Subtree;
@@ -9,7 +11,9 @@ use meetsync::trust::{Conflict, ConflictCursor, Trust};
 use meetsync::{CallerError, Device, Error, InForce, RosterToEdit, Standing};
 
 use crate::ConflictPage;
-pub use search::FoundMembers;
+pub use lists::{DeviceList, ListedRevocation, ListedTeam, MAX_LIST_ENTRIES, Page, RevocationList, TeamList};
+pub use search::{Found, FoundMembers};
+pub use summaries::KeySummary;
 
 /// All that follows from the facts that a device held at one moment, however old those are.
 ///
@@ -84,6 +88,10 @@ impl<'a> Inspector<'a> {
             scope: grant.scope,
             sponsors: grant.chain.to_vec(),
         }))
+    }
+
+    pub(crate) fn scope_of(&self, key: &Key) -> Result<Option<Scope>, Error> {
+        Ok(self.placement(key)?.map(|placement| placement.scope))
     }
 
     /// A valid fact.

@@ -6,9 +6,12 @@ use std::collections::{HashSet, VecDeque};
 use itertools::Itertools;
 use meetsync::Error;
 use meetsync::fact::{Enrollment, Key, Role, Scope};
+use serde::{Deserialize, Serialize};
 
-use super::Inspector;
+use super::{Inspector, KeySummary, MAX_LIST_ENTRIES};
+use crate::labels::LabelSearch;
 
+const MAX_FOUND: usize = 20;
 /// A thief can make up any number of teams.
 const MAX_TEAMS_READ: usize = 10_000;
 /// A sponsor with more enrollments waits for its next turn, so that a thief's do not crowd out the others.
@@ -24,7 +27,42 @@ pub struct FoundMembers {
     pub complete: bool,
 }
 
+/// What a search found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Found {
+    /// Up to 20 keys.
+    pub keys: Vec<KeySummary>,
+    /// Up to 20 teams.
+    pub teams: Vec<Scope>,
+    /// Whether there may be more than is listed.
+    pub more: bool,
+}
+
 impl Inspector<'_> {
+    /// The keys that begin with `text`, and the keys and teams that have it in their labels or names. The caller's own
+    /// `nicknames`, in lower case, are searched first.
+    pub fn search(
+        &self,
+        text: &str,
+        nicknames: impl IntoIterator<Item = (String, Key)>,
+    ) -> Result<Found, Error> {
+        let (search, text) = (LabelSearch::new(text), text.trim().to_lowercase());
+        let begun = match text.parse() {
+            Ok(whole) => vec![whole],
+            Err(_) => self.keys_beginning(&text, MAX_FOUND + 1)?,
+        };
+        let named = nicknames.into_iter().filter(|(name, _)| name.contains(&text));
+        let is_found = |one: &Enrollment| one.label.as_ref().is_some_and(|label| search.finds(label));
+        let labelled = self.members(&Scope::ALL, is_found, MAX_LIST_ENTRIES)?;
+        let mut keys = named.map(|(_, key)| key).chain(begun).chain(labelled.keys).unique().collect_vec();
+        let (teams, all_teams) = self.search_teams(&text, MAX_FOUND)?;
+        let more = keys.len() > MAX_FOUND || !all_teams || !labelled.complete;
+        keys.truncate(MAX_FOUND);
+        Ok(Found { keys: self.summaries(&keys)?, teams, more })
+    }
+
     /// Up to `limit` roots and enrolled keys that begin with these hex digits, in order. Enrolled keys are told
     /// apart by their first 16 digits, so more than that say nothing more: give the whole key instead.
     pub fn keys_beginning(&self, digits: &str, limit: usize) -> Result<Vec<Key>, Error> {

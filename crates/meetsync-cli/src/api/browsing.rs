@@ -3,14 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
-use meetsync::fact::{Basis, Key, Label, Role, Scope};
-use meetsync::{InForce, Staleness, Standing};
-use meetsync_admin::Conflict;
+use meetsync::fact::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-
-use super::Agreed;
-use crate::labels::LabelWarning;
 
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -21,50 +16,8 @@ pub struct SearchQuery {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Found {
-    pub keys: Vec<KeySummary>,
-    pub teams: Vec<Scope>,
-    /// Whether there may be more than is listed.
-    pub more: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct KeySummary {
-    pub key: Key,
-    pub standing: Standing,
-    /// From its best enrollment, if it has one.
-    pub role: Option<Role>,
-    pub scope: Option<Scope>,
-    pub sponsor: Option<Key>,
-    /// Just as it was signed. Anyone can copy a label, so show it only with the scope and the key.
-    pub label: Option<Label>,
-    pub label_warning: Option<LabelWarning>,
-    /// The label made safe to show, with its scope and any warning. Put it after the key's digits.
-    pub caption: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Nicknames {
     pub names: BTreeMap<String, Key>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct TeamView {
-    pub team: Scope,
-    /// Set if the device would refuse to say which roster is in force. All the rest may then be out of date.
-    pub stale: Option<Staleness>,
-    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
-    #[serde(default)]
-    pub member_stale: Option<Staleness>,
-    /// Otherwise, what its answer would rest on.
-    pub agreed: Option<Agreed>,
-    pub roster: Option<InForce>,
-    /// One for each member of the roster.
-    pub members: Vec<KeySummary>,
-    /// The first few, highest version first.
-    pub conflicts: Vec<Conflict>,
-    /// Names the roster and the conflicts above it. Give it back with an edit.
-    pub basis: Basis,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

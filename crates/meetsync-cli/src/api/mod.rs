@@ -24,19 +24,20 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use access::{AccessQuery, Decision, Hex, NewChallenge, SignedRequest, ToSign, ToVerify};
-pub use browsing::{ConsoleLink, ConsoleRequest, Found, KeySummary, Nicknames, SearchQuery, TeamView};
+pub use browsing::{ConsoleLink, ConsoleRequest, Nicknames, SearchQuery};
 pub use bundles::{BundleEnd, CaughtUp, CheckpointQuery, Vouched, VoucherBytes};
 pub use datagrams::{Datagram, DatagramQuery};
 pub use earlier_keys::{EndEarlierKeys, ReviewRequest, Reviews};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use fleet::{BatchEnrolled, BatchRequest, LateCopyRequest, SuccessorConsentRequest, TakeoverRequest};
-pub use listing::{
-    DeviceList, KeySummaries, ListQuery, ListedRevocation, ListedTeam, MAX_LISTED, RevocationList,
-    SummariesRequest, TeamList,
-};
+pub use listing::{KeySummaries, ListQuery, SummariesRequest};
 pub use meetsync::EarlierKeys;
-pub use outlook::{Coverage, CutOff, Reach, ReachQuery, Reached, Reaches, TeamCoverage};
+pub use meetsync_admin::{
+    Agreed, Coverage, DeviceList, Found, KeySummary, ListedRevocation, ListedTeam,
+    MAX_LIST_ENTRIES as MAX_LISTED, Reach, Reached, RevocationList, TeamCoverage, TeamList, TeamView,
+};
+pub use outlook::{CutOff, ReachQuery, Reaches};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,
@@ -159,21 +160,6 @@ pub enum Answer {
 impl Answer {
     pub fn is_yes(self) -> bool {
         matches!(self, Self::Trusted | Self::Allowed)
-    }
-}
-
-/// The oldest agreement that an answer rests on. The answer says nothing of what has been signed since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Agreed {
-    /// The peer with which it was reached. A no for a revoked or cut-off key has none: it rests on the revocation.
-    pub witness: Option<Key>,
-    /// How long ago that meeting began. Without a witness, the last meeting that counted.
-    pub age_seconds: u64,
-}
-
-impl<T> From<&meetsync::Answer<T>> for Agreed {
-    fn from(answer: &meetsync::Answer<T>) -> Self {
-        Self { witness: answer.witness, age_seconds: answer.age_seconds }
     }
 }
 

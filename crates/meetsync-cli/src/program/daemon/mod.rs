@@ -8,7 +8,6 @@
 mod checked_ahead;
 mod console;
 mod descriptors;
-mod directory;
 mod embedded;
 mod following;
 mod kiss;

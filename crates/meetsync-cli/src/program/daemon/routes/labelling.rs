@@ -13,7 +13,6 @@ use serde_json::{Map, Value, json};
 
 use super::Shared;
 use super::plumbing::{Reply, answer};
-use crate::daemon::directory;
 
 pub async fn add_labels(State(node): Shared, request: Request, next: Next) -> Reply {
     let is_wanted = request.headers().get("prefer").is_some_and(|preference| preference == "labels");
@@ -31,7 +30,7 @@ pub async fn add_labels(State(node): Shared, request: Request, next: Next) -> Re
         object.values().for_each(|value| collect_keys(value, &mut keys));
         let keys = Vec::from_iter(keys.into_iter().take(MAX_FACTS));
         // The request has taken effect, so a store that cannot be read just now must not fail it.
-        let summaries = node.device.inspect().and_then(|inspector| directory::summaries(&inspector, &keys));
+        let summaries = node.device.inspect().and_then(|inspector| inspector.summaries(&keys));
         let labelled = summaries.into_iter().flatten().filter(|summary| summary.label.is_some());
         let labels: BTreeMap<_, _> = labelled.map(|summary| (summary.key.to_string(), summary)).collect();
         object.insert("labels".into(), json!(labels));

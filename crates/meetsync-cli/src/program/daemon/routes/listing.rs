@@ -6,7 +6,6 @@ use meetsync_cli::api::{KeySummaries, MAX_FACTS, SummariesRequest};
 
 use super::Shared;
 use super::plumbing::{Json, Reply, answer, too_large};
-use crate::daemon::directory;
 
 /// The standing, scope and label of each of some keys.
 #[utoipa::path(post, path = "/v1/summaries", request_body = SummariesRequest, responses((status = OK, body = KeySummaries)))]
@@ -18,7 +17,7 @@ pub async fn summaries(
         return Err(too_large().into());
     }
     answer(node, move |node| {
-        let summaries = directory::summaries(&node.device.inspect()?, &keys)?;
+        let summaries = node.device.inspect()?.summaries(&keys)?;
         let dropped_from_team = match team {
             Some(team) => node.device.inspect()?.dropped_from(&team, &keys, &node.device.key())?,
             None => Vec::new(),

@@ -8,10 +8,11 @@ use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::canonical_combining_class;
 use unicode_security::general_security_profile::IdentifierType;
 use unicode_security::{GeneralSecurityProfile, MixedScript, skeleton};
-use utoipa::ToSchema;
 
 /// A reason to look twice at a label.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 #[serde(rename_all = "snake_case")]
 pub enum LabelWarning {
     /// A word has letters of several scripts, such as a Cyrillic "А" in "Аna".
@@ -30,6 +31,7 @@ impl LabelWarning {
         words.any(is_mixed).then_some(Self::MixedScripts)
     }
 
+    /// For a caption or a table.
     pub fn in_words(self) -> &'static str {
         match self {
             Self::MixedScripts => "mixed scripts",
@@ -80,10 +82,12 @@ pub struct LabelSearch {
 }
 
 impl LabelSearch {
+    /// A text with no letter or digit finds nothing.
     pub fn new(text: &str) -> Self {
         Self { bare: bare(text), appearance: appearance(text) }
     }
 
+    /// Case, accents, spaces and punctuation do not count.
     pub fn finds(&self, label: &Label) -> bool {
         !self.bare.is_empty()
             && (bare(label.as_str()).contains(&self.bare)

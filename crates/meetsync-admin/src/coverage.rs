@@ -1,0 +1,140 @@
+//! Which teams a device can answer for, and how old that knowledge is.
+
+use itertools::Itertools;
+use meetsync::fact::{Basis, Key, Scope};
+use meetsync::{Device, Error, InForce, RosterToEdit, Staleness};
+use serde::{Deserialize, Serialize};
+
+use crate::{Conflict, DeviceExt, KeySummary};
+
+const TEAMS_LISTED: usize = 24;
+const CONFLICTS_IN_TEAM: usize = 4;
+
+/// The oldest agreement that an answer rests on. The answer says nothing of what has been signed since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Agreed {
+    /// The peer with which it was reached. A no for a revoked or cut-off key has none: it rests on the revocation.
+    pub witness: Option<Key>,
+    /// How long ago that meeting began. Without a witness, the last meeting that counted.
+    pub age_seconds: u64,
+}
+
+impl<T> From<&meetsync::Answer<T>> for Agreed {
+    fn from(answer: &meetsync::Answer<T>) -> Self {
+        Self { witness: answer.witness, age_seconds: answer.age_seconds }
+    }
+}
+
+/// Which teams a device can answer for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct Coverage {
+    /// Set if the device answers for every team. What it knows of each is then no older than this.
+    pub all_teams: Option<Agreed>,
+    /// Its own team, then those below it, then the others.
+    pub teams: Vec<TeamCoverage>,
+    /// Whether there may be more teams than are listed.
+    pub more_teams: bool,
+}
+
+/// Whether the device would say which roster of a team is in force. Exactly one of `agreed` and `stale` is set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct TeamCoverage {
+    /// The team's name.
+    pub team: Scope,
+    /// What its answer would rest on.
+    pub agreed: Option<Agreed>,
+    /// Why it would refuse.
+    pub stale: Option<Staleness>,
+    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
+    #[serde(default)]
+    pub member_stale: Option<Staleness>,
+}
+
+/// A team's roster, with who each member is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct TeamView {
+    /// The team's name.
+    pub team: Scope,
+    /// Set if the device would refuse to say which roster is in force. All the rest may then be out of date.
+    pub stale: Option<Staleness>,
+    /// Set if the roster is agreed, and a question about one of its members would be refused all the same.
+    #[serde(default)]
+    pub member_stale: Option<Staleness>,
+    /// Otherwise, what its answer would rest on.
+    pub agreed: Option<Agreed>,
+    /// The one in force, if any.
+    pub roster: Option<InForce>,
+    /// One for each member of the roster.
+    pub members: Vec<KeySummary>,
+    /// The first few, highest version first.
+    pub conflicts: Vec<Conflict>,
+    /// Names the roster and the conflicts above it. Give it back with an edit.
+    pub basis: Basis,
+}
+
+pub fn coverage(device: &Device) -> Result<Coverage, Error> {
+    let inspector = device.inspect()?;
+    let own = inspector.scope_of(&device.key())?.unwrap_or_default();
+    let (near, _) = inspector.search_teams(own.as_str(), TEAMS_LISTED)?;
+    let (any, is_all) = inspector.search_teams("", TEAMS_LISTED)?;
+    let near = near.into_iter().filter(|team| own.holds(team));
+    // A team whose first roster is yet to come is still this device's own.
+    let own = (own != Scope::ALL).then(|| own.clone());
+    let names = own.into_iter().chain(near).chain(any).unique().collect_vec();
+    let more_teams = !is_all || names.len() > TEAMS_LISTED;
+    let teams = names.into_iter().take(TEAMS_LISTED).map(|team| team_coverage(device, team)).try_collect()?;
+    Ok(Coverage { all_teams: agreed_on_everything(device)?, teams, more_teams })
+}
+
+pub fn team_view(device: &Device, team: Scope) -> Result<TeamView, Error> {
+    let TeamCoverage { team, stale, agreed, member_stale } = team_coverage(device, team)?;
+    let inspector = device.inspect()?;
+    let RosterToEdit { in_force: roster, basis, .. } = inspector.roster_to_edit(&team)?;
+    let members = inspector.summaries(roster.as_ref().map_or(&[], |roster| &roster.members))?;
+    let conflicts = inspector.conflicts(&team, CONFLICTS_IN_TEAM)?;
+    Ok(TeamView { team, stale, member_stale, agreed, roster, members, conflicts, basis })
+}
+
+fn team_coverage(device: &Device, team: Scope) -> Result<TeamCoverage, Error> {
+    Ok(match device.roster_in_force(&team) {
+        Err(Error::Stale(why)) => TeamCoverage { team, agreed: None, stale: Some(why), member_stale: None },
+        answer => {
+            let (agreed, member_stale) = (Some(Agreed::from(&answer?)), first_refusal(device, &team)?);
+            TeamCoverage { team, agreed, stale: None, member_stale }
+        }
+    })
+}
+
+/// The roster can be agreed while a member's own enrollment is not, as just after it was signed.
+fn first_refusal(device: &Device, team: &Scope) -> Result<Option<Staleness>, Error> {
+    if device.status()?.partly_stale.is_none() {
+        return Ok(None);
+    }
+    let roster = device.inspect()?.apparent_roster(team)?;
+    for member in roster.iter().flat_map(|roster| &roster.members) {
+        match device.verdict(member, Some(team)) {
+            Err(Error::Stale(why)) => return Ok(Some(why)),
+            answer => _ = answer?,
+        }
+    }
+    Ok(None)
+}
+
+fn agreed_on_everything(device: &Device) -> Result<Option<Agreed>, Error> {
+    if device.status()?.partly_stale.is_some() {
+        return Ok(None);
+    }
+    // The no for a key that nobody can have rests on the last complete meeting.
+    match device.verdict(&Key([0; 32]), None) {
+        Err(Error::Stale(_)) => Ok(None),
+        answer => Ok(Some(Agreed::from(&answer?))),
+    }
+}
