@@ -52,7 +52,7 @@ fn a_copy_that_is_lost_on_a_full_disk_and_a_later_wipe_give_no_yes() {
         let mut tablet = scene.start();
         maintain(&tablet);
         let copy = scene.copy.list().unwrap().into_iter().find(|name| name.starts_with("revocations"));
-        scene.copy.remove(&copy.unwrap()).unwrap();
+        scene.copy.remove(&copy.unwrap()).and_then(|()| scene.copy.sync_names()).unwrap();
         scene.copy.leave_free(0);
         if is_restarted {
             drop(tablet);
