@@ -590,7 +590,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1013](bugs/bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
 | [1014](bugs/bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
 | [1015](bugs/bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | open |
-| [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | open |
+| [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
 | [1017](bugs/bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
 | [1018](bugs/bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | in part |
 | [1019](bugs/bug-1019-a-handover-in-another-scope.md) | A handover waits for a key that has nothing to follow | fixed |

@@ -146,11 +146,19 @@ impl Trust<'_> {
 
     /// Whether the highest live edit that added or dropped `key` dropped it, and was not signed by `own`.
     pub(crate) fn was_dropped_by_another(&self, team: &Scope, key: &Key, own: &Key) -> Result<bool> {
-        let mentions = self.only_live(self.view.mentions(team, Some(key))?);
-        let last = mentions.process_results(|mentions| mentions.max_by_key(Decision::of))?;
-        match last.filter(|last| last.what == Mentioned::Dropped) {
+        match self.last_decision(team, key)?.filter(|last| last.what == Mentioned::Dropped) {
             Some(last) => Ok(self.view.read(last.at)?.fact.author() != *own),
             None => Ok(false),
         }
+    }
+
+    /// Whether that edit added it.
+    pub(crate) fn was_added(&self, team: &Scope, key: &Key) -> Result<bool> {
+        Ok(self.last_decision(team, key)?.is_some_and(|last| last.what == Mentioned::Added))
+    }
+
+    fn last_decision(&self, team: &Scope, key: &Key) -> Result<Option<Mention>> {
+        let mentions = self.only_live(self.view.mentions(team, Some(key))?);
+        mentions.process_results(|mentions| mentions.max_by_key(Decision::of))
     }
 }

@@ -48,7 +48,6 @@ class UndoneRemovals(Region):
             self.sam.ok("roster", "add", TEAM, key)
         self.assert_flagged(old)
 
-    @known_issue(1016, "brought_back(self.dana)")
     def test_none_is_flagged_for_a_key_that_was_swapped_by_hand(self):
         tablet = self.dana.sponsor("tablet", "--team", TEAM, "--new-team")
         first = tablet.key

@@ -144,7 +144,16 @@ impl Device {
         for key in members.iter().filter(|key| old.binary_search(key).is_err() && !confirmed.contains(key)) {
             let earlier = if dropped.is_empty() { Vec::new() } else { trust.earlier_keys(key)? };
             if earlier.iter().any(|one| dropped.contains(&one.key)) {
-                edit.changes.extend(earlier.iter().map(|one| (*key, Change::Replaces(one.key))));
+                // A key that an edit has added answers for none before it, and so neither does the one that replaces it.
+                let mut overruled = BTreeSet::new();
+                for one in &earlier {
+                    if trust.was_added(team, &one.key)? {
+                        overruled.extend(trust.earlier_keys(&one.key)?.iter().map(|before| before.key));
+                    }
+                }
+                let counted =
+                    earlier.iter().filter(|one| dropped.contains(&one.key) || !overruled.contains(&one.key));
+                edit.changes.extend(counted.map(|one| (*key, Change::Replaces(one.key))));
                 replaced.extend(earlier.iter().map(|one| one.key));
             } else if have_read || !trust.was_dropped_by_another(team, key, &self.key())? {
                 // Otherwise it may come from a list that is older than the removal, which must then be flagged.
