@@ -601,7 +601,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [933](bugs/bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
 | [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
 | [1030](bugs/bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression. Fixed for a late copy |
-| [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | **open**: limit A |
+| [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | fixed |
 | [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
 | [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
 | [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed in part |

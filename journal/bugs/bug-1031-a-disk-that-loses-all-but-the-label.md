@@ -10,7 +10,12 @@ The spare answered a failed sync by naming the keys in its first sector. The hom
 The restated one does the same, so the store's own file of the home now takes the revocation. But the program keeps both folders on one disk.
 
 ## Fix
-None. The device was told that nothing had found room, which is limit A, and the spare's write was no more certain. An alarm after each failed sync would cost all answers where the writes did land.
+At first none. The device was told that nothing had found room, which is limit A, and the spare's write was no more certain. An alarm after each failed sync would cost all answers where the writes did land.
 
 ## Test
-`writes_that_both_disks_lose_bring_no_key_back` is expected to fail.
+`writes_that_both_disks_lose_bring_no_key_back`.
+
+## The end
+The label already counts the records that a start must find. It is now written after a failed sync too. If the records have landed in either file, nothing follows. If only the label has, the start raises the alarm.
+So the yes has become a refusal of everything, until the operator hands the revocation in again and declares that. Every copy of it was lost, which is limit C. As in [bug 992](bug-992-an-alarm-for-a-stored-record.md), that can also happen although the log has it.
+The test has lost its mark, and the other 110 of the home's files pass unchanged. A disk that loses the label too leaves nothing to go by (limit A).

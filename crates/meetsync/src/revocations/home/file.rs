@@ -37,7 +37,7 @@ pub struct Label {
     /// Counts the rewrites. The records of a file from before one are no stand-in for those that are needed.
     pub edition: u32,
     /// How many records of each kind must be found, since the log cannot stand in for them. It is written after they
-    /// are synced, so a torn write is no loss.
+    /// are synced or that has failed, so a torn write is no loss.
     pub needed: [usize; 2],
 }
 
@@ -312,7 +312,9 @@ impl HomeFile {
             file.write_at(&bytes, self.end)?;
         }
         if has_new_loss || !bytes.is_empty() {
-            file.sync()?;
+            // The records may be lost. If the label lands all the same, the next start sees that they are.
+            file.sync()
+                .inspect_err(|_| _ = file.write_at(&label.to_bytes(), 0).and_then(|()| file.sync()))?;
         }
         let labelled = if before == Some(label) { Ok(()) } else { self.write_label(&*file, label) };
         self.note_saved(labelled.is_ok().then_some(label), all, self.end + bytes.len() as u64);

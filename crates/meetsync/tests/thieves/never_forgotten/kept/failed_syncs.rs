@@ -217,9 +217,8 @@ fn and_further_such_runs_and_the_loss_of_either_file() {
     }
 }
 
-/// Only writes to the labels would land, and those name no keys. Nothing was acknowledged.
+/// Only writes to the labels land. Those name no keys, so it raises the alarm.
 #[test]
-#[should_panic(expected = "a yes for a revoked key")] // Known issue: bug 1031.
 fn writes_that_both_disks_lose_bring_no_key_back() {
     answers_again_after(&Tablet::new(), 1, true, true);
 }
