@@ -615,7 +615,9 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1103](bugs/bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
 | [1290](bugs/bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
 | [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
-| [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | open |
+| [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
+| [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
+| [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
 | [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
@@ -634,7 +636,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's home has only the key's name |
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
 | [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the home has only the old key's name, and not its revocation |
-| [69](home-check.md) | A disk that is too full to mend the second copy or the log leaves one copy for as long as that lasts. One of five runs that said yes was not traced |
+| [69](home-check.md) | A disk that is too full to mend the log leaves one copy for as long as that lasts. One of five runs that said yes was not traced |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
@@ -651,5 +653,3 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
 | [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
-| [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
-| [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |

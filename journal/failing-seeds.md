@@ -20,8 +20,10 @@ Each cause was read from the trace, with prints added to the library. Each new r
 | 930013326 | The witness had two chains. One lacked a second word, and the other had just come. The device named the second | A missing second word excuses `unconfirmed` | Also `enrolled_since`, whose truth is checked apart |
 | 1899, and the fresh 1340000948 `--at-home` | A liar put a small enrollment behind a large fact in one group. Both were declined, and the enrollment was awaited | Only a fact that does not fit can be awaited | Or one that a liar sent behind it in the same message, within that subtree |
 | 914000663, 1270000980 and the fresh 1340001421, all `--at-home` | The home had 5 or 10 bytes for names, and the disk was full or failed. A name was dropped, which raised the alarm, although the key was revoked by the end of that call | The alarm needs a key that stays unstored | With no room for even one name, any revocation that comes to a faulty disk may raise it |
+| the fresh 1342000001 and 1342001373, `--at-home` | A full disk with no room for a name declined the revocations of more trusted keys than `named_keys`, so their sponsor's subtree was awaited whole | Only a revocation that came with a new enrollment counts towards that cap | If the alarm may be raised, so does one whose enrollment is held |
+| 58 `--bulletins` | [Bug 1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md): a search gives up at `status_records` | That cap excuses nothing | It excuses `not_agreed` for a team with more admins and conflicts than `team_admins`, after more new facts than that |
 
-The last alarm is needless, and we left it: with the usual caps it takes 6 MiB of names first.
+That alarm with 5 bytes for names is needless, and we left it: with the usual caps it takes 6 MiB of names first.
 
 ## The six planted bugs
 

@@ -79,6 +79,18 @@ impl Observer {
             && self.model.live_grants(self.key).any(|grant| !grant.chain_to(self.key).contains(branch))
     }
 
+    /// Whether it cannot list the rosters that decide, and has taken too many facts since some meeting to read them instead.
+    pub(super) fn has_too_much_to_read(&self, why: &Staleness, question: &Question) -> bool {
+        let is_crowded =
+            |team| self.has_many_admins(team) && self.model.conflicts(team).len() > self.caps.team_admins;
+        let taken_since = |held: &Model| {
+            self.model.valid.values().filter(|fact| !held.holds(fact)).count() + self.model.pending.len()
+        };
+        matches!(why, Staleness::NotAgreed { subtree: None })
+            && question.team().is_some_and(is_crowded)
+            && self.contacts.iter().any(|contact| taken_since(&contact.held) > self.caps.status_records)
+    }
+
     /// Whether `why` names a key for which a witness had spoken by another enrollment, in a subtree that has been full since.
     pub(super) fn has_lost_first_slot(&self, why: &Staleness, given: &Given) -> bool {
         let Staleness::EnrolledSince { key } = why else { return false };

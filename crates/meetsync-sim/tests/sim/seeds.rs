@@ -125,8 +125,7 @@ fn nor_in_100_seeds_with_bulletins() {
 }
 
 #[test]
-#[should_panic(expected = "now refuses for no reason")] // Known issue: bug 1390.
-fn an_answer_about_a_team_with_many_conflicts_outlasts_unrelated_facts() {
+fn a_refusal_about_a_team_with_many_conflicts_has_a_cause() {
     assert_eq!(run_with(58, Damage::WithBulletins, false).verdict, Ok(()));
 }
 
