@@ -13,7 +13,7 @@ use super::error::Result;
 use super::health::Generation;
 use super::index::{HashPrefix, Probed, schema};
 use super::log::{MAX_PACKED_MEMBERS, Position, Record};
-use super::view::{EnrollmentLink, View};
+use super::view::{EnrollmentLink, View, ViewState};
 use crate::fact::{Fact, FactId, Key, Role, Verified};
 
 pub struct Prefetch {
@@ -58,21 +58,26 @@ impl Store {
 
 impl View {
     pub(super) fn prefetch(mut self, facts: &[Fact]) -> Result<(Prefetch, Vec<Fact>)> {
-        self.index.probe(facts.iter().flat_map(hashes_of).collect(), &self.context.filters)?;
+        self.probe(facts.iter().flat_map(hashes_of).collect())?;
         let may_be_held: Vec<bool> = facts.iter().map(|fact| self.may_hold(fact)).collect::<Result<_>>()?;
         let facts = || facts.iter().zip(may_be_held.iter().copied());
         let ids = facts()
             .filter(|(_, may_be_held)| *may_be_held)
             .map(|(fact, _)| hash(&schema::ids().with(&fact.id())));
-        self.index.probe(ids.collect(), &self.context.filters)?;
+        self.probe(ids.collect())?;
         let (found, hashes, held) = Default::default();
         let mut fetcher = Fetcher { view: &self, found, hashes, held };
         facts().try_for_each(|(fact, may_be_held)| fetcher.fetch(fact, may_be_held))?;
         let Fetcher { found, hashes, held, .. } = fetcher;
-        self.index.probe(hashes, &self.context.filters)?;
+        self.probe(hashes)?;
 
-        let (generation, probed) = (self.generation(), self.index.probed.unwrap_or_default());
+        let (generation, probed) = (self.generation(), self.index.probed.take().unwrap_or_default());
         Ok((Prefetch { generation, looked_up: found.into(), probed }, held))
+    }
+
+    pub(super) fn probe(&mut self, hashes: Vec<HashPrefix>) -> Result<()> {
+        let ViewState { index, context, .. } = &mut **self;
+        index.probe(hashes, &context.filters)
     }
 
     /// It must be from this view or an earlier one.

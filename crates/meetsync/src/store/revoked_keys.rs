@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::address::{self, Span, Tier};
 use super::error::Result;
 use super::index::entry::{ItemState, Posting, successor};
-use super::index::{Index, schema};
+use super::index::schema;
 use super::log::Position;
 use super::sums::{Digest, Sum};
 use super::view::View;
@@ -34,11 +34,6 @@ impl RevokedKeys {
         self.digest.insert(&FactId(key.0));
     }
 
-    pub fn push_unmarked(&mut self, index: &mut Index, at: Position) {
-        index.insert(schema::unmarked().with(self.unmarked.end), at);
-        self.unmarked.end = self.unmarked.end.saturating_add(1);
-    }
-
     /// A key that was revoked already has got a live enrollment, and so a mark.
     pub fn note_late_enrollment(&mut self) {
         let len = self.unmarked.end.saturating_sub(self.unmarked.start);
@@ -56,6 +51,12 @@ impl View {
         blake3::derive_key("meetsync 3 sum of revoked keys", &self.revoked.digest.to_bytes())
     }
 
+    pub(super) fn push_unmarked(&mut self, at: Position) {
+        let number = self.revoked.unmarked.end;
+        self.index.insert(schema::unmarked().with(number), at);
+        Arc::make_mut(&mut self.revoked).unmarked.end = number.saturating_add(1);
+    }
+
     /// Takes the keys that have a mark out of a bounded part of the queue. Every revoked key must have all its marks.
     pub(super) fn review_unmarked(&mut self) -> Result<()> {
         let count = self.revoked.to_review.min(self.caps.marks_per_step as u64);
@@ -63,7 +64,7 @@ impl View {
             if let Some(key) = self.read(at)?.fact.subject()
                 && !self.is_enrolled(&key)?
             {
-                Arc::make_mut(&mut self.revoked).push_unmarked(&mut self.index, at);
+                self.push_unmarked(at);
             }
         }
         let revoked = Arc::make_mut(&mut self.revoked);

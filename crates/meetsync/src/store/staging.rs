@@ -24,10 +24,15 @@ impl View {
     /// Takes all staged records, with their bytes as one commit. The bytes must be written before any of
     /// these records is read again.
     pub(super) fn take_staged(&mut self, log_checksum: &mut LogChecksum) -> (Vec<Record>, Vec<u8>) {
-        self.end = self.staged.last_mut().map_or(self.end, Staged::end_commit);
+        self.end_commit();
         let mut bytes = Vec::new();
         self.staged.iter().for_each(|staged| staged.write(log_checksum, &mut bytes));
         (std::mem::take(&mut self.staged).into_iter().map(|staged| staged.record).collect(), bytes)
+    }
+
+    /// Marks the last staged record as the end of a commit.
+    pub(super) fn end_commit(&mut self) {
+        self.end = self.staged.last_mut().map(Staged::end_commit).unwrap_or(self.end);
     }
 
     pub(super) fn cards_of(&self, keys: &[Key]) -> Result<Vec<Option<Position>>> {

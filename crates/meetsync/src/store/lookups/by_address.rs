@@ -251,7 +251,7 @@ impl View {
     pub fn probed_for(&self, shorts: &[[u8; 8]]) -> Result<Self> {
         let hash = |short: &[u8; 8]| schema::ids().starting_with(short).first_chunk().copied();
         let mut view = self.clone();
-        view.index.probe(shorts.iter().filter_map(hash).collect(), &self.context.filters)?;
+        view.probe(shorts.iter().filter_map(hash).collect())?;
         Ok(view)
     }
 

@@ -58,8 +58,8 @@ impl View {
             scan.advance()?;
         }
         drop(scan);
-        unmarked.into_iter().dedup().for_each(|at| revoked.push_unmarked(&mut self.index, at));
         self.revoked = revoked.into();
+        unmarked.into_iter().dedup().for_each(|at| self.push_unmarked(at));
         Ok(())
     }
 }
