@@ -4,14 +4,16 @@
 //! the time the answer arrives, so every sketch would be too short. But the leader knows what has changed,
 //! and guesses that the follower lacks exactly that. `journal/depot.md` has the figures.
 
+use std::collections::BTreeSet;
+
 use super::ExchangeContext;
 use super::difference::held;
 use super::sketching::is_whole_tiers;
 use crate::meeting::Result;
-use crate::meeting::codec::ShortId;
-use crate::store::View;
+use crate::meeting::codec::{ShortId, short};
 use crate::store::address::{self, Span, Tier};
 use crate::store::sums::{Sketch, Sum};
+use crate::store::{Named, View};
 
 /// Members and their marks change far less than the rest.
 const CELLS_FOR_MEMBERS: usize = 256;
@@ -46,12 +48,10 @@ impl ConcurrentChanges {
         }
         let mut sketch = view.sum(span, &Sketch::empty(self.sketch.cells()))?;
         sketch.subtract(&self.sketch);
-        let mut changes = Vec::new();
-        for short in sketch.decode().unwrap_or_default().into_iter().map(u64::to_be_bytes) {
-            if !is_from_peer(context, view, span, &short)? {
-                changes.push(short);
-            }
-        }
+        let mut changes =
+            Vec::from_iter(sketch.decode().unwrap_or_default().into_iter().map(u64::to_be_bytes));
+        let from_peer = from_peer(context, view, span, &changes)?;
+        changes.retain(|short| !from_peer.contains(short));
         Ok(changes)
     }
 }
@@ -60,16 +60,27 @@ fn facts_from_elsewhere(context: &ExchangeContext, view: &View) -> u64 {
     view.changes().wrapping_sub(context.inbox.facts)
 }
 
-/// Whether a change follows from a revocation that the follower has sent.
-fn is_from_peer(context: &ExchangeContext, view: &View, span: &Span, short: &ShortId) -> Result<bool> {
-    if context.inbox.known_revoked.is_empty() {
-        return Ok(false);
+/// Those of the `changes` that follow from a revocation that the follower has sent.
+fn from_peer(
+    context: &ExchangeContext,
+    view: &View,
+    span: &Span,
+    changes: &[ShortId],
+) -> Result<BTreeSet<ShortId>> {
+    let (revoked, mut found) = (&context.inbox.known_revoked, BTreeSet::new());
+    if revoked.is_empty() {
+        return Ok(found);
     }
-    let Some(item) = held(view, span, short)?.pop() else { return Ok(false) };
-    let marked =
-        if Tier::of(&item.address).holds_marks() { view.read(item.at)?.fact.subject() } else { None };
-    Ok(address::chain_at(&item.address)
-        .iter()
-        .chain(&marked)
-        .any(|key| context.inbox.known_revoked.contains(key)))
+    let Named { mut items, others, is_exhaustive } = view.newest_named(span, changes)?;
+    for other in others.iter().filter(|_| !is_exhaustive) {
+        items.extend(held(view, span, other)?.pop());
+    }
+    for item in items {
+        let marked =
+            if Tier::of(&item.address).holds_marks() { view.read(item.at)?.fact.subject() } else { None };
+        if address::chain_at(&item.address).iter().chain(&marked).any(|key| revoked.contains(key)) {
+            found.insert(short(&item.id));
+        }
+    }
+    Ok(found)
 }

@@ -77,12 +77,15 @@ impl Memtable {
         layer.len += usize::from(layer.keyspaces[keyspace].insert(entry));
     }
 
-    /// The entries from `start` to the end of its keyspace.
-    pub fn starting_at(&self, start: &[u8]) -> MemtableIter<'_> {
-        self.seek(None, start)
+    /// The entries from `start` up to `end`, within one keyspace. They come layer by layer, the newest first, so that
+    /// none need be compared.
+    pub fn between<'a>(&'a self, start: &'a [u8], end: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let bounds = (Bound::Included(start), Bound::Excluded(end.max(start)));
+        let layers = self.0.iter().rev().map(|layer| &layer.keyspaces[usize::from(start[0])]);
+        layers.flat_map(move |entries| entries.range::<[u8], _>(bounds)).map(|entry| &*entry.bytes)
     }
 
-    /// The same, but it may leave out those that do not begin with `hash`.
+    /// The entries from `start` to the end of its keyspace. It may leave out those that do not begin with `hash`.
     pub fn seek(&self, hash: Option<Hash>, start: &[u8]) -> MemtableIter<'_> {
         let mut sources = Vec::new();
         for layer in self.0.iter().filter(|layer| hash.is_none_or(|hash| layer.filter.may_hold(hash))) {

@@ -114,8 +114,8 @@ impl Index {
     pub fn add_to<S: Sum>(&self, sum: &mut S, span: &Span, empty: &S) -> Result<()> {
         work::note_read()?;
         let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
-        let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
-        memtable.filter_map(Posting::parse).for_each(|(_, posting)| sum.post(&posting));
+        let memtable = self.memtable.between(&start, &end);
+        sum.post_all(memtable.filter_map(Posting::parse).map(|(_, posting)| posting));
         self.tables.iter().try_for_each(|table| table.add_to(sum, &start, &end, empty))
     }
 
@@ -123,7 +123,7 @@ impl Index {
     /// stops before it would have read more than `most`.
     pub fn newest_postings(&self, span: &Span, enough: usize, most: usize) -> Result<Vec<Posting>> {
         let (start, end) = (schema::items().with(&span.start), schema::items().with(&span.end));
-        let memtable = self.memtable.starting_at(&start).take_while(|entry| **entry < *end);
+        let memtable = self.memtable.between(&start, &end);
         let mut postings: Vec<_> = memtable.filter_map(Posting::parse).map(|(_, posting)| posting).collect();
         for table in self.tables.iter().rev() {
             let Some(lacking @ 1..) = enough.checked_sub(postings.len()) else { break };
@@ -151,7 +151,7 @@ impl Index {
         let mut stops_at = |entry: &[u8]| {
             Posting::parse(entry).is_some_and(|(address, posting)| visit(address, posting).is_break())
         };
-        if self.memtable.starting_at(&start).take_while(|entry| **entry < *end).any(&mut stops_at) {
+        if self.memtable.between(&start, &end).any(&mut stops_at) {
             return Ok(false);
         }
         for table in self.tables.iter().rev() {

@@ -1,9 +1,9 @@
 //! The queries that reconciliation needs: summing, listing and dividing the items of a span.
 
 use std::cmp::Reverse;
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 
+use hashbrown::HashSet;
 use itertools::Itertools;
 
 use crate::fact::{Fact, FactId, Role};

@@ -97,8 +97,8 @@ impl Sketch {
                 return None;
             }
             found.push(short);
-            self.toggle(short);
-            candidates.extend(cells_of(short, len));
+            let cell = Cell::of(short);
+            candidates.extend(cells_of(short, len).inspect(|index| self.0[*index].toggle(cell)));
         }
         (len > 0 && self.0.iter().all(|cell| *cell == Cell::default())).then_some(found)
     }

@@ -39,7 +39,9 @@ impl Pipeline {
         let state = self.state.lock();
         // A fact is about twice its packed size.
         let unread: usize = state.unread.iter().map(|message| 2 * message.len()).sum();
-        state.running + usize::from(!state.pushed.queued.is_empty()) + unread.div_ceil(batch_bytes)
+        // The job that is unpacking takes the first of them.
+        let batches = unread.div_ceil(batch_bytes).saturating_sub(state.is_unpacking.into());
+        state.running + usize::from(!state.pushed.queued.is_empty()) + batches
     }
 
     pub fn needs_worker(&self) -> bool {
