@@ -16,6 +16,10 @@ const LEAST_REST: Duration = Duration::from_millis(200);
 pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
     while changes.changed().await.is_ok() {
+        // Every meeting is a change or two, and a thread for each would be a tenth of an idle one's cost.
+        if node.device.has_one_chain_at_hand() {
+            continue;
+        }
         let device = node.device.clone();
         let used = threads::run(move || with_core_time(|| sign_what_is_due(&device)).1).await;
         node.worked.notify_one();

@@ -23,6 +23,16 @@ pub struct Chains {
     cut_off: Vec<Vec<Grant>>,
 }
 
+#[cfg(feature = "internals")]
+impl crate::Device {
+    /// Whether the caches show a single enrollment of its key, so that there is no handover to follow. It reads nothing.
+    #[doc(hidden)]
+    pub fn has_one_chain_at_hand(&self) -> bool {
+        let find = || self.store().view()?.sole_live_enrollment(&self.key());
+        self.check_process().is_ok() && matches!(crate::platform::work::without_reads(find), Ok(Some(_)))
+    }
+}
+
 impl Chains {
     pub fn of(trust: &Trust, key: &Key) -> Result<Self, Error> {
         // Each with how many of the nearest keys it shares with an earlier one.
