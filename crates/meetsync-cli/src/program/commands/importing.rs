@@ -60,11 +60,11 @@ impl Importer {
             }
             Some(keys)
         };
-        let mut checker = self.client.clone();
+        let (mut checker, counts_strays) = (self.client.clone(), self.strays.is_some());
         std::thread::scope(|scope| {
             let preparer = next.and_then(|part| {
                 Builder::new().spawn_scoped(scope, move || checker.check_file_ahead(part).is_ok()).ok()?;
-                Builder::new().spawn_scoped(scope, move || prepare(part)).ok()
+                counts_strays.then(|| Builder::new().spawn_scoped(scope, move || prepare(part)).ok())?
             });
             let result = work(self);
             self.enrolled = preparer.and_then(|preparer| preparer.join().ok()?).unwrap_or_default();

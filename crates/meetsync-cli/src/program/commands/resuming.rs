@@ -4,6 +4,7 @@
 //! store held them all, and counts only if the store has lost nothing since.
 
 use std::collections::BTreeSet;
+use std::thread::{Builder, JoinHandle};
 
 use meetsync_admin::bundle::PartHash;
 use meetsync_cli::{Client, DeviceFolder};
@@ -19,6 +20,8 @@ pub struct TakenParts {
     parts: BTreeSet<PartHash>,
     /// Whether this import has had to do with the note. A small one in between must leave another's alone.
     is_used: bool,
+    /// The note's two syncs pass while the next part is committed.
+    writing: Option<JoinHandle<()>>,
 }
 
 impl TakenParts {
@@ -31,6 +34,7 @@ impl TakenParts {
             checkpoint: String::from_utf8_lossy(checkpoint).trim().into(),
             parts: parts.as_chunks().0.iter().copied().collect(),
             is_used: false,
+            writing: None,
         };
         taken.advance(client);
         taken
@@ -51,12 +55,18 @@ impl TakenParts {
         let note =
             [self.checkpoint.as_bytes(), b"\n"].into_iter().chain(self.parts.iter().map(|part| &part[..]));
         self.is_used = true;
-        if let Err(error) = self.folder.write_import_note(&note.collect::<Vec<_>>().concat()) {
-            tracing::debug!(%error, "could not note how far the import has come");
-        }
+        let (note, folder) = (note.collect::<Vec<_>>().concat(), self.folder.clone());
+        let write = move || {
+            if let Err(error) = folder.write_import_note(&note) {
+                tracing::debug!(%error, "could not note how far the import has come");
+            }
+        };
+        self.await_note();
+        self.writing = Builder::new().spawn(write.clone()).inspect_err(|_| write()).ok();
     }
 
-    pub fn finish(self) {
+    pub fn finish(mut self) {
+        self.await_note();
         if self.is_used {
             self.folder.remove_import_note().ok();
         }
@@ -68,5 +78,15 @@ impl TakenParts {
             self.parts.clear();
         }
         self.checkpoint = now.checkpoint;
+    }
+
+    fn await_note(&mut self) {
+        drop(self.writing.take().map(JoinHandle::join));
+    }
+}
+
+impl Drop for TakenParts {
+    fn drop(&mut self) {
+        self.await_note();
     }
 }

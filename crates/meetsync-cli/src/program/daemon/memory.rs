@@ -16,6 +16,8 @@ const MAX_IDLE_BYTES: usize = 14 << 20;
 
 /// What a cut meeting frees can be used again only in its own heap, and by default each thread gets one.
 pub const FEW_HEAPS: i32 = 2;
+/// For a command that fills a store, and has no meetings.
+pub const HEAPS_FOR_JOBS: i32 = 4;
 
 /// To be called before any thread is started. With more `heaps`, threads wait less for each other.
 pub fn limit_retention(heaps: i32) {

@@ -40,7 +40,7 @@ use crate::commands::FOLDER_WAIT;
 use crate::failure::{Failure, Result};
 pub use console::local_addresses;
 pub use embedded::Embedded;
-pub use memory::{FEW_HEAPS, limit_retention};
+pub use memory::{HEAPS_FOR_JOBS, limit_retention};
 use node::Node;
 
 /// How long requests under way get to finish at exit. The store survives being stopped at any point.
@@ -58,7 +58,7 @@ pub fn serve(
     on_ready: impl FnOnce(Ready) + Send + 'static,
 ) -> Result<()> {
     signals::install();
-    limit_retention(FEW_HEAPS);
+    limit_retention(memory::FEW_HEAPS);
     descriptors::raise_limit();
     routes::prepare_in_background();
     let mut node = open_node(folder)?;

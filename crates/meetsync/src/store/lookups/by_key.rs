@@ -82,6 +82,12 @@ impl View {
         }
     }
 
+    /// False if it has no enrollment as an admin or a device. It reads no record.
+    pub(crate) fn may_be_member(&self, key: &Key) -> Result<bool> {
+        let scan = self.index.scan(&schema::enrollments().with(key))?;
+        Ok(scan.rest().is_some_and(|(role, _)| role != [Role::Subkey as u8]))
+    }
+
     /// Counts index entries only, and reads no record.
     pub fn has_more_enrollments_than(&self, key: &Key, most: usize) -> Result<bool> {
         let mut scan = self.index.scan(&schema::enrollments().with(key))?;
