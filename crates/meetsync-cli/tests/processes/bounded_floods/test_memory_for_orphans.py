@@ -4,7 +4,6 @@ import unittest
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from known_issues import known_issue
 from support import ProcessTest, comes_to_hold
 
 IDLE_MIB = 16
@@ -39,7 +38,6 @@ class ManyOrphans(ProcessTest):
         is_within = comes_to_hold(lambda: private_mib(root) <= IDLE_MIB, PATIENCE_SECONDS)
         self.assertTrue(is_within, f"it keeps too much memory: {private_mib(root)} MiB")
 
-    @known_issue(1310, "it keeps too much memory")
     def test_idle_memory_with_80000_orphans(self):
         self.assert_it_idles_within_its_memory(80)
 

@@ -5,12 +5,15 @@
 //! its cap is offered whole besides, in pages of which a peer hears only a few in vain.
 
 use std::cmp::Reverse;
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
 
 use super::Orphan;
+use super::list::Known;
 use super::pages::{self, NAMES_IN_PAGE, Page};
+use super::table::OrphanTable;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
 
@@ -59,25 +62,28 @@ struct Placed<'a> {
 impl Placed<'_> {
     fn name(&self) -> Offered {
         let start = |key: &Key| std::array::from_fn(|index| key.0[index]);
-        Offered { key: start(self.key), signer: start(&self.orphan.signer) }
+        let signer = match &self.orphan.known {
+            Known::Enrollment(enrolled) => enrolled.signer,
+            Known::Signer(signer) | Known::SignerOfQuiet(signer) => start(signer),
+        };
+        Offered { key: start(self.key), signer }
     }
 }
 
-pub(super) fn offered(all: &BTreeMap<Key, Orphan>) -> impl Iterator<Item = (&Key, &Orphan)> {
-    all.iter().filter(|(_, orphan)| !orphan.is_quiet)
+pub(super) fn offered(all: &OrphanTable) -> impl Iterator<Item = (&Key, &Orphan)> {
+    all.iter().filter(|(_, orphan)| !matches!(orphan.known, Known::SignerOfQuiet(_)))
 }
 
-pub(super) fn choose(view: &View, orphans: &BTreeMap<Key, Orphan>) -> Result<OrphanOffer> {
+pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> {
     let (mut groups, mut group_of, mut signers) =
         (BTreeMap::<_, Vec<_>>::new(), HashMap::new(), HashMap::new());
     for (key, orphan) in offered(orphans) {
-        let above = match (&orphan.enrolled, signers.get(&orphan.signer)) {
-            (Some(enrolled), _) => enrolled.sponsor.clone(),
-            (None, Some(subtree)) => Subtree::clone(subtree),
-            (None, None) => {
-                let subtree = view.first_subtree(&orphan.signer)?.unwrap_or_default();
-                signers.entry(orphan.signer).or_insert(subtree).clone()
-            }
+        let above = match &orphan.known {
+            Known::Enrollment(enrolled) => enrolled.sponsor.clone(),
+            Known::Signer(signer) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {
+                Entry::Occupied(known) => Subtree::clone(known.get()),
+                Entry::Vacant(new) => new.insert(view.first_subtree(signer)?.unwrap_or_default()).clone(),
+            },
         };
         if !group_of.contains_key(&above) {
             let depth = view.first_revoked(&above)?.map_or(above.len(), |cut| cut + 1);
@@ -134,12 +140,12 @@ fn choose_in_group<'a>(all: &[Placed<'a>], most: usize) -> impl Iterator<Item = 
     let fair = |in_order: Vec<Placed<'a>>| {
         in_fair_order_by_key(in_order, 1, |placed| (Some((placed.key, &placed.above[..])), 1))
     };
-    let known_since = |placed: &Placed| match &placed.orphan.enrolled {
+    let known_since = |placed: &Placed| match placed.orphan.enrolled() {
         Some(enrolled) => (false, enrolled.at),
         None => (true, placed.orphan.revoked_at),
     };
     let mut oldest = fair(all.iter().cloned().sorted_by_key(known_since).collect());
-    oldest.sort_by_key(|placed| !placed.orphan.enrolled.as_ref().is_some_and(|enrolled| enrolled.is_member));
+    oldest.sort_by_key(|placed| !placed.orphan.enrolled().is_some_and(|enrolled| enrolled.is_member));
     let mut others = oldest.split_off(oldest.len().min(most / 2));
     others.sort_by_key(|placed| Reverse(placed.orphan.revoked_at));
     oldest.into_iter().chain(fair(others)).take(most)

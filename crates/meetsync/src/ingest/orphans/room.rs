@@ -9,6 +9,7 @@ use std::collections::hash_map::Entry;
 use itertools::Itertools;
 
 use super::Orphans;
+use super::list::Known;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View};
 
@@ -47,9 +48,13 @@ impl<'a> Room<'a> {
 
     pub fn count(&mut self) -> Result<()> {
         let Some(held) = self.uncounted.take() else { return Ok(()) };
-        let unpaid = held.by_key.values().filter(|orphan| orphan.enrolled.is_none());
+        let unpaid = held.by_key.iter().filter_map(|(_, orphan)| match orphan.known {
+            Known::Enrollment(_) => None,
+            Known::Signer(signer) => Some((signer, false)),
+            Known::SignerOfQuiet(signer) => Some((signer, true)),
+        });
         let later = held.taken_since.iter().map(|(_, signer, is_quiet)| (*signer, *is_quiet));
-        let all = unpaid.map(|orphan| (orphan.signer, orphan.is_quiet)).chain(later);
+        let all = unpaid.chain(later);
         let signers = all.filter(|(_, is_quiet)| *is_quiet == self.is_for_quiet).map(|(signer, _)| signer);
         for (count, signer) in signers.sorted().dedup_with_count() {
             let subtree = self.subtree_of(signer)?;

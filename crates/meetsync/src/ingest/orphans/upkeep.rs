@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use parking_lot::Mutex;
 
 use super::list::{Orphan, Orphans, WHOLE_PIECE};
+use super::table::Changes;
 use super::{OrphanOffer, digest_of, offer};
 use crate::fact::Key;
 use crate::store::{Generation, Position, Result, Store, View};
@@ -65,10 +66,14 @@ impl OrphanList {
         let (view, edition, mut by_key, offer) = self.with(store, pause, |view, orphans| {
             Ok((view.clone(), orphans.edition, orphans.by_key.clone(), orphans.offer.clone()))
         })?;
-        let mut missing = enrolled_since(&at_start, &view)?;
-        missing.retain(|(key, _)| !by_key.contains_key(key));
+        let mut missing = Changes::default();
+        for (key, orphan) in enrolled_since(&at_start, &view)? {
+            if by_key.get(&key).is_none() {
+                missing.insert(key, Some(orphan));
+            }
+        }
         if !missing.is_empty() {
-            Arc::make_mut(&mut by_key).extend(missing);
+            Arc::make_mut(&mut by_key).apply(missing);
             return Ok(Arc::new(offer::choose(&view, &by_key)?));
         }
         if let Some(offer) = offer {
