@@ -154,6 +154,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
 | [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
+| [met-and-missed](met-and-missed.md) | Each requirement of the home, the tools and plain use: the test that shows it, or why it is missed |
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
 | [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |

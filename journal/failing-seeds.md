@@ -25,6 +25,9 @@ Each cause was read from the trace, with prints added to the library. Each new r
 
 That alarm with 5 bytes for names is needless, and we left it: with the usual caps it takes 6 MiB of names first.
 
+**One seed is traced, and still fails:** 277 with `--resuming`. The first disk took no write, so its home had a revocation only as unjudged, which counts once the key's enrollment is held. The log lost that enrollment, and then the second home was removed.
+That is two lost files (limit C), and the contract's judge passes it. The other takes an unjudged record for a copy, since it does not read the records' kinds.
+
 ## The six planted bugs
 
 No seed caught these, because a second defence covers for each. So `found/last_defences.rs` has scenes in which one stands alone. They take a second.
