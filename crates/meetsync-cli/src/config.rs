@@ -118,6 +118,7 @@ impl Config {
     pub fn settings(&self) -> Settings {
         let defaults = Settings::default();
         Settings {
+            build: u32::from_str_radix(env!("MEETSYNC_BUILD"), 16).expect("the build script writes hex"),
             stale_after: self.stale_after,
             bulletin_every: self.bulletin_every,
             news_within: self.news_within,

@@ -91,6 +91,7 @@ impl Settings {
     pub(crate) fn resolve(chosen: Option<Self>) -> meetsync::Settings {
         let (chosen, default) = (chosen.unwrap_or_default(), meetsync::Settings::default());
         meetsync::Settings {
+            build: u32::from_str_radix(env!("MEETSYNC_BUILD"), 16).expect("the build script writes hex"),
             stale_after: chosen.stale_after.unwrap_or(default.stale_after),
             bulletin_every: chosen.bulletin_every.or(default.bulletin_every).filter(|every| !every.is_zero()),
             news_within: chosen.news_within,

@@ -109,6 +109,12 @@ fn status_text(
     };
     let daemon =
         listen.map_or("not running; `meetsync serve` starts it".into(), |at| format!("listening on {at}"));
+    let build = match (device.build.as_deref().unwrap_or("not given"), env!("MEETSYNC_BUILD")) {
+        (running, own) if running == own => own.into(),
+        (running, own) => {
+            format!("{running} in the daemon, but this program is {own}; restart the daemon to run it")
+        }
+    };
     let mut lines = vec![
         format!("network    {}", device.network),
         format!("key        {}", names.key_with_caption(&device.key)),
@@ -118,6 +124,7 @@ fn status_text(
         format!("for teams  {teams}"),
         format!("confirmed  {confirmed}"),
         format!("daemon     {daemon}"),
+        format!("build      {build}"),
         String::new(),
     ];
     match device.standing {

@@ -69,6 +69,12 @@ pub fn meet(context: &Context, address: &str, limit: Option<Duration>) -> Result
     let names = context.names();
     let peer = report.peer.map(|peer| format!("Met {}: ", names.label(&peer))).unwrap_or_default();
     let mut text = format!("{outcome}{reason}.\n{peer}{} in {} ms.", traffic(&report), report.millis);
+    if report.peer.is_some() && report.peer_build.as_deref() != Some(env!("MEETSYNC_BUILD")) {
+        text +=
+            &report.peer_build.as_ref().map_or("\nIt does not say which build it runs.".into(), |build| {
+                format!("\nIt runs another build: {build}.")
+            });
+    }
     if !report.unsettled.is_empty() {
         let keys = describe::some(&names, &report.unsettled, MAX_SHOWN);
         text += &format!("\nReconciled, except for the subtrees of: {keys}.");

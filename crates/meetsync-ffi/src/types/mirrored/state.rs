@@ -85,6 +85,9 @@ struct Status {
     mended: Option<String>,
     /// The subtrees that are near their allowances.
     allowances: Vec<AllowanceWarning>,
+    /// The build of the bindings that it runs, as its peers' reports show it.
+    #[uniffi(default = None)]
+    build: Option<String>,
 }
 
 /// A subtree holds three quarters of its allowance or more. That accuses nobody. Its sponsor can call
@@ -178,6 +181,9 @@ struct Report {
     bytes_received: u64,
     bytes_sent: u64,
     millis: u64,
+    /// The build that the peer says it runs. Release 0.1.0 does not say.
+    #[uniffi(default = None)]
+    peer_build: Option<String>,
 }
 
 /// How a neighbour's revocations of admins and devices compare with this device's. It is no proof: a beacon can be

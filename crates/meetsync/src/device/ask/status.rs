@@ -2,6 +2,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{AllowanceWarning, Device, DiskError, Error, Staleness};
 use crate::fact::{Key, NetworkId, Scope};
+use crate::meeting::Offer;
 use crate::store::Position;
 use crate::trust::{Standing, Trust};
 
@@ -49,6 +50,8 @@ pub struct Status {
     pub mended: Option<String>,
     /// The subtrees that are near their allowances.
     pub allowances: Vec<AllowanceWarning>,
+    /// The build that it runs, as its peers' reports show it.
+    pub build: Option<String>,
 }
 
 impl Device {
@@ -89,6 +92,7 @@ impl Device {
             has_members_secret: self.members_secret().is_some(),
             disk_full: self.store().is_low_on_space(),
             mended: self.store().repaired(),
+            build: Offer::of_build(self.0.settings.build).build(),
             allowances: self.allowance_warnings(&trust)?,
         })
     }

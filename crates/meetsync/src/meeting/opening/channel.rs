@@ -47,7 +47,7 @@ pub(crate) const DIALERS_FIRST_BYTES: usize = 2 + HANDSHAKE_BYTES + 2 + super::f
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
     pub versions: RangeInclusive<u8>,
-    /// One bit for each optional feature.
+    /// One bit for each optional feature, and above those the sender's build.
     pub features: u32,
 }
 
@@ -68,6 +68,18 @@ impl Offer {
     pub const SUMMED_KEYS: u32 = 1 << 3;
     /// The sender answers a sketch that leaves out crowds with one of its own.
     pub const CROWDS_APART: u32 = 1 << 5;
+
+    const FEATURE_BITS: u32 = 12;
+
+    /// The usual offer, from a program of that build.
+    pub(crate) fn of_build(build: u32) -> Self {
+        Self { features: Self::default().features | build << Self::FEATURE_BITS, ..Self::default() }
+    }
+
+    pub(crate) fn build(&self) -> Option<String> {
+        let build = self.features >> Self::FEATURE_BITS;
+        (build != 0).then(|| format!("{build:05x}"))
+    }
 
     /// The highest version that both speak.
     pub fn version_with(&self, other: &Self) -> Option<u8> {
@@ -92,6 +104,8 @@ pub struct LinkKey {
     secret: Zeroizing<[u8; 32]>,
     owner: Key,
     signature: Signature,
+    /// The handshake shows it beside the key.
+    pub(crate) build: u32,
 }
 
 impl LinkKey {
@@ -99,7 +113,7 @@ impl LinkKey {
         let mut pair = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("snow is built with X25519");
         pair.set(&seed);
         let signature = signer.sign(&Purpose::LinkKey.message(network, pair.pubkey()))?;
-        Ok(Self { secret: seed.into(), owner: signer.key(), signature })
+        Ok(Self { secret: seed.into(), owner: signer.key(), signature, build: 0 })
     }
 
     pub fn owner(&self) -> Key {
@@ -193,6 +207,10 @@ impl Channel {
     /// Makes another offer than that of a sound device of this release.
     pub fn offering(self, offer: Offer) -> Self {
         Self { offer, ..self }
+    }
+
+    pub fn peer_build(&self) -> Option<String> {
+        self.peer.as_ref()?.1.build()
     }
 
     /// The key that the other side has proved. Only its holder can read what is sent from here on.

@@ -1,0 +1,1 @@
+../meetsync-cli/build.rs
