@@ -1,55 +1,174 @@
 //! Tracks which peers a revocation has reached, as far as this device's own meetings prove.
 //!
-//! Nothing is recorded per revocation. Each meeting leaves one [`SharedRevocations`], which covers all that
-//! were held when it began. They are kept in memory only, so after a restart the device can only claim less.
+//! Nothing is recorded per revocation. Each meeting leaves one [`Proof`], which covers all that were held when it began.
+//!
+//! Each proof also has a slot in a file, which is never synced. One that is lost, torn or of another log only makes
+//! the device claim less, and an old one is still true.
 
-use std::collections::VecDeque;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error};
-use crate::fact::{Key, Role};
+use crate::fact::{Date, Key, Role};
 use crate::meeting::{SharedRevocations, cap_spans};
+use crate::platform::{Clock, Disk};
 use crate::store::address::{Span, Tier};
-use crate::store::busiest_subtree;
+use crate::store::{Generation, Position, Result, Subtree, View, busiest_subtree, files};
 
-const MAX_MEETINGS: usize = 512;
+const FILE: &str = "reach";
+const SLOTS: usize = 512;
+const SLOT_BYTES: usize = 1024;
 const MAX_SPANS: usize = 8;
-const MAX_SPAN_BYTES: usize = 2 << 10;
+/// What a slot has left beside the longest chain.
+const MAX_SPAN_BYTES: usize = 640;
 
-/// Oldest first.
-#[derive(Default)]
-pub(in crate::device) struct ReachLog(VecDeque<SharedRevocations>);
-
-impl ReachLog {
-    pub fn record(&mut self, mut new: SharedRevocations) {
-        cap_spans(&mut new.marks, MAX_SPANS, MAX_SPAN_BYTES);
-        self.0.retain(|old| old.generation >= new.generation && !new.replaces(old));
-        self.0.push_back(new);
-        if self.0.len() > MAX_MEETINGS {
-            // So that a thief's many keys push out only each other.
-            let branch = busiest_subtree(self.0.iter().map(|shared| &shared.peer));
-            let oldest = self.0.iter().position(|shared| branch.holds(&shared.peer));
-            self.0.remove(oldest.expect("the busiest subtree has an entry"));
-        }
-    }
+/// What a meeting has shown a peer to hold: the `marks` that were in the log up to `log_end`.
+#[derive(Serialize, Deserialize)]
+struct Proof {
+    peer: Subtree,
+    marks: Vec<Span>,
+    log_end: Position,
+    /// That of `log_end`. It shows whether the log is still the same.
+    cursor: u64,
+    date: Date,
+    /// The uptime at which the meeting began, if that was since the start.
+    #[serde(skip)]
+    as_of: Option<Duration>,
+    /// Checked when it is first needed, since that takes reads.
+    #[serde(skip)]
+    is_of_this_log: OnceLock<bool>,
 }
 
-impl SharedRevocations {
+impl Proof {
     fn covers(&self, span: &Span) -> bool {
-        self.marks.gaps(span).next().is_none()
+        self.marks.iter().any(|marks| marks.start <= span.start && span.end <= marks.end)
     }
 
     fn replaces(&self, old: &Self) -> bool {
         self.peer == old.peer && self.log_end >= old.log_end && old.marks.iter().all(|span| self.covers(span))
     }
+
+    fn is_of(&self, view: &View) -> Result<bool> {
+        if let Some(known) = self.is_of_this_log.get() {
+            return Ok(*known);
+        }
+        let is_same = view.position_of(self.cursor)? == Some(self.log_end);
+        Ok(*self.is_of_this_log.get_or_init(|| is_same))
+    }
+
+    fn age(&self, clock: &dyn Clock) -> Duration {
+        match self.as_of {
+            Some(as_of) => clock.uptime().saturating_sub(as_of),
+            None => Duration::from_secs(clock.date().saturating_sub(self.date).into()),
+        }
+    }
+}
+
+/// The file is read when it is first needed, and again after the store has been rewritten.
+#[derive(Default)]
+pub(in crate::device) struct ReachLog {
+    generation: Option<Generation>,
+    slots: Vec<Option<Proof>>,
+}
+
+impl ReachLog {
+    fn record(
+        &mut self,
+        mut shared: SharedRevocations,
+        view: &View,
+        disk: &dyn Disk,
+        clock: &dyn Clock,
+    ) -> Result<()> {
+        if shared.generation != view.generation() {
+            return Ok(());
+        }
+        self.load(view, disk);
+        cap_spans(&mut shared.marks, MAX_SPANS, MAX_SPAN_BYTES);
+        let lasted = clock.uptime().saturating_sub(shared.as_of).as_secs();
+        let new = Proof {
+            peer: shared.peer,
+            marks: shared.marks.into_iter().collect(),
+            log_end: shared.log_end,
+            cursor: 0,
+            date: clock.date().saturating_sub(lasted as Date),
+            as_of: Some(shared.as_of),
+            is_of_this_log: true.into(),
+        };
+        let slot = self.slot_for(&new);
+        let old = self.slots[slot].take().filter(|old| (&old.peer, &old.marks) == (&new.peer, &new.marks));
+        let new = self.slots[slot].insert(new);
+        let saved_up_to = match old {
+            Some(old) if old.is_of(view)? => old.log_end,
+            _ => 0,
+        };
+        // Most meetings prove nothing new, and write nothing.
+        if saved_up_to >= new.log_end || view.revoked_keys(saved_up_to..new.log_end, 1)?.is_empty() {
+            return Ok(());
+        }
+        new.cursor = view.cursor_at(new.log_end)?;
+        write_slot(disk, slot, new)
+    }
+
+    fn slot_for(&mut self, new: &Proof) -> usize {
+        let replaced = self.slots.iter().position(|old| old.as_ref().is_some_and(|old| new.replaces(old)));
+        if let Some(slot) = replaced.or_else(|| self.slots.iter().position(Option::is_none)) {
+            return slot;
+        }
+        if self.slots.len() < SLOTS {
+            self.slots.push(None);
+            return self.slots.len() - 1;
+        }
+        // So that a thief's many keys push out only each other.
+        let proofs = || self.slots.iter().flatten();
+        let branch = busiest_subtree(proofs().map(|proof| &proof.peer));
+        let in_branch = proofs().enumerate().filter(|(_, proof)| branch.holds(&proof.peer));
+        in_branch
+            .min_by_key(|(_, proof)| (proof.as_of, proof.date))
+            .expect("the busiest subtree has an entry")
+            .0
+    }
+
+    fn load(&mut self, view: &View, disk: &dyn Disk) {
+        if self.generation.replace(view.generation()) == Some(view.generation()) {
+            return;
+        }
+        let read = || {
+            let file = disk.open(FILE)?;
+            files::read(&*file, 0, file.size()?.min((SLOTS * SLOT_BYTES) as u64) as usize)
+        };
+        let parse = |slot| postcard::from_bytes(files::strip_checksum(0, slot)?).ok();
+        let bytes = read().unwrap_or_default();
+        self.slots = bytes.chunks(SLOT_BYTES).map(parse).collect();
+    }
+}
+
+fn write_slot(disk: &dyn Disk, slot: usize, proof: &Proof) -> Result<()> {
+    let mut bytes = vec![0; SLOT_BYTES - files::CHECKSUM_BYTES];
+    postcard::to_slice(proof, &mut bytes).map_err(std::io::Error::other)?;
+    files::append_checksum(0, &mut bytes, 0);
+    let file = match disk.open(FILE) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => disk.create(FILE),
+        opened => opened,
+    };
+    Ok(file?.write_at(&bytes, (slot * SLOT_BYTES) as u64)?)
 }
 
 impl Device {
+    pub(super) fn note_reach(&self, shared: SharedRevocations) {
+        let (store, clock) = (self.store(), &**self.clock());
+        if let Err(error) =
+            store.view().and_then(|view| self.0.reach.lock().record(shared, &view, store.disk(), clock))
+        {
+            tracing::debug!(%error, "could not note whom the revocations have reached");
+        }
+    }
+
     /// The peers that a meeting has shown to hold the revocation of `key`, each with the age of the last such meeting,
     /// the latest first. Others may have it too: only meetings that began after it was in force here count, and only
-    /// those since the device was opened. It works when stale.
+    /// those since the store was last compacted or repaired. It works when stale.
     ///
     /// `None` unless `key` is a revoked root, admin or device whose sponsors are all trusted. Meetings compare no others.
     pub fn reached_by_revocation(&self, key: &Key) -> Result<Option<Vec<(Key, Duration)>>, Error> {
@@ -64,13 +183,14 @@ impl Device {
         // The key has no mark until both facts are held.
         let marked_at = view.get(&grant.id)?.map_or(0, |enrollment| enrollment.at).max(revocation.at);
         let mark = Tier::of_mark(grant.role).slot(&grant.chain, grant.role, key);
-        let (reach, now) = (self.0.reach.lock(), self.0.platform.clock.uptime());
-        let proofs = reach.0.iter().filter(|shared| {
-            shared.generation == view.generation() && marked_at < shared.log_end && shared.covers(&mark)
-        });
-        let peers =
-            proofs.filter_map(|shared| Some((*shared.peer.last()?, now.saturating_sub(shared.as_of))));
-        Ok(Some(peers.sorted_by_key(|(_, age)| *age).unique_by(|(peer, _)| *peer).collect()))
+        let (mut reach, mut peers) = (self.0.reach.lock(), Vec::new());
+        reach.load(view, self.store().disk());
+        for proof in reach.slots.iter().flatten() {
+            if marked_at < proof.log_end && proof.covers(&mark) && proof.is_of(view)? {
+                peers.extend(proof.peer.last().map(|peer| (*peer, proof.age(&**self.clock()))));
+            }
+        }
+        Ok(Some(peers.into_iter().sorted_by_key(|(_, age)| *age).unique_by(|(peer, _)| *peer).collect()))
     }
 }
 
@@ -79,22 +199,27 @@ mod tests {
     use super::*;
     use crate::fact::FactId;
 
-    fn met(sponsor: u8, number: usize) -> SharedRevocations {
-        SharedRevocations {
+    fn met(sponsor: u8, number: usize) -> Proof {
+        Proof {
             peer: [Key([sponsor; 32]), Key(FactId::of(&number.to_le_bytes()).0)].into_iter().collect(),
-            as_of: Duration::ZERO,
-            generation: 1,
+            marks: vec![Tier::of_mark(Role::Device).span()],
             log_end: 1,
-            marks: [Tier::of_mark(Role::Device).span()].into_iter().collect(),
+            cursor: 0,
+            date: 0,
+            as_of: Some(Duration::ZERO),
+            is_of_this_log: true.into(),
         }
     }
 
     #[test]
     fn a_thiefs_many_keys_push_out_only_each_other() {
         let mut reach = ReachLog::default();
-        [met(1, 0), met(1, 0), met(1, 1)].into_iter().for_each(|shared| reach.record(shared));
-        (0..2 * MAX_MEETINGS).for_each(|number| reach.record(met(2, number)));
-        assert_eq!(reach.0.len(), MAX_MEETINGS);
-        assert_eq!(reach.0.iter().filter(|shared| shared.peer[0] == Key([1; 32])).count(), 2);
+        let thiefs = (0..2 * SLOTS).map(|number| met(2, number));
+        for proof in [met(1, 0), met(1, 0), met(1, 1)].into_iter().chain(thiefs) {
+            let slot = reach.slot_for(&proof);
+            reach.slots[slot] = Some(proof);
+        }
+        assert_eq!(reach.slots.len(), SLOTS);
+        assert_eq!(reach.slots.iter().flatten().filter(|proof| proof.peer[0] == Key([1; 32])).count(), 2);
     }
 }

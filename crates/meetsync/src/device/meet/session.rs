@@ -218,7 +218,7 @@ impl Session {
         self.device.0.agreements.lock().conclude(meeting);
         let shared = self.budgeted.meeting.lock().take_shared();
         if let Some(shared) = shared {
-            self.device.0.reach.lock().record(shared);
+            self.device.note_reach(shared);
         }
         // A watcher may be waiting for the meeting to end.
         self.device.store().notify();

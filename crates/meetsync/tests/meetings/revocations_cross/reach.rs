@@ -1,10 +1,13 @@
 //! Whom a device says that a revocation has reached.
 
+use std::sync::Arc;
+
 use meetsync::fact::{Key, Role};
+use meetsync::platform::Disk;
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{give, is_revoked};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::network::{give, is_revoked, settings};
+use meetsync_testkit::{FaultyDisk, Member, Network};
 
 fn reached(device: &Device, stolen: &Member) -> Option<Vec<Key>> {
     let peers = device.reached_by_revocation(&stolen.key()).unwrap()?;
@@ -60,4 +63,50 @@ fn wherever_a_meeting_is_cut_it_claims_only_what_the_peer_holds() {
         }
         assert_eq!((claims[0], claims.last()), (0, Some(&stolen.len())), "{claims:?}");
     });
+}
+
+#[test]
+fn it_outlasts_a_restart_and_a_meeting_that_proves_nothing_new_writes_nothing() {
+    let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+    let [admin, stolen, later, mate, ..] = &net.teams[0][..] else { unreachable!() };
+    let (here, peer) = (net.device_on(disk.clone(), admin, &[]), net.device(mate, &[]));
+    net.meet(&here, &peer, 30.0).assert_both(Outcome::Complete);
+    assert!(disk.open("reach").is_err());
+    give(&here, &[net.revoke(admin, stolen)]);
+    net.meet(&here, &peer, 30.0).assert_both(Outcome::Complete);
+    let saved = slots(&disk);
+    give(&here, &[net.roster(admin, 1, &[])]);
+    net.meet(&here, &peer, 30.0).assert_both(Outcome::Complete);
+    assert_eq!(slots(&disk), saved);
+
+    give(&here, &[net.revoke(admin, later)]);
+    drop(here);
+    let here = net.restart(disk.clone(), admin, settings());
+    assert_eq!([stolen, later].map(|key| reached(&here, key)), [Some(vec![mate.key()]), Some(vec![])]);
+    net.meet(&here, &peer, 30.0).assert_both(Outcome::Complete);
+    drop(here);
+    assert_eq!(reached(&net.restart(disk, admin, settings()), later), Some(vec![mate.key()]));
+}
+
+#[test]
+fn a_note_that_is_damaged_or_of_another_log_claims_nothing() {
+    let net = Network::new();
+    let [admin, stolen, other, mate, ..] = &net.teams[0][..] else { unreachable!() };
+    let [disk, other_disk] = [(); 2].map(|()| Arc::<FaultyDisk>::default());
+    let here = net.device_on(disk.clone(), admin, &[net.revoke(admin, stolen)]);
+    net.meet(&here, &net.device(mate, &[]), 30.0).assert_both(Outcome::Complete);
+    drop((here, net.device_on(other_disk.clone(), admin, &[net.revoke(admin, other)])));
+
+    let saved = slots(&disk);
+    other_disk.create("reach").unwrap().write_at(&saved, 0).unwrap();
+    assert_eq!(reached(&net.restart(other_disk, admin, settings()), other), Some(vec![]));
+    disk.open("reach").unwrap().write_at(&[!saved[100]], 100).unwrap();
+    assert_eq!(reached(&net.restart(disk, admin, settings()), stolen), Some(vec![]));
+}
+
+fn slots(disk: &FaultyDisk) -> Vec<u8> {
+    let file = disk.open("reach").unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(&mut bytes, 0).unwrap();
+    bytes
 }
