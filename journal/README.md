@@ -109,6 +109,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [check-of-the-tools](check-of-the-tools.md) | An independent check of one secret, roster edits, handovers and the deputy: what held, and what broke |
 | [roster-edits](roster-edits.md) | An edit says whom it adds and drops, and only that is flagged |
 | [bulletins](bulletins.md) | A yes says how old its news is, and a depot can demand an age |
+| [fleet-view](fleet-view.md) | What headquarters can know of its fleet; keeping whom a revocation has reached; naming builds |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |

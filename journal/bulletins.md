@@ -27,8 +27,14 @@ It refuses nothing by default. To a lone depot, a thief and an honest team that 
 - **A request carries a bulletin only when asked to,** since 0.1.0 calls that malformed. A flag in the challenge was weighed: challenges must look random, so an old verifier's would have set it by chance.
 - **sshd discards its command's errors,** so the command writes to syslog itself.
 
+## What it costs, and how it is checked
+
+A cached question still reads nothing. In a development build on a loaded machine it took 4.2 µs with no bulletin, of which looking for one was 0.14 µs. With 4,096 keys in every bulletin it took 4.6 µs, for two hashes and two searches. A release build was not timed.
+
+The simulator's `--bulletins` has a judge that reads the bytes by itself, and 14 planted bugs. It first missed two in 1,500 seeds: no device had been enrolled by a root, and no signer had doubted a key and then had room to sign. Odd seeds now have both, and all 14 are caught within 315 seeds.
+
 ## What we left
 
 A bulletin that lists a key could veto the others. It does not, for two reasons. A root's list overflows within a year in a large fleet, and then names whole honest teams. And a thief chooses which bulletins to carry, so the one that lists it does not arrive.
 
-The tests of real programs, the lab and the history checker turn bulletins off unless they are about them. They count facts, and a bulletin is signed some time after a meeting.
+The tests of real programs and of the bindings, the lab and the history checker turn bulletins off unless they are about them. They count facts, and a bulletin is signed some time after a meeting.

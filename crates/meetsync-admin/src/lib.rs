@@ -24,6 +24,7 @@ mod deputies;
 mod device_ext;
 mod explain;
 mod export;
+mod fleet;
 mod inspector;
 pub mod labels;
 mod listing;
@@ -38,6 +39,7 @@ pub use deputies::HandoverNeeds;
 pub use device_ext::DeviceExt;
 pub use explain::{Authority, Chain, ChainLink, Explanation, RevocationDetails, TeamExplanation};
 pub use export::{ExportFile, ExportPart, UrgentChoice, UrgentExport};
+pub use fleet::{BulletinSigner, Fleet, FleetSurvey, Growth, LatestBulletin, Region, TeamActivity};
 pub use inspector::{
     DeviceList, Found, FoundMembers, Inspector, KeySummary, ListedRevocation, ListedTeam, MAX_LIST_ENTRIES,
     Page, Placement, RevocationList, TeamList,

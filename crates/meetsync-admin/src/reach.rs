@@ -11,7 +11,7 @@ const REVOCATIONS_LISTED: usize = 32;
 /// The latest few hundred revocations are searched for those that concern this device.
 const REVOCATION_BYTES_READ: usize = 64 << 10;
 
-/// Whom one revocation has reached, by this device's own meetings since it started.
+/// Whom one revocation has reached, by this device's own meetings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]

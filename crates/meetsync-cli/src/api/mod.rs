@@ -37,7 +37,7 @@ pub use meetsync_admin::{
     Agreed, Coverage, DeviceList, Found, KeySummary, ListedRevocation, ListedTeam,
     MAX_LIST_ENTRIES as MAX_LISTED, Reach, Reached, RevocationList, TeamCoverage, TeamList, TeamView,
 };
-pub use outlook::{CutOff, ReachQuery, Reaches};
+pub use outlook::{CutOff, FleetQuery, ReachQuery, Reaches};
 pub use signing::{
     AllowanceRequest, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, RevokeRequest, RosterRequest,
     SuccessorQuery, WelcomeTicket,

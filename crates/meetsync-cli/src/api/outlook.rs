@@ -1,5 +1,7 @@
 //! What this device has seen of the others: whom revocations have reached, and which teams it can answer for.
 
+use std::time::Duration;
+
 use meetsync::fact::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -22,4 +24,14 @@ pub struct Reaches {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CutOff {
     pub keys: Vec<Key>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct FleetQuery {
+    /// How long a fact counts as recent, such as `3days`. By default, a week.
+    #[serde(default, with = "crate::duration::or_off", skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub within: Option<Duration>,
 }

@@ -109,6 +109,11 @@ impl Client {
         self.get("/v1/reach", api::ReachQuery { key }).map(|api::Reaches { revocations }| revocations)
     }
 
+    /// The regions and teams, as this device has heard of them. Facts of the last `within`, or week, are recent.
+    pub fn fleet(&mut self, within: Option<Duration>) -> Result<meetsync_admin::Fleet> {
+        self.get("/v1/fleet", api::FleetQuery { within })
+    }
+
     pub fn coverage(&mut self) -> Result<api::Coverage> {
         self.get("/v1/coverage", ())
     }

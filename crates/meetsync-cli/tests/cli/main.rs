@@ -17,6 +17,7 @@ mod datagrams;
 mod discovery;
 mod field_guide;
 mod flagged;
+mod fleet;
 mod fresh_keys;
 mod fuzzing;
 mod handover;

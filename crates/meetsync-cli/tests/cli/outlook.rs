@@ -21,9 +21,13 @@ fn status_says_whom_a_revocation_has_reached_and_whom_it_has_yet_to_meet() {
     assert!(printed.contains(&format!("has reached  {:.8} [\"Near\" in camp]\n", near.key())), "{printed}");
     assert!(printed.contains(&format!("yet to meet  {:.8} [\"Far\" in camp]\n", far.key())), "{printed}");
 
-    // Nothing shows that a peer still has it once this device has forgotten the meeting.
     drop(daemon);
-    assert_eq!(reach()["reached"], json!([]));
+    let after_restart = reach();
+    assert_eq!(after_restart["reached"].as_array().unwrap().len(), 1);
+    assert_eq!(
+        (&after_restart["reached"][0]["key"], &after_restart["yet_to_meet"]),
+        (&json!(near.key()), &json!([far.key()]))
+    );
 
     root.meet(&admin.serve());
     root.ok(&["revoke", &admin.key(), "--yes"]);

@@ -1,7 +1,7 @@
 //! The events of a seed in which bulletins are signed and asked for.
 
 use meetsync::Intake;
-use meetsync::fact::{Body, Bulletin, Date, Key};
+use meetsync::fact::{Body, Bulletin, Date, Key, Role};
 use meetsync::platform::Clock;
 
 use super::Fleet;
@@ -20,9 +20,37 @@ pub(super) const EVENTS: [(Event, usize); 5] = [
     (Fleet::meet, 4),
 ];
 
+pub(super) const IN_ODD_SEEDS: [Event; 3] =
+    [Fleet::hand_in_a_devices_bulletin, Fleet::sign_after_a_full_disk, Fleet::sign_after_a_full_disk];
+
 impl Fleet {
+    /// A root has enrolled it, so only its role keeps that from counting.
+    fn hand_in_a_devices_bulletin(&mut self) -> Checked {
+        let (index, depot) = (self.running()?, GENESIS.member("root-0").enroll("depot", Role::Device, ""));
+        let bulletin = depot.sign_on(self.date_near(index), Bulletin::new([0; 32], []).body());
+        self.nodes[index].add(&self.env.registry.registered(vec![depot.enrollment(), bulletin]))?;
+        self.ask_for_dates_of(index, &[depot.key()])
+    }
+
+    /// The first node may sign. A small home keeps only the names of some of the keys.
+    fn sign_after_a_full_disk(&mut self) -> Checked {
+        let stolen = pick(&mut self.rng, &GENESIS.members[9..14]).clone();
+        let (facts, node) = (self.generator.revocation(&stolen, None), &mut self.nodes[0]);
+        node.add(&stolen.chain)?;
+        node.event("disk filled", "");
+        node.disk.leave_free(0);
+        node.add(&facts)?;
+        node.event("disk freed", "");
+        node.disk.make_room();
+        self.sign_bulletins_on(0)
+    }
+
     fn sign_bulletins(&mut self) -> Checked {
         let index = self.running()?;
+        self.sign_bulletins_on(index)
+    }
+
+    fn sign_bulletins_on(&mut self, index: usize) -> Checked {
         let node = &mut self.nodes[index];
         let (now, time, fault_count) = (node.clock.date(), self.env.time.now(), node.fault_count());
         node.record.asked_to_sign(Request::Bulletins);
@@ -58,6 +86,10 @@ impl Fleet {
     fn ask_for_dates(&mut self) -> Checked {
         let index = self.running()?;
         let keys: [Key; 6] = std::array::from_fn(|_| self.any_key());
+        self.ask_for_dates_of(index, &keys)
+    }
+
+    fn ask_for_dates_of(&mut self, index: usize, keys: &[Key]) -> Checked {
         let within = up_to_bits(&mut self.rng, 14) as Date - 1;
         let node = &mut self.nodes[index];
         node.call(|device| drop(device.status()))?;
@@ -65,7 +97,7 @@ impl Fleet {
             return Ok(());
         };
         let demanding = device.with_news_within(std::time::Duration::from_secs(within.into()));
-        for key in keys {
+        for &key in keys {
             let replies = node.disk.undisturbed(|| [device, &demanding].map(|it| it.verdict(&key, None)));
             if let [Ok(plain), strict] = &replies
                 && plain.value

@@ -4,7 +4,7 @@
 
 use itertools::Itertools;
 
-use super::{Body, Key};
+use super::{Body, Date, Key};
 
 type Salt = [u8; 32];
 type Name = [u8; 4];
@@ -22,6 +22,8 @@ impl Bulletin {
     pub const KIND: u8 = 12;
     /// Only a root signs one, or an admin that a root has enrolled. That is a chain of so many keys.
     pub const MAX_CHAIN: usize = 2;
+    /// One that is further ahead of the clock waits for its day, or a signer's wrong clock would clear a thief for years.
+    pub const MOST_AHEAD_SECONDS: Date = 3600;
 
     pub fn new(salt: Salt, listed: impl IntoIterator<Item = Key>) -> Self {
         Self { salt, names: listed.into_iter().map(|key| name(&salt, &key)).sorted().dedup().collect() }

@@ -33,10 +33,10 @@ impl AnswerContext<'_> {
         Ok(None)
     }
 
-    /// The keys that a bulletin under the chain `signer` must list. `None` while the device may have forgotten some.
+    /// The keys that a bulletin under the chain `signer` must list. `None` while the device may lack some.
     pub fn keys_to_list(&self, signer: &Subtree) -> Result<Option<Vec<Key>>, NoAnswer> {
         let view = self.trust.view();
-        if self.has_lost_past || !self.doubted.is_empty() || !view.has_all_marks() {
+        if self.has_lost_past || self.is_only_briefed || !self.doubted.is_empty() || !view.has_all_marks() {
             return Ok(None);
         }
         // It waits for the second word instead of listing a suspect, who would then have no date for a whole period.

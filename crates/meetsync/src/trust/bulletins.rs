@@ -13,8 +13,6 @@ use super::{Grant, LogPoint, Trust};
 use crate::fact::{Bulletin, Date, FactId, Key};
 use crate::store::{Result, Topic};
 
-/// One that is further ahead of the clock waits for its day, or a signer's wrong clock would clear a thief for years.
-const MOST_AHEAD_SECONDS: Date = 3600;
 /// Room for sixty of the longest bulletins.
 const CACHE_BYTES: u64 = 1 << 20;
 
@@ -101,12 +99,14 @@ impl Trust<'_> {
         {
             return Ok(signed);
         }
-        let (chain, latest) = (signer.iter().copied().collect(), now.saturating_add(MOST_AHEAD_SECONDS));
+        let (chain, latest) =
+            (signer.iter().copied().collect(), now.saturating_add(Bulletin::MOST_AHEAD_SECONDS));
         let (fact, last_date) = match view.newest_bulletin(&chain, Date::MAX)? {
             Some(ahead) if ahead.date() > latest => (view.newest_bulletin(&chain, latest)?, now),
             newest => (newest, Date::MAX),
         };
-        let first_date = fact.as_ref().map_or(0, |fact| fact.date().saturating_sub(MOST_AHEAD_SECONDS));
+        let first_date =
+            fact.as_ref().map_or(0, |fact| fact.date().saturating_sub(Bulletin::MOST_AHEAD_SECONDS));
         let signed = fact.and_then(|fact| {
             let clearance = Clearance { date: fact.date(), signer: fact.author(), bulletin: fact.id() };
             Some(Arc::new(SignedBulletin { clearance, bulletin: Bulletin::parse(fact.body())? }))

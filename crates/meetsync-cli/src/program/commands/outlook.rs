@@ -35,7 +35,7 @@ pub fn reach(names: &KeyNames, Reach { key, reached, yet_to_meet, cut_off }: &Re
     let reached = reached.iter().map(|peer| peer.key).collect_vec();
     let cut_off = column(names, cut_off).map(|keys| format!("\n  cut off      {keys}")).unwrap_or_default();
     format!(
-        "The revocation of {}, by this device's own meetings since it started:\n  has reached  {}\n  yet to meet  {}{cut_off}",
+        "The revocation of {}, by this device's own meetings:\n  has reached  {}\n  yet to meet  {}{cut_off}",
         names.label(key),
         column(names, &reached).unwrap_or("nobody so far".into()),
         column(names, yet_to_meet).unwrap_or("no trusted teammate".into()),

@@ -1,10 +1,10 @@
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Weak};
 
 use meetsync::fact::Signer;
 use meetsync::{Device, Identity, Standing};
-use meetsync_admin::DeviceExt;
+use meetsync_admin::{DeviceExt, FleetSurvey};
 use meetsync_cli::api::Progress;
 use meetsync_cli::folder::FolderLock;
 use meetsync_cli::{Config, Credentials, DeviceFolder, FolderError};
@@ -30,6 +30,7 @@ pub struct Node {
     pub metrics: Metrics,
     pub console: Console,
     pub checked_ahead: CheckedAhead,
+    pub fleet_survey: Mutex<Weak<Mutex<FleetSurvey>>>,
     /// How many threads are in [`Device::maintain`].
     pub maintainers: AtomicUsize,
     /// An audit takes every core and much memory, so they take turns.
@@ -71,6 +72,7 @@ impl Node {
             metrics: Metrics::default(),
             console: Console::default(),
             checked_ahead: CheckedAhead::default(),
+            fleet_survey: Mutex::default(),
             config,
             lock,
             listen: None,

@@ -3,12 +3,24 @@
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::packing::PackedRecord;
 use super::record::{MAX_RECORD_BYTES, Record, UncheckedRecord};
 use super::{Log, Position, lost};
-use crate::fact::{Fact, verify_on};
+use crate::fact::{Date, Fact, verify_on};
 use crate::platform::work;
 use crate::store::error::{Result, StoreError};
 use crate::store::files;
+
+/// What [`Records::skim`] gives.
+pub enum Skimmed {
+    /// A subkey's enrollment or a roster, with the position of its author's card.
+    Packed {
+        card: Position,
+        date: Date,
+        len: usize,
+    },
+    Whole(Record),
+}
 
 pub struct Records {
     log: Log,
@@ -161,6 +173,24 @@ impl Records {
             Ok((self.position > start).then(|| self.log.records(start, self.position)))
         };
         std::iter::from_fn(move || next().transpose())
+    }
+
+    /// The next record, but of a packed one only what it says itself. That takes none of the reads of unpacking it.
+    pub fn skim(&mut self) -> Result<Option<Skimmed>> {
+        if !self.skip_gap() {
+            return Ok(None);
+        }
+        self.fill_buffer().or_else(|error| self.fail(error))?;
+        if let Ok(record) = UncheckedRecord::parse(self.position, self.bytes_here())
+            && let PackedRecord::Subkey { signed, .. } | PackedRecord::Roster { signed, .. } = &record.packed
+            && record.is_sound()
+        {
+            let (card, date, len) =
+                (self.position.saturating_sub(signed.rests_on), signed.date, record.len());
+            self.position += len as u64;
+            return Ok(Some(Skimmed::Packed { card, date, len }));
+        }
+        Ok(self.next().transpose()?.map(Skimmed::Whole))
     }
 
     fn pass_over_record(&mut self) -> Result<()> {

@@ -245,3 +245,23 @@ fn a_request_can_carry_the_bulletin_that_its_verifier_lacks() {
     assert_eq!(verify(&with_bulletin).unwrap().unrevoked_as_of.unwrap().date, START);
     assert!(matches!(verify(&with_bulletin), Err(AccessError::Denied(Denial::Replayed))));
 }
+
+#[test]
+fn a_coordinator_that_keeps_one_team_lists_the_thieves_of_all_and_calls_no_other_silent() {
+    let net = Network::new();
+    let (kept, [admin, stolen, ..]) = (net.teams[0][0].scope.clone(), &net.teams[3][..]) else {
+        unreachable!()
+    };
+    let platform = Platform { clock: Arc::new(Calendar(net.clock.clone(), START)), ..net.platform() };
+    let partial = Settings { keep: vec![kept.clone()], ..settings() };
+    let coordinator = Device::join(platform, net.coordinators[0].identity(), partial).unwrap();
+    let root = device(&net, &net.root);
+    give(&root, &[net.revoke(admin, stolen)]);
+    net.meet(&coordinator, &root, 60.0);
+    let signed = coordinator.sign_bulletins().unwrap();
+    assert!(Bulletin::parse(signed[0].body()).unwrap().lists(&stolen.key()));
+
+    let fleet = meetsync_admin::FleetSurvey::new(&coordinator, hours(1)).look(&coordinator).unwrap();
+    let teams = fleet.regions.into_iter().flat_map(|region| region.teams).map(|it| it.team);
+    assert_eq!(Vec::from_iter(teams), [kept]);
+}

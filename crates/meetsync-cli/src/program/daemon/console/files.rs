@@ -15,6 +15,7 @@ const FILES: &[(&str, &str)] = &files![
     "api.js",
     "device.js",
     "enroll.js",
+    "fleet.js",
     "flow.js",
     "guardians.js",
     "handover.js",

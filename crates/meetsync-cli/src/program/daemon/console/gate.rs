@@ -20,6 +20,7 @@ const READS: &[&str] = &[
     "events",
     "explain",
     "facts",
+    "fleet",
     "later-keys",
     "meetings",
     "move-plan",

@@ -17,6 +17,7 @@ mod openapi;
 mod outlook;
 pub mod plumbing;
 mod signing;
+mod survey;
 mod watching;
 mod welcomes;
 
@@ -129,6 +130,7 @@ fn endpoints() -> OpenApiRouter<Arc<Node>> {
         .routes(routes!(outlook::reach))
         .routes(routes!(outlook::cut_off))
         .routes(routes!(outlook::coverage))
+        .routes(routes!(survey::fleet))
         .routes(routes!(browsing::search))
         .routes(routes!(browsing::names))
         .routes(routes!(browsing::team))

@@ -2,6 +2,7 @@
 
 import { follow, get, takeToken } from "./api.js";
 import { allConflicts, deviceView } from "./device.js";
+import { fleetView } from "./fleet.js";
 import { home } from "./home.js";
 import { keyView } from "./key.js";
 import { nameKeys } from "./names.js";
@@ -9,7 +10,15 @@ import { badge, headline, present, sentence } from "./parts.js";
 import { search } from "./search.js";
 import { allTeams, teamView } from "./team.js";
 
-const VIEWS = { key: keyView, team: teamView, teams: allTeams, device: deviceView, search, conflicts: allConflicts };
+const VIEWS = {
+  key: keyView,
+  team: teamView,
+  teams: allTeams,
+  fleet: fleetView,
+  device: deviceView,
+  search,
+  conflicts: allConflicts,
+};
 // Meetings and the passing of time cause no events.
 const REFRESH_MS = 5000;
 // However thickly events come, the page asks no more often than this.

@@ -58,7 +58,7 @@ export function reachCard({ key, reached, yet_to_meet, cut_off }) {
         : "Nobody else is known to have the news yet",
     ),
     firstOf(reached, hasIt),
-    el("small", "This counts only this device's own meetings since it started. Others pass the news on too."),
+    el("small", "This counts only this device's own meetings. Others pass the news on too."),
     button("link", "Show it as a QR code", () => showBundle(key)),
   );
 }
