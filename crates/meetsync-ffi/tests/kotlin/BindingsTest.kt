@@ -138,14 +138,16 @@ class JvmKey : KeyStore {
 /** A new network, in a temporary folder. */
 class Network : AutoCloseable {
     private val home = Files.createTempDirectory("meetsync").toFile()
-    val root = Device.found(File(home, "root").path, Signer.fromSeed(randomSeed()))
+    // One is signed some time after a meeting, and tests count facts.
+    private val noBulletins = Settings(bulletinEvery = java.time.Duration.ZERO)
+    val root = Device.found(File(home, "root").path, Signer.fromSeed(randomSeed()), settings = noBulletins)
     private val devices = mutableListOf(root)
 
     fun join(
         signer: Signer = Signer.fromSeed(randomSeed()),
         role: Role = Role.DEVICE,
         guardians: Guardians? = null,
-        settings: Settings? = null,
+        settings: Settings? = noBulletins,
     ): Device {
         root.enroll(signer.consent(root.network(), root.key(), guardians), role, "north", evenIfStale = true)
         return Device.join(File(home, signer.key()).path, signer, root.credentials(signer.key()), settings).also(devices::add)

@@ -6,13 +6,16 @@ import tempfile
 import threading
 import time
 import unittest
+from datetime import timedelta
 from pathlib import Path
 
-from meetsync import Device, EventListener, KeyStore, Owner, Role, Side, Signer, random_seed
+from meetsync import Device, EventListener, KeyStore, Owner, Role, Settings, Side, Signer, random_seed
 
 PACKET_BYTES = 185
 # Only so that a broken build fails instead of hanging.
 GIVE_UP_SECONDS = 120
+# One is signed some time after a meeting, and tests count facts.
+NO_BULLETINS = Settings(bulletin_every=timedelta(0))
 
 
 class NetworkTest(unittest.TestCase):
@@ -22,7 +25,7 @@ class NetworkTest(unittest.TestCase):
         home = tempfile.TemporaryDirectory()
         self.addCleanup(home.cleanup)
         self.home = Path(home.name)
-        self.root = self.keep(Device.found(self.folder("root"), new_signer()))
+        self.root = self.keep(Device.found(self.folder("root"), new_signer(), settings=NO_BULLETINS))
 
     def folder(self, name):
         return str(self.home / name)
@@ -40,7 +43,7 @@ class NetworkTest(unittest.TestCase):
         signer = signer or new_signer()
         self.enroll(signer, role, guardians)
         credentials = self.root.credentials(signer.key())
-        return self.keep(start(self.folder(signer.key()), signer, credentials, settings))
+        return self.keep(start(self.folder(signer.key()), signer, credentials, settings or NO_BULLETINS))
 
     def meet(self, dialer, listener, packet_bytes=PACKET_BYTES, cut_after=float("inf")):
         """Returns both reports. The link goes once either side has sent `cut_after` packets."""
