@@ -38,11 +38,13 @@ impl Totals {
         }
     }
 
-    /// The model knows of no floods and no failing machines, and stolen devices take no part in it.
+    /// The model knows of no floods and no failing machines, and stolen devices take no part in it. New and partial ones
+    /// carry only revocations.
     pub fn forecast(scenario: &Scenario, costs: &[LinkCosts]) -> Result<Self> {
         let script = Script::outline(scenario, 1.0)?;
         let devices = script.nodes.len();
         let is_honest = script.honest_nodes();
+        let is_whole = |device: &usize| script.kind(*device).is_whole();
         let shares = script
             .steps
             .iter()
@@ -69,7 +71,8 @@ impl Totals {
                     let lacking =
                         |facts: &Holdings| meeting.sides.map(|side| facts.backlog(side)).iter().sum::<f64>();
                     let before = lacking(&facts);
-                    cut += u32::from(!facts.meet(meeting.sides, capacity.facts));
+                    let are_whole = meeting.sides.iter().all(is_whole);
+                    cut += u32::from(are_whole && !facts.meet(meeting.sides, capacity.facts));
                     moved += before - lacking(&facts);
                     meetings += 1;
                     revocations.meet(meeting.sides, if capacity.passes_revocations { f64::MAX } else { 0.0 });
@@ -81,8 +84,11 @@ impl Totals {
         Ok(Self {
             percent_of_meetings_cut: 100.0 * f64::from(cut) / f64::from(meetings.max(1)),
             facts_per_meeting: moved / f64::from(meetings.max(1)),
-            backlog_at_the_end: (0..devices).map(|device| facts.backlog(device)).sum::<f64>()
-                / devices as f64,
+            backlog_at_the_end: (0..devices)
+                .filter(is_whole)
+                .map(|device| facts.backlog(device))
+                .sum::<f64>()
+                / (0..devices).filter(is_whole).count() as f64,
             pairs_reached: (0..devices).map(known).sum(),
         })
     }

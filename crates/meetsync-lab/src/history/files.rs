@@ -83,7 +83,7 @@ pub struct DiskUse {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub at: WallMs,
-    /// Beyond the world's, and not counting floods.
+    /// Of the whole devices: beyond the world's, and not counting floods.
     pub facts: u64,
     pub flood_facts: u64,
     pub running: u32,

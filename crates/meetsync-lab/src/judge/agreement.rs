@@ -32,6 +32,10 @@ impl WitnessMeeting {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CatchUp {
     Behind,
+    /// It has just joined. Once a key above it has been its witness, it may answer for admins, devices and its own team.
+    New {
+        is_briefed: bool,
+    },
     /// Caught up on the word of one witness, whose chain leaves the device's own at `branch`.
     Unconfirmed {
         branch: KeyRef,
@@ -49,6 +53,13 @@ pub struct NodeView<'a> {
 
 impl CatchUp {
     pub fn after(self, met: &WitnessMeeting, device: NodeView) -> Self {
+        if let Self::New { is_briefed } = self {
+            // It has forgotten nothing, so it needs no second word.
+            if device.may_be_all_in_full_subtrees(met) && device.is_covered_by(met.witness) {
+                return Self::Confirmed;
+            }
+            return Self::New { is_briefed: is_briefed || device.keys_above().contains(&met.witness) };
+        }
         if self == Self::Confirmed || (self == Self::Behind && !device.may_be_all_in_full_subtrees(met)) {
             return self;
         }
@@ -65,10 +76,19 @@ impl<'a> NodeView<'a> {
         self.script.verdicts(self.held)
     }
 
+    fn keys_above(self) -> Vec<KeyRef> {
+        self.verdicts().roles(self.key).flat_map(|(fact, _)| self.script.catalog.chain(fact)).collect()
+    }
+
+    /// Whether `witness` keeps all that the device does.
+    fn is_covered_by(self, witness: KeyRef) -> bool {
+        self.script.keeps_team(witness, self.script.kind_of(self.key).keeps_only().unwrap_or(ScopeRef::ALL))
+    }
+
     /// Where the chain of `witness` leaves the device's own. `None` if it is on that chain, or has several.
     fn branch_of(self, witness: KeyRef) -> Option<KeyRef> {
         let catalog = &self.script.catalog;
-        let own = self.verdicts().roles(self.key).flat_map(|(fact, _)| catalog.chain(fact)).collect_vec();
+        let own = self.keys_above();
         let (enrollment, _) = self.verdicts().roles(witness).exactly_one().ok()?;
         let upwards = [witness].into_iter().chain(catalog.chain(enrollment));
         upwards.take_while(|key| *key != self.key && !own.contains(key)).last()
@@ -106,8 +126,10 @@ pub struct Evidence<'a> {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unjustified {
-    #[error("it cannot have caught up since it was wiped")]
+    #[error("it cannot have caught up since it was wiped, or joined")]
     NotCaughtUp,
+    #[error("it is new and that is not its team, or it does not keep that team")]
+    NotKept,
     #[error("it has met no witness since its start and within the period")]
     NoWitness,
     #[error("it has never heard of the key, and no meeting with a witness that it still trusts was complete")]
@@ -123,7 +145,8 @@ pub enum Unjustified {
 impl Evidence<'_> {
     /// Whether the device may give the answer that follows from its facts.
     pub fn check(&self, subject: Subject) -> Result<(), Unjustified> {
-        require(self.catch_up != CatchUp::Behind, Unjustified::NotCaughtUp)?;
+        let is_behind = matches!(self.catch_up, CatchUp::Behind | CatchUp::New { is_briefed: false });
+        require(!is_behind, Unjustified::NotCaughtUp)?;
         require(self.recent().next().is_some(), Unjustified::NoWitness)?;
         let verdicts = self.device.verdicts();
         let (key, team) = match subject {
@@ -131,8 +154,11 @@ impl Evidence<'_> {
             Subject::Key { key, team } => (key, team),
         };
         if verdicts.roles(key).next().is_none() && !verdicts.is_revoked(key) {
+            let keeps_all = |key| self.device.script.keeps_team(key, ScopeRef::ALL);
             return require(
-                self.standing().any(|met| met.lacking.is_empty()),
+                self.standing().any(|met| {
+                    met.lacking.is_empty() && [self.device.key, met.witness].into_iter().all(keeps_all)
+                }),
                 Unjustified::NoCompleteMeeting,
             );
         }
@@ -165,6 +191,12 @@ impl Evidence<'_> {
 
     fn check_team(&self, team: ScopeRef) -> Result<(), Unjustified> {
         let (catalog, verdicts) = (self.catalog(), self.device.verdicts());
+        let NodeView { script, key, .. } = self.device;
+        let is_new = matches!(self.catch_up, CatchUp::New { .. });
+        require(
+            script.keeps_team(key, team) && (!is_new || script.team_of(key) == Some(team)),
+            Unjustified::NotKept,
+        )?;
         let in_force = verdicts.roster(team).in_force.map_or(0, |(version, _)| version);
         let makes_admin = |enrollment, key| {
             catalog
@@ -185,7 +217,8 @@ impl Evidence<'_> {
             // The revocation in a notice is lacking by itself, if it matters.
             Says::Charter | Says::Notice { .. } => false,
         };
-        require(self.may_have_agreed(|lacking| !lacking.iter().any(bears_on_team)), Unjustified::Team)
+        let mut keeping = self.standing().filter(|met| script.keeps_team(met.witness, team));
+        require(keeping.any(|met| !met.lacking.iter().any(bears_on_team)), Unjustified::Team)
     }
 
     /// A meeting settles only the ranges on which it agreed, so each may have been settled in another.

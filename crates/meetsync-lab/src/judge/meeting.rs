@@ -85,6 +85,16 @@ impl Side {
     }
 }
 
+/// A meeting owes no others.
+fn kept_by_both(script: &Script, sides: &[Side; 2], facts: &FactSet) -> FactSet {
+    sides.iter().fold(facts.clone(), |facts, side| script.kept_by(script.kind_of(side.key), facts))
+}
+
+fn difference(script: &Script, sides: &[Side; 2], held: fn(&Side) -> &FactSet) -> FactSet {
+    let [a, b] = sides.each_ref().map(|side| kept_by_both(script, sides, held(side)));
+    script.difference(&a, &b)
+}
+
 pub struct Observation<'a> {
     pub(super) script: &'a Script,
     pub(super) sides: [Side; 2],
@@ -110,7 +120,7 @@ impl<'a> Observation<'a> {
                 side.arrivals.iter_mut().for_each(|(_, new)| *new &= &heeded);
             }
         }
-        let mut missing = script.difference(&sides[0].after, &sides[1].after);
+        let mut missing = difference(script, &sides, |side| &side.after);
         owed.inspect(|owed| missing &= owed);
         let flooded = (script.flooders.iter())
             .filter(|flooder| sides.iter().any(|side| flooder.has_reached(&side.after)))
@@ -120,7 +130,7 @@ impl<'a> Observation<'a> {
 
     pub fn record(&self, meeting: &Meeting) -> MeetingRecord {
         let ([a, b], script) = (&self.sides, self.script);
-        let all_differing = script.difference(&a.before, &b.before);
+        let all_differing = difference(script, &self.sides, |side| &side.before);
         let differing = &all_differing - &self.flooded;
         let crossed = (&a.after - &a.before) | (&b.after - &b.before);
         let carried: Vec<_> = self.carried(a, b).chain(self.carried(b, a)).collect();
@@ -198,12 +208,13 @@ impl<'a> Observation<'a> {
             side.catch_up == CatchUp::Confirmed && (branch == side.key || above.any(|key| key == branch))
         };
         let is_witness = match peer.catch_up {
-            CatchUp::Behind => false,
+            CatchUp::Behind | CatchUp::New { .. } => false,
             CatchUp::Unconfirmed { branch } => is_echo(branch),
             CatchUp::Confirmed => true,
         } && self.may_admit(side, peer);
         (is_witness && !self.traffic().bytes.contains(&0)).then(|| {
-            let mut lacking = self.script.lacking(&side.after, &peer.before);
+            let offered = kept_by_both(self.script, &self.sides, &peer.before);
+            let mut lacking = self.script.lacking(&side.after, &offered);
             if !peer.was_alone {
                 // The witness stops offering what another meeting cuts off.
                 lacking = self.script.live_among(lacking, &peer.after);

@@ -7,6 +7,7 @@ use super::Figures;
 use super::merged::Merged;
 use crate::history::MeetingRecord;
 use crate::schedule::is_long_enough;
+use crate::script::Kind;
 
 /// The least number of differing facts in each class of meetings.
 const SIZES: [u64; 7] = [0, 1, 30, 100, 300, 1000, 3000];
@@ -43,6 +44,8 @@ pub fn groups(merged: &Merged) -> Vec<Group> {
     add("quiet, and with no flood", &|step, m| !is_busy(merged, step) && m.floods.is_empty());
     add("beside another meeting", &|_, m| m.overlapped);
     add("with an earlier release", &|step, _| merged.has_earlier_release(step));
+    add("with a partial device", &|step, _| merged.has(step, |kind| kind.keeps_only().is_some()));
+    add("with a new device", &|step, _| merged.has(step, |kind| kind == Kind::New));
     add("on a phone's flash", &|step, _| {
         let nodes = merged.script.steps[step].nodes();
         nodes.into_iter().any(|node| merged.machines[merged.machine_of(node)].has_slow_flash)

@@ -49,7 +49,7 @@ pub struct UnsharedDisk {
 pub struct Moment {
     pub schedule_s: f64,
     pub devices_running: u64,
-    /// The facts that exist and that a device lacks, floods aside.
+    /// The facts that exist and that a whole device lacks, floods aside.
     pub backlog: f64,
     pub flood_facts: f64,
     /// Of the running devices, and of those that were due to answer if there were any.
@@ -148,7 +148,8 @@ impl Load {
 
 fn over_time(merged: &Merged) -> Vec<Moment> {
     let period = SAMPLE_EVERY.as_millis() as WallMs;
-    let shares = (0..merged.script.nodes.len()).counts_by(|device| merged.machine_of(device));
+    let whole = (0..merged.script.nodes.len()).filter(|&device| merged.script.kind(device).is_whole());
+    let shares = whole.counts_by(|device| merged.machine_of(device));
     // One look at each machine in each period.
     let mut periods = BTreeMap::<WallMs, BTreeMap<usize, Sample>>::new();
     for (machine, life) in merged.machines.iter().enumerate() {

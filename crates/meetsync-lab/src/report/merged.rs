@@ -12,7 +12,7 @@ use crate::history::{
     DiskUse, MachineEvent, MachineHistory, MeetingRecord, Record, Refusals, RunId, Sample, Seen,
 };
 use crate::scenario::Scenario;
-use crate::script::{Action, Control, NodeRef, Script};
+use crate::script::{Action, Control, Kind, NodeRef, Script};
 use crate::timetable::{Timetable, WallMs};
 
 /// The network was split in two. A machine cannot tell that from a fault of the lab, so whoever split it says so.
@@ -211,8 +211,13 @@ impl<'a> Merged<'a> {
     /// Whether a node of this step then ran an earlier release.
     pub fn has_earlier_release(&self, step: usize) -> bool {
         self.script.steps[step].nodes().iter().any(|node| {
-            self.script.earlier.contains(node) && self.upgrades.get(node).is_none_or(|&at| at > step)
+            self.script.kind(*node) == Kind::Earlier && self.upgrades.get(node).is_none_or(|&at| at > step)
         })
+    }
+
+    /// Whether a node of this step is of such a kind.
+    pub fn has(&self, step: usize, is_such: impl Fn(Kind) -> bool) -> bool {
+        self.script.steps[step].nodes().into_iter().any(|node| is_such(self.script.kind(node)))
     }
 
     /// From a meeting's link-up until its time is up.

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::{FloodBytes, MachineHistory};
 use crate::link::Shape;
 use crate::scenario::Scenario;
-use crate::script::Script;
+use crate::script::{Kind, Script};
 use crate::timetable::WallMs;
 use crate::world::WorldSpec;
 pub use figures::{Distribution, Figures, LinkCosts, Ratio, median};
@@ -79,7 +79,9 @@ pub struct Report {
     pub revoked_round_trips_if_upgraded: Distribution,
     /// The same figures for each kind of link, the most used first.
     pub by_link: Vec<LinkFigures>,
+    /// Between whole devices, and where a side is partial.
     pub link_costs: Vec<LinkCosts>,
+    pub partial_link_costs: Vec<LinkCosts>,
     pub groups: Vec<Group>,
     pub slowest_revocations: Slowest,
     pub spreading: Spreading,
@@ -150,6 +152,14 @@ impl Report {
             LinkFigures { link, figures: Figures::of(&on_link) }
         };
         let links = meetings.iter().map(|meeting| meeting.link).unique_by(Shape::to_string).collect_vec();
+        let costs = |is_partial: bool| {
+            let alike = counted().filter(|&(step, _)| {
+                merged.has(step, |kind| kind.keeps_only().is_some()) == is_partial
+                    && !merged.has(step, |kind| kind == Kind::New)
+            });
+            let alike = alike.map(|(_, meeting)| meeting).collect_vec();
+            links.iter().filter(|_| !alike.is_empty()).map(|&link| LinkCosts::of(link, &alike)).collect()
+        };
         let violations = records.iter().flat_map(|record| {
             record.violations.iter().map(|what| Violation { line: record.line, what: what.clone() })
         });
@@ -192,7 +202,8 @@ impl Report {
                 .map(link_figures)
                 .sorted_by_key(|link| Reverse(link.figures.meetings))
                 .collect(),
-            link_costs: links.iter().map(|&link| LinkCosts::of(link, &meetings)).collect(),
+            link_costs: costs(false),
+            partial_link_costs: costs(true),
             groups: groups::groups(&merged),
             slowest_revocations: Slowest::of(&merged),
             spreading: Spreading::of(&merged),

@@ -14,9 +14,9 @@ use meetsync::store::Snapshot;
 use meetsync_cli::Config;
 
 use super::layout::{self, SECOND_FOLDER};
-use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef};
+use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::processes::{Daemon, Program, Sandbox};
-use crate::script::Script;
+use crate::script::{Kind, Script};
 use crate::world::credentials;
 
 /// A snapshot reads the whole store, and a fact takes so many times as long to verify as to read.
@@ -94,16 +94,17 @@ impl<'a> Source<'a> {
         Ok(snapshot)
     }
 
-    /// For nodes with these `reaches`.
-    pub fn bases(&self, world: &Path, reaches: Vec<FactRef>) -> Result<Bases> {
+    /// For nodes of one `kind`, with these `reaches`.
+    pub fn bases(&self, kind: Kind, world: &Path, reaches: Vec<FactRef>) -> Result<Bases> {
         let (mut bases, mut held) = (Vec::new(), self.script.world.end);
         self.start(Some(world))?;
         for facts in stops(reaches, held, (held / READS_PER_VERIFICATION).max(LEAST_WORTH)) {
             let folder = self.daemon.folder.path().with_extension(facts.to_string());
             let (mut snapshot, second_folder) = (world.to_owned(), folder.join(SECOND_FOLDER));
-            self.take((held..facts).map(|fact| self.script.bytes(fact)))?;
+            let kept = self.script.kept_by(kind, set_of(held..facts));
+            self.take(kept.iter().map(|fact| self.script.bytes(fact)))?;
             copy_folder(&self.daemon.folder.path().join(SECOND_FOLDER), &second_folder)?;
-            if std::mem::replace(&mut held, facts) < facts {
+            if std::mem::replace(&mut held, facts) < facts || !kind.is_whole() {
                 snapshot = folder.join("snapshot");
                 self.daemon.client().snapshot(&snapshot)?;
             }

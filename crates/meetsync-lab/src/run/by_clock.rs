@@ -10,7 +10,7 @@ use itertools::Itertools;
 
 use super::machine::Machine;
 use super::remote::{CONNECT_AHEAD, GRACE, RemoteLab};
-use crate::script::{Action, NodeRef, Shares, Step};
+use crate::script::{Action, Kind, NodeRef, Shares, Step};
 use crate::timetable::{Timetable, WallMs, is_setup};
 
 impl Machine<'_> {
@@ -22,6 +22,7 @@ impl Machine<'_> {
                 *shares.entry(node).or_default() |= facts;
             }
         }
+        shares.retain(|&node, _| self.script.kind(node) != Kind::New);
         shares
     }
 

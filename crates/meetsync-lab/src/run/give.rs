@@ -56,7 +56,10 @@ impl Machine<'_> {
 
     /// Hands over `share` with its ancestors. Returns how many facts that is, and how many were acknowledged.
     pub fn hand_in_bulk(&self, node: &Node, state: &mut State, share: &FactSet) -> Result<(u64, u64)> {
-        let facts = self.script.catalog.with_ancestors(share, &state.disk.held);
+        let facts = self.script.catalog.with_ancestors(
+            &self.script.kept_by(self.script.kind(node.number), share.clone()),
+            &state.disk.held,
+        );
         let mut taken = 0;
         for batch in &facts.iter().chunks(BATCH_FACTS) {
             let Some(acknowledged) = node.hand(state, &batch.collect_vec())? else { break };

@@ -27,6 +27,9 @@ pub fn by_commands(
     // An earlier release refuses a setting that it does not know.
     let mut file = File::create(folder.path().join(CONFIG))?;
     writeln!(file, "listen = \"{}\"\nstale_after = \"{}ms\"", config.listen, config.stale_after.as_millis())?;
+    if !config.keep.is_empty() {
+        writeln!(file, "keep = {}", serde_json::to_string(&config.keep)?)?;
+    }
     file.sync_all()?;
     if let Some(snapshot) = snapshot {
         daemon.run("provision", &["--same-machine".as_ref(), snapshot.as_ref()])?;
@@ -54,14 +57,33 @@ pub fn sharing(
     device.share_second_copy(&Folder::read_only(second_folder)?, second_disk.clone())?;
     drop(device);
 
-    let name = format!("home-{:016x}", credentials.charter.id().short());
-    let homes = [folder.store().join(&name), path.join(SECOND_FOLDER).join(&name)];
-    fs::copy(&homes[0], &homes[1])?;
-    for home in homes {
-        let file = File::options().write(true).open(home)?;
-        file.set_len(second_folder.join(&name).metadata()?.len())?;
-        file.sync_all()?;
-    }
+    let name = home_name(credentials);
+    fs::copy(folder.store().join(&name), path.join(SECOND_FOLDER).join(&name))?;
+    hollow_homes(&folder, &name, second_folder.join(&name).metadata()?.len())?;
     second_disk.sync_names()?;
     Ok(folder.write_config(config)?)
+}
+
+/// For a device that has just joined. The room of its home is a hole too.
+pub fn joined(path: &Path, secret: &SecretKey, credentials: &Credentials, config: &Config) -> Result<()> {
+    let (folder, name) =
+        (DeviceFolder::create(path, secret, credentials, config, None)?, home_name(credentials));
+    folder.mark_fresh()?;
+    let device = folder.open_device(config.settings(), &mut |_, _| {})?;
+    while device.maintain()? {}
+    drop(device);
+    hollow_homes(&folder, &name, folder.store().join(&name).metadata()?.len())
+}
+
+fn home_name(credentials: &Credentials) -> String {
+    format!("home-{:016x}", credentials.charter.id().short())
+}
+
+/// Leaves both files of an empty home their first block, and then a hole up to `size`.
+fn hollow_homes(folder: &DeviceFolder, name: &str, size: u64) -> Result<()> {
+    for folder in [folder.store(), folder.path().join(SECOND_FOLDER)] {
+        let file = File::options().write(true).open(folder.join(name))?;
+        file.set_len(4096).and_then(|()| file.set_len(size)).and_then(|()| file.sync_all())?;
+    }
+    Ok(())
 }

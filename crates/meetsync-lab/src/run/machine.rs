@@ -13,7 +13,7 @@ use super::{Hosts, Observer, Options};
 use crate::history::{
     DiskUse, HISTORY_FILE, JsonLines, Learnt, MACHINE_FILE, MachineEvent, Record, RunId, Seen, ms,
 };
-use crate::script::{Action, NodeRef, Script, Step, TimedKill};
+use crate::script::{Action, Kind, NodeRef, Script, Step, TimedKill};
 
 pub struct Machine<'a> {
     pub script: &'a Script,
@@ -123,7 +123,7 @@ impl<'a> Machine<'a> {
             Ok(DiskUse {
                 unshared_kib: node.daemon.unshared_bytes() >> 10,
                 has_junk: node.glance.lock().junk > 0,
-                began_earlier: self.script.earlier.contains(&node.number),
+                began_earlier: self.script.kind(node.number) == Kind::Earlier,
             })
         })?;
         self.events.add(&MachineEvent::Disks(disks))?;

@@ -18,7 +18,7 @@ use super::node::Node;
 use super::remote::RemoteLab;
 use crate::catalog::{FactSet, Standing};
 use crate::history::MeetingRecord;
-use crate::judge::{Observation, Side, WitnessMeeting};
+use crate::judge::{CatchUp, Observation, Side, WitnessMeeting};
 use crate::link::{Call, dial};
 use crate::script::Meeting;
 
@@ -99,7 +99,10 @@ impl Machine<'_> {
             state.disk.catch_up = state.disk.catch_up.after(&met, node.view(&state.disk.held));
             let was_refused =
                 self.script.verdicts(&state.disk.held).standing(met.witness) != Standing::Trusted;
-            node.glance.lock().has_met |= meeting.limit >= ENOUGH_TO_ANSWER && !was_refused;
+            let can_vouch =
+                self.script.team_of(node.key).is_none_or(|team| self.script.keeps_team(met.witness, team))
+                    && state.disk.catch_up != CatchUp::New { is_briefed: false };
+            node.glance.lock().has_met |= meeting.limit >= ENOUGH_TO_ANSWER && !was_refused && can_vouch;
             state.witnessed.push(met);
         }
         let unasked = (&self.script.named_facts & &state.disk.held) - &state.probed;

@@ -5,6 +5,7 @@
 //! ways: `in_order` waits for earlier steps to end, which needs one machine, and `by_clock` follows a
 //! [`Timetable`], so that no machine ever waits for another.
 
+mod answering;
 mod audit;
 mod bases;
 mod by_clock;
@@ -39,13 +40,16 @@ use crate::history::{self, HISTORY_FILE, JsonLines, MACHINE_FILE, MachineHistory
 use crate::processes::{Program, Sandbox};
 use crate::report::Report;
 use crate::scenario::Scenario;
-use crate::script::{NodeRef, Script, Shares};
+use crate::script::{Kind, NodeRef, Script, Shares};
 use crate::timetable::{Playback, Timetable};
 use crate::world::Cache;
 pub use hosts::Hosts;
 use journal::{Entry, Journal};
 use machine::Machine;
 use node::Node;
+
+/// More than a small machine has cores, since a start after a power cut mostly waits for the disk.
+const STARTS_AT_ONCE: usize = 16;
 
 pub struct Options {
     /// Gets the history, the reports and the nodes' logs.
@@ -129,7 +133,7 @@ impl<'a> Part<'a> {
         let mut script = Script::outline(scenario, speed.of_steps())?;
         let timetable = Timetable::of(&script, hosts.addresses.len(), *speed)?;
         ensure!(
-            script.earlier.is_empty() || options.earlier.is_some(),
+            options.earlier.is_some() || script.nodes.iter().all(|&key| script.kind_of(key) != Kind::Earlier),
             "some nodes begin on an earlier release; play this with `fleet`, and name that program with --earlier-meetsync"
         );
         let snapshot = script.sign(cache, kept_in.as_ref().map(|folder| folder.join("facts")).as_deref())?;
@@ -179,7 +183,7 @@ impl<'a> Part<'a> {
         let new_node =
             |&number| Node::new(script, number, &self.sandbox, config.stale_after, journal.clone());
         let nodes = numbers.iter().map(new_node).collect_vec();
-        for node in nodes.iter().filter(|node| script.earlier.contains(&node.number)) {
+        for node in nodes.iter().filter(|node| script.kind(node.number) == Kind::Earlier) {
             self.options.earlier.iter().for_each(|program| node.daemon.install(program.clone()));
         }
         let run = RunId {
@@ -190,10 +194,12 @@ impl<'a> Part<'a> {
         };
         let machine = Machine::new(script, self.options, nodes, run, observer)?;
         if let Some(past) = past {
-            crate::in_parallel(machine.nodes.values(), |node| {
+            let resume = |node: &Node| {
                 let past = past.get(&node.number).context("the journal lacks a node; delete it")?;
                 machine.note_interrupted_upgrade(node, past).and_then(|()| node.resume(past))
-            })?;
+            };
+            let threads = rayon::ThreadPoolBuilder::new().num_threads(STARTS_AT_ONCE).build()?;
+            threads.install(|| crate::in_parallel(machine.nodes.values(), resume))?;
         } else if self.timetable.is_some() {
             let shares = machine.starting_shares();
             self.provision(&machine.nodes.values().collect_vec(), &shares)?;

@@ -15,7 +15,7 @@ use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::history::FloodBytes;
 use crate::judge::{CatchUp, NodeView, WitnessMeeting};
 use crate::processes::{Daemon, Sandbox};
-use crate::script::{Action, NodeRef, Script};
+use crate::script::{Action, Kind, NodeRef, Script};
 
 pub struct Node<'a> {
     pub script: &'a Script,
@@ -78,11 +78,6 @@ pub struct Disk {
 }
 
 impl Disk {
-    fn provisioned(origin: Origin) -> Self {
-        let (held, cursor) = (set_of(0..origin.facts), origin.cursor);
-        Self { held, cursor, origin: Some(origin), catch_up: CatchUp::Confirmed, ..Self::wiped() }
-    }
-
     pub fn wiped() -> Self {
         let (held, (owed, not_in_force, handed)) = (FactSet::from([CHARTER]), Default::default());
         Self { held, cursor: 0, owed, not_in_force, origin: None, handed, catch_up: CatchUp::Behind }
@@ -124,17 +119,30 @@ impl<'a> Node<'a> {
         Self { script, number, key, daemon, stale_after, journal, is_killed_midway, state, notes, glance }
     }
 
-    /// Its first start, with all facts before `facts`.
+    /// Its first start, from a snapshot of the facts before `facts`.
     pub fn launch(&self, facts: FactRef) -> Result<()> {
         self.daemon.start()?;
         let (state, name) = (&mut *self.state(), self.name());
         let failure = || format!("{name} did not start; see {}", self.daemon.log.display());
         let status = state.client.status().with_context(failure)?.device;
-        ensure!(status.facts == u64::from(facts), "{name} starts with {} facts, not {facts}", status.facts);
         let origin = Origin { facts, cursor: status.cursor };
-        state.disk = Disk::provisioned(origin);
+        state.disk = self.provisioned(origin);
+        let facts = state.disk.held.len();
+        ensure!(status.facts == facts, "{name} starts with {} facts, not {facts}", status.facts);
         self.check_start(state);
         self.write_down(Entry::Provisioned { node: self.number, origin })
+    }
+
+    fn provisioned(&self, origin: Origin) -> Disk {
+        let script = self.script;
+        let (held, catch_up) = if script.kind(self.number) == Kind::New {
+            let chain =
+                script.catalog.enrollments(self.key).take(1).flat_map(|fact| script.catalog.path(fact));
+            (chain.chain([CHARTER]).collect(), CatchUp::New { is_briefed: false })
+        } else {
+            (script.kept_by(script.kind(self.number), set_of(0..origin.facts)), CatchUp::Confirmed)
+        };
+        Disk { held, cursor: origin.cursor, origin: Some(origin), catch_up, ..Disk::wiped() }
     }
 
     /// In the journal, if there is one.
@@ -145,7 +153,7 @@ impl<'a> Node<'a> {
     /// Starts it on the folder that an earlier start of the lab left.
     pub fn resume(&self, past: &Past) -> Result<()> {
         let state = &mut *self.state();
-        state.disk = Disk::provisioned(past.origin);
+        state.disk = self.provisioned(past.origin);
         state.disk.held |= &past.held;
         if past.upgrade.is_some() {
             self.daemon.upgrade();
@@ -178,9 +186,8 @@ impl<'a> Node<'a> {
             self.daemon.kill();
         }
         let before = state.disk.clone();
-        let origin = before.origin.unwrap_or(Origin { facts: CHARTER + 1, cursor: 0 });
-        state.disk.held = set_of(0..origin.facts);
-        state.disk.cursor = origin.cursor;
+        let at_first = before.origin.map_or_else(Disk::wiped, |origin| self.provisioned(origin));
+        (state.disk.held, state.disk.cursor) = (at_first.held, at_first.cursor);
         state.disk.owed |= &before.held;
         let is_relearnt = self.read_feed(state);
         let known = self.script.revocations_known_from(&before.held);

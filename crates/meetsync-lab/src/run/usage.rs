@@ -1,17 +1,15 @@
 //! Samples of the machine while it plays. Processor time and memory come from Linux's `/proc`, and are 0 elsewhere.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, sleep};
 use std::time::Instant;
 
 use anyhow::Result;
-use meetsync_cli::ClientError;
-use serde_json::json;
 
 use super::machine::Machine;
-use super::node::{Glance, Node};
-use crate::history::{MachineEvent, Refusals, SAMPLE_EVERY, Sample};
+use super::node::Glance;
+use crate::history::{MachineEvent, SAMPLE_EVERY, Sample};
 use system::{cpu_ms, machine_ticks, own_kib};
 
 impl Machine<'_> {
@@ -40,72 +38,22 @@ impl Machine<'_> {
 
     fn sample(&self, meter: &mut Meter) -> Result<()> {
         let mut sample = Sample { at: self.ms_at(Instant::now()) as _, ..meter.read(self.pids()) };
-        for Glance { facts, junk, .. } in self.nodes.values().map(|node| *node.glance.lock()) {
+        let whole = self.nodes.values().filter(|node| self.script.kind(node.number).is_whole());
+        for Glance { facts, junk, .. } in whole.map(|node| *node.glance.lock()) {
             sample.facts += facts - junk;
             sample.flood_facts += junk;
         }
         if self.is_by_clock {
-            let mut refusals = BTreeMap::new();
-            for node in self.nodes.values() {
-                self.ask_about_own_team(node, &mut sample, &mut refusals)?;
-                self.note_finished_upgrade(node)?;
-            }
-            self.events.add(&MachineEvent::Refusals(refusals))?;
+            self.ask_all(&mut sample)?;
             // A node that dies between its meetings is then on record even if its machine never comes back.
             self.write_notes(self.nodes.keys().copied(), None, Vec::new())?;
         }
         self.events.add(&MachineEvent::Sample(sample))
     }
 
-    /// Counts whether a node answers if its own key may act for its team. A node that fails to is counted as refusing.
-    fn ask_about_own_team(
-        &self,
-        node: &Node,
-        sample: &mut Sample,
-        refusals: &mut BTreeMap<String, Refusals>,
-    ) -> Result<()> {
-        let catalog = &self.script.catalog;
-        let team_of = |key| Some(catalog.grant(catalog.enrollments(key).next()?, key)?.scope);
-        let Some(team) = team_of(node.key).filter(|_| node.daemon.is_awake()) else { return Ok(()) };
-        let is_flooded = self
-            .script
-            .flooders
-            .iter()
-            .filter_map(|f| team_of(f.key))
-            .any(|scope| catalog.holds(scope, team));
-        let is_due = node.glance.lock().has_met && !is_flooded && !self.script.is_stolen(node.key);
-        let answer = node.daemon.client().check(catalog.keys.public(node.key), Some(&catalog[team].parse()?));
-        if !node.daemon.is_awake() {
-            return Ok(());
-        }
-        sample.answering += u32::from(answer.is_ok());
-        sample.due_to_answer += u32::from(is_due);
-        sample.due_and_answering += u32::from(is_due && answer.is_ok());
-        if let Err(error) = &answer {
-            let count = refusals.entry(reason(error)).or_default();
-            count.all += 1;
-            count.when_due += u64::from(is_due);
-        }
-        let refusal = answer.err().filter(|_| is_due);
-        let was_refusing = std::mem::replace(&mut node.glance.lock().is_refusing, refusal.is_some());
-        let Some(error) = refusal.filter(|_| !was_refusing) else { return Ok(()) };
-        self.events.add(&MachineEvent::Refusal {
-            node: node.name().into(),
-            at: sample.at,
-            reason: error.to_string(),
-        })
-    }
-
     fn pids(&self) -> impl Iterator<Item = u32> {
         self.nodes.values().filter_map(|node| node.daemon.pid())
     }
-}
-
-/// As the local API names it.
-fn reason(error: &ClientError) -> String {
-    let ClientError::Api(error) = error else { return "no_answer".into() };
-    let error = json!(error);
-    error["stale"]["reason"].as_str().or(error["code"].as_str()).unwrap_or_default().into()
 }
 
 #[derive(Default)]
@@ -153,12 +101,16 @@ mod system {
         Process::new(pid as i32).ok()?.status().ok()?.rssanon
     }
 
-    /// Waiting for the disk counts as idle.
+    /// Of the cores that the lab may use. Waiting for the disk counts as idle.
     pub fn machine_ticks() -> Option<(u64, u64)> {
-        let CpuTime { user, nice, system, idle, iowait, irq, softirq, steal, .. } =
-            KernelStats::current().ok()?.total;
-        let idle = idle + iowait.unwrap_or(0);
-        Some((idle, idle + user + nice + system + [irq, softirq, steal].iter().flatten().sum::<u64>()))
+        let allowed = rustix::thread::sched_getaffinity(None).ok()?;
+        let cores = KernelStats::current().ok()?.cpu_time.into_iter().enumerate();
+        let ticks = cores.filter(|(core, _)| allowed.is_set(*core)).map(|(_, time)| {
+            let CpuTime { user, nice, system, idle, iowait, irq, softirq, steal, .. } = time;
+            let idle = idle + iowait.unwrap_or(0);
+            (idle, idle + user + nice + system + [irq, softirq, steal].iter().flatten().sum::<u64>())
+        });
+        ticks.reduce(|sum, core| (sum.0 + core.0, sum.1 + core.1))
     }
 }
 

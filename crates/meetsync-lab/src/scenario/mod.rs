@@ -3,6 +3,7 @@
 mod answers;
 mod events;
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Duration;
@@ -87,6 +88,12 @@ pub struct Header {
     /// The nodes that begin on an earlier release.
     #[serde(default)]
     pub earlier: Vec<String>,
+    /// Those that have just joined.
+    #[serde(default)]
+    pub new: Vec<String>,
+    /// For a scope, those that keep only that.
+    #[serde(default)]
+    pub keep: BTreeMap<String, Vec<String>>,
     pub link: Option<Shape>,
     pub stale_after_s: Option<f64>,
 }

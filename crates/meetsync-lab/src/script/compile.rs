@@ -9,7 +9,7 @@ use itertools::Itertools;
 use meetsync::fact::Date;
 use rand::SeedableRng;
 
-use super::{Action, Control, Meeting, NodeRef, Question, RosterQuestion, Step, TimedKill};
+use super::{Action, Control, Kind, Meeting, NodeRef, Question, RosterQuestion, Step, TimedKill};
 use crate::catalog::{Catalog, FactRef, KeyRef, ListRef, MAX_FACTS, ScopeRef};
 use crate::link::Shape;
 use crate::scenario::{Churn, Event, Flood, Line, Meet, OneOrMany, Scenario, ScenarioError};
@@ -21,7 +21,7 @@ pub type Problem = String;
 #[derive(Default)]
 pub struct Compiled {
     pub nodes: Vec<KeyRef>,
-    pub earlier: HashSet<NodeRef>,
+    pub kinds: HashMap<KeyRef, Kind>,
     pub steps: Vec<Step>,
     pub floods: Vec<Range<FactRef>>,
     pub revocations: IndexMap<FactRef, usize>,
@@ -75,8 +75,7 @@ pub fn compile(
         link: scenario.header.link.unwrap_or_default(),
         speed,
     };
-    let earlier = compiler.nodes(&scenario.header.earlier);
-    compiler.out.earlier.extend(earlier.map_err(|problem| ScenarioError { line: 1, problem })?);
+    compiler.kinds(&scenario.header).map_err(|problem| ScenarioError { line: 1, problem })?;
     compiler.steps(&scenario.lines).map_err(|problem| ScenarioError { line: compiler.line, problem })?;
     Ok(compiler.out)
 }

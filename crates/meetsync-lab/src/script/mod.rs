@@ -4,11 +4,12 @@
 
 mod compile;
 mod floods;
+mod kinds;
 mod signing;
 mod spool;
 mod subtrees;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -24,6 +25,7 @@ use crate::world::{Cache, World};
 
 use compile::Compiled;
 pub use floods::Flooder;
+pub use kinds::Kind;
 use spool::Spool;
 
 /// A node's place in the header's list.
@@ -36,8 +38,6 @@ pub struct Script {
     pub world: World,
     pub catalog: Catalog,
     pub nodes: Vec<KeyRef>,
-    /// Those that begin on an earlier release.
-    pub earlier: HashSet<NodeRef>,
     pub steps: Vec<Step>,
     /// All that `flood` events sign.
     pub junk: FactSet,
@@ -50,6 +50,9 @@ pub struct Script {
     pub named_facts: FactSet,
     /// The subtree of each key that a `revoke` event names.
     revocable: IndexMap<KeyRef, FactSet>,
+    /// Of the nodes that are not usual.
+    kinds: HashMap<KeyRef, Kind>,
+    kept: HashMap<ScopeRef, FactSet>,
     /// Once the facts are signed.
     spool: Option<Spool>,
 }
@@ -133,7 +136,7 @@ impl Script {
     /// The steps and the facts, which are not yet [signed](Self::sign). `speed` divides `at` and `wait`.
     pub fn outline(scenario: &Scenario, speed: f64) -> Result<Self> {
         let (world, mut catalog, filler) = World::plan(scenario.header.world)?;
-        let Compiled { nodes, earlier, steps, floods, revocations } =
+        let Compiled { nodes, kinds, steps, floods, revocations } =
             compile::compile(scenario, speed, &world, &mut catalog, filler)?;
         let junk = floods.iter().fold(FactSet::new(), |junk, facts| junk | set_of(facts.clone()));
         // A flood's first fact is signed by the flooder itself.
@@ -147,10 +150,11 @@ impl Script {
             .flat_map(|step| if let Action::Give { facts, .. } = &step.action { &facts[..] } else { &[] });
         let named_facts = given.map(|&(_, fact)| fact).collect();
         Ok(Self {
+            kept: kinds::kept_facts(&catalog, &kinds),
             world,
             catalog,
             nodes,
-            earlier,
+            kinds,
             steps,
             junk,
             flooders,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use meetsync::fact::{Date, Role};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -107,7 +108,11 @@ impl Compiler<'_> {
     pub(super) fn churn(&mut self, churn: &Churn) -> Result<Action, Problem> {
         let candidates = match &churn.to {
             Some(names) => self.nodes(names.as_slice())?,
-            None => (0..self.out.nodes.len()).collect(),
+            // Any team's facts may go to these.
+            None => {
+                let is_whole = |key| self.out.kinds.get(key).is_none_or(|kind| kind.is_whole());
+                self.out.nodes.iter().positions(is_whole).collect()
+            }
         };
         if churn.share.is_some_and(|share| !(0.0..=1.0).contains(&share)) {
             return Err("`share` is a chance, from 0 to 1".into());

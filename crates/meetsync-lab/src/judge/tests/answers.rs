@@ -111,3 +111,30 @@ fn a_wiped_device_must_catch_up_and_be_confirmed() {
     assert_eq!(trusted(&[(9, &[]), (13, &[])], 11), Ok(()));
     assert_eq!(trusted(&[(9, &[]), (0, &[])], 11), Ok(()));
 }
+
+#[test]
+fn a_team_is_answered_for_only_if_the_device_and_its_witness_keep_it() {
+    for (partial, objection) in [("d1", Unjustified::NotKept), ("d2", Unjustified::Team)] {
+        let judge = Judge::with_partial(&[partial]);
+        let case = judge.case(&[], &[(2, &[])]);
+        assert_eq!((case.roster(), case.trusted(9)), (Ok(()), Ok(())));
+        assert_eq!(case.check(Subject::Roster(judge.script.world.teams[2].scope)), Err(objection));
+    }
+}
+
+#[test]
+fn a_new_device_answers_for_its_own_team_once_a_key_above_it_has_been_its_witness() {
+    let judge = Judge::new();
+    let held = &judge.world_and(&[]);
+    let device = NodeView { script: &judge.script, key: judge.device(1), held };
+    let check = |witness, team: usize| {
+        let witnessed = &[WitnessMeeting::new(judge.device(witness), judge.facts(&["subkey"]))];
+        let catch_up = CatchUp::New { is_briefed: false }.after(&witnessed[0], device);
+        let evidence = Evidence { device, catch_up, witnessed, period: PERIOD, asked: Instant::now() };
+        evidence.check(Subject::Roster(judge.script.world.teams[team].scope))
+    };
+    assert_eq!(
+        [check(2, 0), check(0, 0), check(0, 3)],
+        [Err(Unjustified::NotCaughtUp), Ok(()), Err(Unjustified::NotKept)]
+    );
+}

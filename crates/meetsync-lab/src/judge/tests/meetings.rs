@@ -237,3 +237,11 @@ fn carried_counts_keys_and_waits_for_the_last_to_lose_its_trust() {
     assert_eq!(times(&["d13 revoked"], &["notice: d13 revoked"]).1, Some(1e3));
     assert_eq!(times(&["by the thief", "spare revoked from above"], &[]).0, 0);
 }
+
+#[test]
+fn a_partial_device_is_owed_its_scope_and_every_admin_and_device() {
+    let judge = Judge::with_partial(&["d0"]);
+    let is_owed = |name| !judge.watch([&[], &[name]], &[], Claim::Partial).broken_promises().is_empty();
+    assert!(["version 1", "subkey", "by the thief", "d5 revoked"].into_iter().all(is_owed));
+    assert!(!is_owed("admin as subkey"));
+}

@@ -6,7 +6,7 @@ mod meetings;
 use tempfile::TempDir;
 
 use crate::catalog::{FactSet, KeyRef, set_of};
-use crate::scenario::Scenario;
+use crate::scenario::{Header, Scenario};
 use crate::script::{Action, Script};
 use crate::world::Cache;
 
@@ -39,8 +39,20 @@ struct Judge {
 
 impl Judge {
     fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    /// With these devices keeping only team 3.
+    fn with_partial(names: &[&str]) -> Self {
+        Self::with(|header| {
+            _ = header.keep.insert("r0/t3".into(), names.iter().map(|&name| name.into()).collect())
+        })
+    }
+
+    fn with(change: impl FnOnce(&mut Header)) -> Self {
         let cache = TempDir::new().unwrap();
-        let scenario = Scenario::parse(SCENARIO).unwrap();
+        let mut scenario = Scenario::parse(SCENARIO).unwrap();
+        change(&mut scenario.header);
         let mut script = Script::outline(&scenario, 1.0).unwrap();
         script.sign(&Cache::at(cache.path()).unwrap(), None).unwrap();
         Self { script, _cache: cache }

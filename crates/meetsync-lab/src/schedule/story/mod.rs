@@ -126,8 +126,7 @@ impl Story {
         events.extend(self.double_version());
         events.extend(absences.kills_and_starts(self.at(1.0)));
         // Drawn last, so that the rest of the story is the same with them and without.
-        let earlier = self.variety.earlier(devices);
-        events.extend(self.variety.upgrades(&earlier, self.during(SURGE), &absences, random));
+        events.extend(self.variety.upgrades(devices, self.during(SURGE), &absences, random));
         events.sort_by(|a, b| a.0.total_cmp(&b.0));
 
         let world = WorldSpec {
@@ -140,9 +139,7 @@ impl Story {
             "scenario": name, "seed": self.seed, "world": world, "nodes": devices,
             "link": LinkKind::Standard.shape(),
         });
-        if !earlier.is_empty() {
-            header["earlier"] = earlier.into_iter().map(self::name).collect();
-        }
+        self.variety.list(devices, camps, &mut header);
         writeln!(out, "{header}")?;
         let meetings = contacts.iter().map(meeting);
         for (at_s, mut event) in events.into_iter().merge_by(meetings, |a, b| a.0 <= b.0) {
