@@ -51,7 +51,7 @@ pub struct Caps {
     pub idle_notes: usize,
 
     // Partial stores.
-    /// How many subtrees below one root make up the kept scopes. With more, a wider one is kept. Peers must agree on it.
+    /// How many keys one admin can have towards the kept scopes. With more, its whole subtree is kept. Peers must agree on it.
     pub kept_subtrees: usize,
     /// What the network's facts are taken to cost, in millions of bytes: those of the largest that it is built for.
     pub assumed_network_mb: usize,
@@ -203,8 +203,8 @@ impl Default for Caps {
             batch_bytes: 192 << 10,
             agreed_spans: 2048,
             kept_spans: 128,
-            kept_subtrees: 32,
-            assumed_network_mb: 14_000,
+            kept_subtrees: 24,
+            assumed_network_mb: 15_000,
             agreements: 64,
             note_bytes: 4000,
             idle_notes: 32,

@@ -103,11 +103,11 @@ too many came to remember them all: give it them all, and then declare that they
          meet a device that has the secret and knows its key, such as the one that enrolled it"
     )]
     NoMembersSecret,
-    /// It keeps only some scopes, and the answer could depend on another. No meeting cures that.
+    /// It keeps only some scopes, and the answer could depend on another.
     #[error(
         "it keeps only some scopes, and this answer could depend on another: that of the team, of the key or of a \
          member on the roster; ask a whole device, or add that scope to `keep`. Only a whole device denies a key \
-         that is unknown or cut off"
+         that is unknown or cut off; if it is a new key of a kept scope, meet a device that knows it"
     )]
     NotKept,
     /// The answer would be yes, but an age was demanded, and no bulletin that recent clears the key.

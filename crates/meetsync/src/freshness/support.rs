@@ -202,7 +202,7 @@ impl AnswerContext<'_> {
     /// meeting rules that out.
     pub(super) fn support_for_everything(&self) -> Result<Support, NoAnswer> {
         if self.trust.view().keep().is_some() {
-            return Ok(Err(Staleness::NotKept));
+            return Ok(Err(if self.is_only_briefed { Staleness::NotCaughtUp } else { Staleness::NotKept }));
         }
         self.support_for_all_kept()
     }

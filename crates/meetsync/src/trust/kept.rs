@@ -1,7 +1,7 @@
 //! What a partial store keeps. It follows from the scopes and from the admins and devices, which every device holds, so
 //! both sides of a meeting can work it out.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Trust;
@@ -10,8 +10,9 @@ use crate::store::address::{self, Span, Spans, Tier};
 use crate::store::sums::Digest;
 use crate::store::{Keep, Result, Subtree};
 
-/// What a kept subtree costs the search, in reads. So one budget bounds both its work and its spans.
-const COST_OF_SUBTREE: usize = 512;
+/// A root's budget of keys is that of so many admins. It bounds the spans, and with the second figure the work.
+const ADMINS_PER_ROOT: usize = 16;
+const READS_PER_KEY: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct KeptSpans {
@@ -46,13 +47,8 @@ impl Trust<'_> {
         let mut spans = Spans::from_iter([address::members()]);
         for root in self.roots() {
             if !self.is_revoked(root)? {
-                let mut budget = self.view.caps().kept_subtrees * COST_OF_SUBTREE;
-                spans.extend(self.kept_below(
-                    keep,
-                    &Subtree::from_iter([*root]),
-                    &Scope::ALL,
-                    &mut budget,
-                )?);
+                let budget = self.view.caps().kept_subtrees * ADMINS_PER_ROOT;
+                spans.extend(self.kept_below(keep, &Subtree::from_iter([*root]), &Scope::ALL, budget)?);
             }
         }
         let spans = Arc::new(spans);
@@ -60,51 +56,55 @@ impl Trust<'_> {
         Ok(spans)
     }
 
-    /// For an admin whose `scope` lies above a kept one. If the `budget` runs out, its whole subtree is kept. So a thief
-    /// with that key can cost the device disk, as it can any other, but no answer.
-    fn kept_below(
-        &self,
-        keep: &Keep,
-        admin: &Subtree,
-        scope: &Scope,
-        budget: &mut usize,
-    ) -> Result<Vec<Span>> {
+    /// For an admin whose `scope` lies above a kept one. If it has too many keys there, its whole subtree is kept. So its
+    /// thief can cost the device disk, as it can any other, but hides nothing from it.
+    ///
+    /// Revoked keys count too, and the `budget` of keys is shared out evenly. So no further fact makes a live one unkept.
+    fn kept_below(&self, keep: &Keep, admin: &Subtree, scope: &Scope, budget: usize) -> Result<Vec<Span>> {
+        let most = budget.min(self.view.caps().kept_subtrees);
+        let children = self.children_towards(keep, admin, budget * READS_PER_KEY)?;
+        let Some(children) = children.filter(|children| children.len() <= most) else {
+            return Ok(address::below(admin).into());
+        };
         let below = keep.scopes().iter().filter(|kept| scope.holds(kept));
         let mut spans: Vec<Span> = below.map(|kept| address::rosters_within(admin, kept)).collect();
         // Its bulletins.
         spans.push(address::notices_and_unknown(admin));
-        let slots =
-            Tier::Members.slots(admin, Role::Admin).start..Tier::Members.slots(admin, Role::Device).end;
-        let (items, mut seen) = (self.view.items(&slots, *budget)?, HashSet::new());
-        *budget -= items.len();
-        for item in items {
-            if *budget == 0 {
-                break;
-            }
-            let fact = self.view.read(item.at)?.fact;
-            let Some(child) = fact.as_enrollment() else { continue };
-            let is_within = keep.holds(&child.scope);
-            let is_above =
-                child.role == Role::Admin && keep.scopes().iter().any(|kept| child.scope.holds(kept));
-            if !(is_within || is_above) || !seen.insert((child.key, child.scope.clone())) {
-                continue;
-            }
-            // A revoked key is charged too, or its revocation could narrow what is kept.
-            *budget = budget.saturating_sub(COST_OF_SUBTREE);
-            if self.is_revoked(&child.key)? {
-                continue;
-            }
-            if is_within {
-                spans.extend(address::below(&admin.child(child.key)));
-            } else {
-                // Its thief leaves a quarter to its siblings.
-                let mut share = *budget / 4 * 3;
-                *budget -= share;
-                spans.extend(self.kept_below(keep, &admin.child(child.key), &child.scope, &mut share)?);
-                *budget += share;
+        let above = children.iter().filter(|(_, scope)| !keep.holds(scope)).count();
+        for (key, scope) in &children {
+            let child = admin.child(*key);
+            match keep.holds(scope) {
+                _ if self.is_revoked(key)? => {}
+                true => spans.extend(address::below(&child)),
+                false => {
+                    spans.extend(self.kept_below(keep, &child, scope, (budget - children.len()) / above)?)
+                }
             }
         }
-        Ok(if *budget == 0 { address::below(admin).into() } else { spans })
+        Ok(spans)
+    }
+
+    /// The members that `admin` has enrolled within a kept scope, and the admins above one. `None` if it takes more `reads`.
+    fn children_towards(
+        &self,
+        keep: &Keep,
+        admin: &Subtree,
+        reads: usize,
+    ) -> Result<Option<BTreeSet<(Key, Scope)>>> {
+        let slots =
+            Tier::Members.slots(admin, Role::Admin).start..Tier::Members.slots(admin, Role::Device).end;
+        let (items, mut children) = (self.view.items(&slots, reads + 1)?, BTreeSet::new());
+        if items.len() > reads {
+            return Ok(None);
+        }
+        for item in items {
+            let fact = self.view.read(item.at)?.fact;
+            let Some(child) = fact.as_enrollment() else { continue };
+            let is_above =
+                child.role == Role::Admin && keep.scopes().iter().any(|kept| child.scope.holds(kept));
+            children.extend((is_above || keep.holds(&child.scope)).then(|| (child.key, child.scope.clone())));
+        }
+        Ok(Some(children))
     }
 }
 

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::MemoryDisk;
+use meetsync::ticket::Invitation;
 use meetsync::{
     CallerError, Caps, Device, Error, Intake, Outcome, Platform, Provenance, Refusal, Settings, Staleness,
+    WhenStale,
 };
 use meetsync_testkit::link::{both_ways, meet};
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
@@ -219,6 +221,48 @@ fn a_snapshot_gives_it_only_its_scope_and_its_own_catches_nobody_up() {
     for scopes in [&[][..], &["r0"], &["r0/t0"]] {
         provisioned(&phone, scopes);
     }
+}
+
+#[test]
+fn a_snapshot_does_not_hand_on_its_sources_own_subtree() {
+    let net = Network::new();
+    let (visitor, depot) = (&net.teams[1][1], net.device(&net.root, &[]));
+    let (subkey, source) = (net.enroll(visitor, Role::Subkey), join(&net, visitor, &["r0"]));
+    [&source, &depot].into_iter().for_each(|device| give(device, &[subkey.enrollment()]));
+    let (snapshot, platform) = (Arc::new(MemoryDisk::default()), net.platform());
+    source.snapshot(&*snapshot).unwrap();
+    meetsync::provision(&platform, snapshot, Provenance::ThisMachine, &keeping(&["r0"]), &mut |_, _| ())
+        .unwrap();
+    let phone = Device::open(platform, net.teams[0][1].identity(), settings()).unwrap();
+    give(&phone, &[net.revoke(visitor, &subkey)]);
+    reconcile([&phone, &depot]);
+    assert!(is_revoked(&depot, &subkey));
+}
+
+#[test]
+fn a_successor_takes_over_only_if_it_keeps_all_of_the_leavers_and_the_team_follows() {
+    let net = Network::new();
+    let (leaver, team, heir) = (&net.coordinators[0], &net.teams[0], net.admin(&net.root, "r0"));
+    let rosters = [net.roster(&team[0], 1, team), leaver.roster("r0/office", 1, &[&team[0]])];
+    let depot = net.device(&net.root, &[&heir.chain[..], &rosters].concat());
+    let [admin, phone, too_narrow] =
+        [&team[0], &team[1], &heir].map(|it| caught_up(&net, it, &["r0/t0"], &depot));
+    let invitation = Invitation::new(&heir.charter, &heir.secret, Default::default()).unwrap();
+    admin.consent_to_successor(&leaver.key(), &invitation, WhenStale::Refuse, || true).unwrap();
+    reconcile([&admin, &depot]);
+    assert_eq!(why(too_narrow.plan_takeover(&leaver.key())), Staleness::NotKept);
+
+    let successor = caught_up(&net, &heir, &["r0"], &depot);
+    let plan = successor.plan_takeover(&leaver.key()).unwrap();
+    successor.take_over(&leaver.key(), &[team[0].key()], plan.basis).unwrap();
+    reconcile([&admin, &successor]);
+    assert!(admin.follow_handovers().unwrap() > 0);
+    give(&admin, &[net.revoke(&net.root, leaver)]);
+    reconcile([&admin, &depot]);
+    reconcile([&phone, &depot]);
+    assert!(phone.is_allowed(&team[2].key(), &team[0].scope).unwrap());
+    reconcile([&successor, &depot]);
+    assert!(depot.is_allowed(&team[0].key(), &scope("r0/office")).unwrap());
 }
 
 #[test]

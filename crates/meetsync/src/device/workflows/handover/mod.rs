@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, HashSet};
 use itertools::Itertools;
 
 use super::earlier_keys;
-use crate::device::{CallerError, ConsentRefusal, Device, Error, WhenStale};
+use crate::device::{CallerError, ConsentRefusal, Device, Error, Staleness, WhenStale};
 use crate::fact::limits::MAX_CHAIN;
 use crate::fact::{Author, Basis, Body, Enrollment, Fact, Key, Role, Roster, RosterEdit, Scope};
 use crate::freshness::AnswerContext;
@@ -132,6 +132,10 @@ impl Device {
         grants.retain(|grant| grant.role == Role::Admin && !grant.subtree().contains(leaver));
         if grants.is_empty() || *leaver == own || !context.verdict(leaver, None)?.value {
             return Err(Error::Caller(CallerError::NotEntitled));
+        }
+        // What it does not keep would be missing from the plan, and be lost with the leaver.
+        if context.staleness_below(leaver)? == Some(Staleness::NotKept) {
+            return Err(Error::Stale(Staleness::NotKept));
         }
         let leavers_grants = trust.live_grants(leaver)?;
         let (theirs, ours) =
