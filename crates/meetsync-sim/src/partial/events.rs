@@ -189,7 +189,7 @@ impl Fleet {
         let phone = &mut self.phones[index];
         phone.disk.restore(left);
         (phone.has_lost_past, phone.round, phone.acknowledged, phone.witnesses) =
-            (true, None, Vec::new(), Vec::new());
+            (true, None, Vec::new(), Default::default());
     }
 
     fn wipe(&mut self) -> Checked {
@@ -232,7 +232,8 @@ impl Fleet {
         let Some(index) = self.stopped("keep changed") else { return Ok(()) };
         let (phone, scope) = (&mut self.phones[index], any_scope(&mut self.rng));
         let (before, is_wider) = (phone.settings.keep.clone(), !phone.keeps(&scope));
-        if one_in(&mut self.rng, 3) {
+        // With its manifest lost too, nothing would say what it has kept. That is limit C.
+        if one_in(&mut self.rng, 3) && phone.disk.image().contains_key("manifest") {
             phone.settings.keep.clear();
         }
         phone.settings.keep.push(scope);

@@ -152,12 +152,28 @@ impl Fleet {
         for fact in whole.live().filter(is_honest).filter(|fact| phone.keeps_fact(whole, fact)) {
             promise!(phone, DevicesConverge, held.holds(fact), "still lacks {fact:?}");
         }
-        // With a small cap, or deep below an admin above its scopes, it may keep a wider subtree.
+        // With a small cap it may keep a wider subtree.
         if phone.settings.caps.kept_subtrees == Caps::default().kept_subtrees {
-            let surplus = held.live().find(|fact| {
-                fact.as_roster().is_some() && held.chain(fact).count() <= 3 && !phone.keeps_fact(&held, fact)
-            });
-            promise!(phone, NoFloodUnbounded, surplus.is_none(), "holds {surplus:?}");
+            let surplus =
+                held.live().find(|fact| fact.as_roster().is_some() && !phone.keeps_fact(&held, fact));
+            promise!(
+                phone,
+                NoFloodUnbounded,
+                surplus.is_none(),
+                "holds {:?}",
+                surplus.map(|fact| (fact.body(), held.chain(fact).collect_vec()))
+            );
+        }
+        // That is what a whole device allows a device in the largest network.
+        let least =
+            if phone.keeps(&Scope::ALL) { 0 } else { phone.settings.caps.assumed_network_mb as u64 * 5000 };
+        for warning in phone.status().into_iter().flat_map(|status| status.allowances) {
+            promise!(
+                phone,
+                DevicesConverge,
+                warning.allowance_bytes >= least,
+                "fills too early: {warning:?}"
+            );
         }
         self.check_answers_again(phone, &held)?;
         self.phones[index].round = Some(round);

@@ -145,15 +145,15 @@ impl Fleet {
         let session = |end: usize, side| self.phones[ends[end]].device.as_ref()?.meet(side).ok();
         let sessions = [session(0, Side::Dialer)?, session(1, Side::Listener)?];
         self.event("meeting", ends[0], self.phones[ends[1]].to_string());
-        let words = ends.map(|end| self.phones[end].as_witness());
-        for (end, word) in ends.into_iter().rev().zip(words) {
-            self.phones[end].witnesses.extend(word);
-        }
         Some(Link { ends, sessions })
     }
 
     /// Carries one flight each way, and says whether there was any. A device that has died says nothing more.
-    fn step(&self, link: &mut Link) -> bool {
+    fn step(&mut self, link: &mut Link) -> bool {
+        let words = link.ends.map(|end| self.phones[end].as_witness());
+        for (end, word) in link.ends.into_iter().rev().zip(words) {
+            self.phones[end].witnesses.extend(word);
+        }
         let mut has_moved = false;
         for from in [0, 1] {
             if let Some(bytes) = link.sessions[from].transmit()

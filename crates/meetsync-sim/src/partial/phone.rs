@@ -1,5 +1,6 @@
 //! A device of the fleet, with what the judge remembers of its past.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -27,7 +28,7 @@ pub struct Phone {
     /// The last round that it has ended together with the others, if it has not had to catch up since.
     pub round: Option<usize>,
     /// The peers that it has met since it began to catch up, each with the round that this one knew.
-    pub witnesses: Vec<(Key, usize)>,
+    pub witnesses: BTreeSet<(Key, usize)>,
 }
 
 impl Phone {
