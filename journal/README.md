@@ -110,6 +110,8 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [roster-edits](roster-edits.md) | An edit says whom it adds and drops, and only that is flagged |
 | [bulletins](bulletins.md) | A yes says how old its news is, and a depot can demand an age |
 | [fleet-view](fleet-view.md) | What headquarters can know of its fleet; keeping whom a revocation has reached; naming builds |
+| [early answers](early-answers.md) | A new device answers for its team once its sponsor has briefed it |
+| [partial devices](partial-devices.md) | A device keeps only some scopes, and only their names cross the link |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
@@ -619,6 +621,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
 | [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
 | [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
+| [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | limit H |
 | [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |

@@ -1,0 +1,29 @@
+# Bug 1320: a key that was revoked in a scope that is not kept
+
+A subkey S is enrolled and revoked in the south. Later a live sponsor in the north enrolls S again. Two phones that keep only the north say yes for S, where whole devices with the same meetings would say no.
+It ends at the first meeting with a device that holds the revocation, since that answers the new enrollment with it. This is limit H.
+
+## Two histories
+
+Phones P and Q keep the north, and have both met a whole depot D. From then on they meet only each other. Q enrolls the subkey S, P meets Q, and P is asked about S.
+
+1. S is a fresh key.
+2. S was enrolled and revoked in the south, and D knew that.
+
+P and Q hold the same facts in both, and have received the same messages. Promise 10 demands that P answers in the first, since the faults have stopped and it keeps meeting Q. The only right answer there is yes. So it says yes in the second.
+To tell them apart, P would have to hold something for every revoked subkey of the network, which is what keeping only some scopes gives up.
+
+## What was weighed
+
+| option | why not |
+| --- | --- |
+| Refuse each enrollment until a whole device has seen it | It closes the gap, but refuses in history 1: a team that is alone could use no new subkey or device. The key can come back in any role, so it cannot be limited to subkeys |
+| Keep the names of all revoked subkeys | 250,000 today and about 3 million in five years, and a thief can add any number (limit D). Names without their revocations cannot be verified, so any peer could shut a key out |
+| Keep the revocations too | About 40 MB more today (reasoned, at 160 bytes each), and it grows with the network |
+
+## What is closed
+
+Promise 4 holds: D's word never gives the yes. A meeting with a partial device speaks only for the enrollments that it has shown, even if the summaries were equal, so P refuses with `enrolled_since` until its next meeting.
+Revoked admins and devices are known everywhere. The enrollment needs S's consent and a sponsor's signature, and that sponsor could as well have enrolled a fresh key of the same thief.
+
+The test is `a_key_that_was_revoked_in_a_scope_that_no_witness_keeps_gets_no_yes`, and the simulator counts each use of the limit. The argument has yet to be checked by someone else.
