@@ -28,6 +28,8 @@ That alarm with 5 bytes for names is needless, and we left it: with the usual ca
 **One seed is traced, and still fails:** 277 with `--resuming`. The first disk took no write, so its home had a revocation only as unjudged, which counts once the key's enrollment is held. The log lost that enrollment, and then the second home was removed.
 That is two lost files (limit C), and the contract's judge passes it. The other takes an unjudged record for a copy, since it does not read the records' kinds.
 
+After all these changes, 2,500 fresh seeds from 1344000000 passed, and of 2,000 from 1343000000 with `--at-home` one failed. In 1343000626 a device refuses a roster while it awaits a whole subtree's revocations, with `team_admins` and `named_keys` at 1. It is not traced further.
+
 ## The six planted bugs
 
 No seed caught these, because a second defence covers for each. So `found/last_defences.rs` has scenes in which one stands alone. They take a second.
