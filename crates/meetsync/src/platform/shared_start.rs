@@ -20,6 +20,10 @@ impl WithSharedStart {
         Ok(Self { start_bytes: start.size()?, start, own })
     }
 
+    fn split<'a>(&self, buffer: &'a mut [u8], offset: u64) -> (&'a mut [u8], &'a mut [u8]) {
+        buffer.split_at_mut(self.start_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize)
+    }
+
     fn own_offset(&self, offset: u64) -> io::Result<u64> {
         offset
             .checked_sub(self.start_bytes)
@@ -28,11 +32,16 @@ impl WithSharedStart {
 }
 
 impl File for WithSharedStart {
+    fn is_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        let (head, tail) = self.split(buffer, offset);
+        self.start.is_cached(head, offset)
+            && self.own.is_cached(tail, offset.saturating_sub(self.start_bytes))
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
-        let shared = self.start_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        let (head, tail) = buffer.split_at_mut(shared);
+        let (head, tail) = self.split(buffer, offset);
         let read = self.start.read_at(head, offset)?;
-        if read < shared {
+        if read < head.len() {
             return Ok(read);
         }
         Ok(read + self.own.read_at(tail, offset.saturating_sub(self.start_bytes))?)

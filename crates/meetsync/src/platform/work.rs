@@ -1,8 +1,10 @@
 //! Counts the work that this thread has asked for, so that tests can check it against the bytes that a peer
-//! sent, and so that long work can be cut into pieces without a clock. A thread that must not wait can bar reads.
+//! sent, and so that long work can be cut into pieces without a clock. A thread that must not wait can bar those reads that would.
 
 use std::cell::Cell;
 use std::io;
+
+use super::File;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Work {
@@ -15,33 +17,43 @@ pub struct Work {
 thread_local! {
     static READS: Cell<u64> = const { Cell::new(0) };
     static SIGNATURES: Cell<u64> = const { Cell::new(0) };
-    static MAY_READ: Cell<bool> = const { Cell::new(true) };
+    /// `None` if this thread may wait.
+    static READS_LEFT: Cell<Option<u32>> = const { Cell::new(None) };
 }
 
 pub fn so_far() -> Work {
     Work { reads: READS.get(), signatures: SIGNATURES.get() }
 }
 
-/// Does `work` from the caches alone. It fails wherever it would search or read the store.
+/// Does `work` from the store's caches, and with up to so many `reads` from the system's. It fails where it needs more.
 #[cfg(feature = "internals")]
-pub(crate) fn without_reads<T>(work: impl FnOnce() -> T) -> T {
-    struct Restore(bool);
+pub(crate) fn without_waiting<T>(reads: u32, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<u32>);
     impl Drop for Restore {
         fn drop(&mut self) {
-            MAY_READ.set(self.0);
+            READS_LEFT.set(self.0);
         }
     }
-    let _restore = Restore(MAY_READ.replace(false));
+    let _restore = Restore(READS_LEFT.replace(Some(reads)));
     work()
 }
 
 /// Work that takes a lock or changes something asks this before it begins.
 pub(crate) fn check_may_read() -> io::Result<()> {
-    if MAY_READ.get() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+    if READS_LEFT.get().is_none() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+}
+
+/// It comes before the read, and is no part of it, so that a refusal is never taken for a bad sector.
+pub(crate) fn check_may_read_from(file: &dyn File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    check_may_read().or_else(|error| if file.is_cached(buffer, offset) { Ok(()) } else { Err(error) })
 }
 
 pub(crate) fn note_read() -> io::Result<()> {
-    check_may_read().map(|()| READS.set(READS.get() + 1))
+    if let Some(left) = READS_LEFT.get() {
+        READS_LEFT.set(Some(left.checked_sub(1).ok_or(io::ErrorKind::WouldBlock)?));
+    }
+    READS.set(READS.get() + 1);
+    Ok(())
 }
 
 pub(crate) fn note_signatures(count: usize) {

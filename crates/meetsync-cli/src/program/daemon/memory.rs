@@ -13,6 +13,8 @@ use super::{Node, threads};
 const IDLE_DELAY: Duration = Duration::from_secs(2);
 /// An idle device aims to stay within 16 MiB.
 const MAX_IDLE_BYTES: usize = 14 << 20;
+/// The next question would only have to fetch these pages again.
+const NEGLIGIBLE_BYTES: usize = 512 << 10;
 
 /// What a cut meeting frees can be used again only in its own heap, and by default each thread gets one.
 pub const FEW_HEAPS: i32 = 2;
@@ -25,10 +27,14 @@ pub fn limit_retention(heaps: i32) {
 }
 
 pub async fn release_when_idle(node: Arc<Node>) {
+    let mut kept = 0;
     loop {
         node.worked.notified().await;
         while tokio::time::timeout(IDLE_DELAY, node.worked.notified()).await.is_ok() {}
         node.checked_ahead.clear();
+        if private_bytes().is_some_and(|bytes| bytes <= MAX_IDLE_BYTES.min(kept + NEGLIGIBLE_BYTES)) {
+            continue;
+        }
         allocator::release();
         // What was kept while many meetings came and went lies scattered over pages that are otherwise free.
         if private_bytes().is_some_and(|bytes| bytes > MAX_IDLE_BYTES) {
@@ -38,6 +44,7 @@ pub async fn release_when_idle(node: Arc<Node>) {
             }
             allocator::release();
         }
+        kept = private_bytes().unwrap_or(0);
     }
 }
 

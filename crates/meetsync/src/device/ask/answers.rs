@@ -40,11 +40,15 @@ impl Device {
         Self(self.0.clone(), self.1.into_iter().chain(age.into()).min())
     }
 
-    /// What [`Device::verdict`] answers, if all that it needs is cached. It waits for no read and does no other work.
+    /// What [`Device::verdict`] answers, if all that it needs is in memory. It waits for no disk and does no other work.
     #[cfg(feature = "internals")]
     #[doc(hidden)]
     pub fn verdict_at_hand(&self, key: &Key, team: Option<&Scope>) -> Option<Answer<bool>> {
-        crate::platform::work::without_reads(|| self.verdict(key, team)).ok()
+        /// Several times what a first question about a team takes, and still a fraction of a millisecond.
+        const MOST_READS: u32 = 128;
+        // Only real files can be in the system's cache.
+        let reads = if self.store().disk().path().is_some() { MOST_READS } else { 0 };
+        crate::platform::work::without_waiting(reads, || self.verdict(key, team)).ok()
     }
 
     /// The verdicts as they stand, and what [`Device::verdict`] says at the same moment.

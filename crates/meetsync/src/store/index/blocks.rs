@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::Block;
 use super::probing::TemporaryFilters;
-use crate::platform::File;
+use crate::platform::{File, work};
 use crate::store::cache;
 use crate::store::error::{Result, StoreError, damaged};
 use crate::store::files::{self, CHECKSUM_BYTES};
@@ -199,6 +199,7 @@ impl BlockSource {
     /// Bytes that cannot be read both before and after another file could are a bad sector, and no passing outage. That
     /// counts as damage here, since the index can be made again at no loss.
     fn read_into<'a>(&self, offset: u64, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
+        work::check_may_read_from(&*self.file, buffer, offset)?;
         let can_read_beside = || self.beside.as_ref().is_some_and(|file| file.read_at(&mut [0], 0).is_ok());
         let read = match self.file.read_at(buffer, offset) {
             Err(_) if can_read_beside() => {

@@ -272,6 +272,10 @@ impl Segment {
 }
 
 impl File for Segment {
+    fn is_cached(&self, buffer: &mut [u8], offset: u64) -> bool {
+        !self.disk.0.has_any_aside.load(Ordering::Acquire) && self.file.is_cached(buffer, offset)
+    }
+
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         if !self.meets_stand_in(offset, buffer.len()) {
             return self.read_from_disk(buffer, offset);

@@ -75,7 +75,10 @@ pub async fn answer_about<T: Serialize>(
 ) -> Reply {
     let device = node.device.with_news_within(news_within);
     match device.verdict_at_hand(&key, team.as_ref()) {
-        Some(found) => respond(&present(found)),
+        Some(found) => {
+            node.worked.notify_one();
+            respond(&present(found))
+        }
         None => answer(node, move |_| Ok(present(device.verdict(&key, team.as_ref())?))).await,
     }
 }

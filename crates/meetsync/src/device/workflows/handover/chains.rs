@@ -29,7 +29,7 @@ impl crate::Device {
     #[doc(hidden)]
     pub fn has_one_chain_at_hand(&self) -> bool {
         let find = || self.store().view()?.sole_live_enrollment(&self.key());
-        self.check_process().is_ok() && matches!(crate::platform::work::without_reads(find), Ok(Some(_)))
+        self.check_process().is_ok() && matches!(crate::platform::work::without_waiting(0, find), Ok(Some(_)))
     }
 }
 
