@@ -54,3 +54,9 @@ fn honest_work_goes_on_beside_every_thief() {
     let table = bench("thief --facts 2000 --allowance 200000 --millis 100");
     assert!(table.contains("| dead-sponsors") && table.contains("| conflicts"), "{table}");
 }
+
+#[test]
+fn refusals_are_counted_by_reason() {
+    let table = bench("refusals --devices 4 --days 1 --facts-per-day 20");
+    assert!(table.contains("refused, %") && table.contains("as `just_started`"), "{table}");
+}

@@ -129,6 +129,20 @@ fn a_refusal_about_a_team_with_many_conflicts_has_a_cause() {
     assert_eq!(run_with(58, Damage::WithBulletins, false).verdict, Ok(()));
 }
 
+#[test]
+fn nor_in_100_seeds_of_phones_that_are_killed_and_booted() {
+    let runs: Vec<_> =
+        (1..=100).into_par_iter().map(|seed| run_with(seed, Damage::Resuming, false)).collect();
+    for (seed, run) in (1..).zip(&runs) {
+        assert_eq!(
+            run.verdict,
+            Ok(()),
+            "replay it with: cargo run -p meetsync-sim -- --seed {seed} --resuming"
+        );
+    }
+    assert!(runs.iter().any(|run| run.counts.contains_key("resumed")));
+}
+
 /// In the first two a chain releases many pending facts. In the third a failing disk declines a repeated revocation.
 #[test]
 fn seeds_that_once_took_too_many_reads_pass() {

@@ -1,6 +1,7 @@
 """With `never_restored`, a daemon that is killed goes on answering until the period ends."""
 
 import json
+import unittest
 
 from support import STALE, YES, ProcessTest, comes_to_hold
 
@@ -40,3 +41,7 @@ class KilledApp(ProcessTest):
     def test_a_mistyped_period_does_not_give_a_command_the_default(self):
         self.configure('stale_after = "1 sek"')
         self.assertEqual(self.check().returncode, STALE)
+
+
+if __name__ == "__main__":
+    unittest.main()

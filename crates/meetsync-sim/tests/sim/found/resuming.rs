@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use meetsync::fact::Role;
-use meetsync::{Device, Settings};
+use meetsync::{Device, Settings, Side};
 use meetsync_sim::checks::{Checked, Question};
 use meetsync_sim::link::{Link, LinkFaults};
 use meetsync_sim::machine::Corruption;
@@ -32,10 +32,6 @@ impl Script {
         self.meet(&mut nodes, |_| Ok(()))?;
         nodes[0].maintain(100).map(|()| (nodes, tablet))
     }
-}
-
-fn fail_every_write(node: &Node) {
-    node.disks().for_each(|disk| disk.fail_writes_after(0, ErrorKind::Other));
 }
 
 #[test]
@@ -89,17 +85,24 @@ fn no_note_speaks_for_an_older_log() -> Checked {
     Ok(())
 }
 
-/// The disks work again, and maintenance is killed at each step, the first of which write a note.
+/// An open meeting has removed the note. Later the second disk works again, and maintenance fails or is killed at each
+/// step, the first of which write a note.
 #[test]
 fn a_revocation_that_no_disk_took_brings_no_yes_after_a_kill() -> Checked {
-    for steps in [None].into_iter().chain((0..6).map(Some)) {
+    for (steps, is_killed) in itertools::iproduct!(0..6, [false, true]) {
         let mut script = Script::new(0);
         let ([mut phone, _], tablet) = script.at_rest()?;
-        fail_every_write(&phone);
+        let session = phone.call(|device| device.meet(Side::Listener))?;
+        phone.disks().for_each(FaultyDisk::make_read_only);
         phone.add(&script.revocation("root-1", &tablet))?;
-        if let Some(steps) = steps {
-            phone.second_disk.iter().for_each(FaultyDisk::let_writes_succeed);
-            phone.second_disk.iter().for_each(|disk| disk.fail_after(steps, DiskFault::Kill));
+        drop(session);
+        let second = phone.second_disk.clone().unwrap();
+        if steps > 0 {
+            second.let_writes_succeed();
+            match is_killed {
+                true => second.fail_after(steps - 1, DiskFault::Kill),
+                false => second.fail_writes_after(steps - 1, ErrorKind::Other),
+            }
             phone.maintain(1)?;
             phone.disks().for_each(FaultyDisk::stop_failing);
         }
@@ -118,7 +121,7 @@ fn nor_does_one_that_comes_in_a_meeting() -> Checked {
         let mut link =
             Link::open(&mut nodes, [0, 1], LinkFaults::default(), &script.env, script.rng.fork())?.unwrap();
         nodes[0].maintain(1)?;
-        fail_every_write(&nodes[0]);
+        nodes[0].disks().for_each(FaultyDisk::make_read_only);
         for _ in 0..steps {
             _ = link.is_open() && link.step(&mut nodes)?;
         }
@@ -133,7 +136,7 @@ fn a_roster_that_a_failing_disk_declined_is_still_missed_after_a_kill() -> Check
     let (mut nodes, _) = script.at_rest()?;
     let late = script.enroll(GENESIS.member("root-1"), "late", Role::Device);
     nodes[1].add(&[late.enrollment(), script.roster("root-1", 1)])?;
-    fail_every_write(&nodes[0]);
+    nodes[0].disks().for_each(|disk| disk.fail_writes_after(0, ErrorKind::Other));
     script.meet(&mut nodes, |_| Ok(()))?;
     nodes[0].disks().for_each(FaultyDisk::let_writes_succeed);
     nodes[0].maintain(100)?;
@@ -174,5 +177,23 @@ fn a_round_of_orphans_does_not_speak_for_a_later_enrollment() -> Checked {
         nodes[1 - witness].add(&keys[witness].chain)?;
         assert!(!nodes[1 - witness].ask(&Question::Trusted(keys[witness].key()))?);
     }
+    Ok(())
+}
+
+#[test]
+fn nor_does_a_witness_that_had_no_room_for_the_revocation() -> Checked {
+    let mut script = Script::new(0);
+    script.caps.home_bytes = 1;
+    let (mut nodes, _) = script.at_rest()?;
+    let late = script.enroll(GENESIS.member("root-1"), "late", Role::Device);
+    nodes[1].disk.leave_free(0);
+    nodes[1].add(&script.revocation("root-1", &late)[late.chain.len()..])?;
+    nodes[1].disk.make_room();
+    nodes[1].named_only.insert(late.key());
+    // The first meeting no longer counts then.
+    script.env.time.advance(Duration::from_secs(86_400));
+    script.meet(&mut nodes, |_| Ok(()))?;
+    nodes[0].add(&late.chain)?;
+    assert!(!nodes[0].ask(&Question::Trusted(late.key()))?);
     Ok(())
 }
