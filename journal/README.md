@@ -47,6 +47,8 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [signatures](signatures.md) | One rule for checking a signature, alone or in a batch |
 | [formats](formats.md) | Facts, tickets and the wire are frozen, with room to grow |
 | [agreement](agreement.md) | A yes needs a recent comparison with a trusted peer |
+| [resuming](resuming.md) | A killed app goes on answering, a boot costs one meeting, and how many questions are refused |
+| [later-enrollments](later-enrollments.md) | Equal revoked keys let a meeting speak for keys that are enrolled after it |
 | [honest-teams](honest-teams.md) | Only a device that has lost its past must doubt its first peer |
 
 **The meeting**

@@ -96,6 +96,8 @@ fn a_revocation_that_no_disk_took_brings_no_yes_after_a_kill() -> Checked {
         phone.disks().for_each(FaultyDisk::make_read_only);
         phone.add(&script.revocation("root-1", &tablet))?;
         drop(session);
+        // It fails, so the home is not tried again for a while.
+        phone.maintain(1)?;
         let second = phone.second_disk.clone().unwrap();
         if steps > 0 {
             second.let_writes_succeed();
