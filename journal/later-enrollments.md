@@ -31,7 +31,7 @@ To let the later meeting cancel it would let any peer stop these answers, by sen
 
 ## Measured
 
-In [the count of refusals](resuming.md#the-share-of-refusals), 2 of 5,870 new subkeys were refused, none as `enrolled_since`.
+In [the count of refusals](resuming.md#the-share-of-refusals), 2 of 5,870 new subkeys were refused on Android, none as `enrolled_since`.
 
 ## Restated tests
 

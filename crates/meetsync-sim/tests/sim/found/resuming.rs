@@ -89,28 +89,35 @@ fn no_note_speaks_for_an_older_log() -> Checked {
 /// step, the first of which write a note.
 #[test]
 fn a_revocation_that_no_disk_took_brings_no_yes_after_a_kill() -> Checked {
-    for (steps, is_killed) in itertools::iproduct!(0..6, [false, true]) {
-        let mut script = Script::new(0);
+    for (steps, fault, seed) in itertools::iproduct!(0..6, [DiskFault::Kill, DiskFault::Error], 0..4) {
+        let mut script = Script::new(seed);
         let ([mut phone, _], tablet) = script.at_rest()?;
         let session = phone.call(|device| device.meet(Side::Listener))?;
         phone.disks().for_each(FaultyDisk::make_read_only);
         phone.add(&script.revocation("root-1", &tablet))?;
         drop(session);
-        // It fails, so the home is not tried again for a while.
-        phone.maintain(1)?;
         let second = phone.second_disk.clone().unwrap();
         if steps > 0 {
             second.let_writes_succeed();
-            match is_killed {
-                true => second.fail_after(steps - 1, DiskFault::Kill),
-                false => second.fail_writes_after(steps - 1, ErrorKind::Other),
-            }
+            // The note fits, and a new home does not.
+            second.leave_free(2000);
+            second.fail_after(steps - 1, fault);
             phone.maintain(1)?;
             phone.disks().for_each(FaultyDisk::stop_failing);
         }
         phone.kill_and_compare(&[Question::Trusted(tablet.key())])?;
     }
     Ok(())
+}
+
+#[test]
+fn nor_if_the_disks_take_the_seals_and_a_new_note() -> Checked {
+    let mut script = Script::new(0);
+    let ([mut phone, _], tablet) = script.at_rest()?;
+    phone.disks().for_each(|disk| disk.fail_writes_to(&["facts-", "home-"]));
+    phone.add(&script.revocation("root-1", &tablet))?;
+    phone.maintain(1)?;
+    phone.kill_and_compare(&[Question::Trusted(tablet.key())]).map(drop)
 }
 
 /// Maintenance runs once the meeting is open. Then every write fails, and the kill comes after each step in turn.
