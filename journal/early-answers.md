@@ -10,8 +10,9 @@
 
 The prototype kept the briefing in two small files. It is now a field of the manifest, and counts only while the store is the one that was made with the key.
 
-The prototype missed two cases:
+The prototype missed three cases:
 
+- The spans of a team's subkeys also hold every roster below the sponsor. A device that the only root had enrolled thus answered for any team, on any witness's word. The team is now checked by name too.
 - The sponsor agrees only on the rosters from the version in force up. If that roster's signer falls, an older one comes into force, on which only some other witness has spoken. So the briefing has the version, and lapses below it.
 - Its denials had the gap of a partial device: a key that looks cut off or unlisted may be a subkey that has not arrived. Both kinds of device now share that rule.
 

@@ -105,6 +105,12 @@ impl AnswerContext<'_> {
     }
 
     pub(super) fn support_for_team(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
+        // The spans of its team's subkeys also hold every roster below its sponsor.
+        if let Some(own) = self.ledger.options.own_key.filter(|_| self.is_only_briefed)
+            && !self.trust.own_teams(&own)?.iter().any(|grant| grant.scope == *team)
+        {
+            return Ok(Err(Staleness::NotCaughtUp));
+        }
         if let Some(key) = self.declined_admin(team)? {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }

@@ -1,10 +1,10 @@
 //! A new device answers for its own team once a key above it has briefed it, long before it has caught up.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Platform, Staleness, WhenStale};
+use meetsync::{Device, Platform, Settings, Staleness, WhenStale};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, settings};
-use meetsync_testkit::{Member, Network};
+use meetsync_testkit::{Member, Network, scope};
 
 use super::answers::why;
 
@@ -61,6 +61,26 @@ fn no_other_witness_counts_before_its_sponsor_and_any_does_afterwards() {
     assert_eq!(why(allowed(&new)), Staleness::JustStarted);
     net.meet(&new, &mate, 1.0);
     assert!(allowed(&new).unwrap() && !new.status().unwrap().caught_up);
+}
+
+#[test]
+fn one_that_the_only_root_has_enrolled_answers_for_no_other_team() {
+    let net = Network::new();
+    let other = &net.teams[3];
+    let own = net.enroll_key(&net.root, net.new_key(), Role::Device, scope("hq"), Default::default());
+    let rosters = [net.roster(&other[0], 1, other), net.roster(&other[0], 2, &other[..5])];
+    let sponsor = net.device(&net.root, &[own.enrollment(), rosters[0].clone()]);
+    let keeping = Settings { keep: vec![other[0].scope.clone()], ..settings() };
+    let removed = Device::join(net.platform(), other[5].identity(), keeping).unwrap();
+    net.meet(&removed, &sponsor, 3.0);
+    // These keep it from catching up.
+    give(&sponsor, &Vec::from_iter((0..3000).map(|version| other[0].roster("r0/t3/a", version, &[]))));
+    let (new, _) = join(&net, &own);
+    net.meet(&new, &sponsor, 1.0);
+    give(&sponsor, &rosters);
+    net.meet(&new, &removed, 1.0);
+    assert!(new.status().unwrap().answers_own_team);
+    assert_eq!(why(new.is_allowed(&other[5].key(), &other[0].scope)), Staleness::NotCaughtUp);
 }
 
 #[test]
