@@ -68,6 +68,16 @@ impl Fleet {
                     continue;
                 }
             }
+            // Its sponsor has spoken for no other team.
+            let is_own = |team: &Scope| held.grants_of(phone.member.key()).any(|grant| grant.scope == *team);
+            promise!(
+                phone,
+                NoStaleTrust,
+                status.caught_up
+                    || question.team().is_none_or(is_own)
+                    || question.key().is_some_and(|key| held.revoked.contains(&key)),
+                "answers {question:?} early"
+            );
             self.recorder.count(match (status.caught_up, status.keep.is_empty()) {
                 (false, _) => "answered before catching up",
                 (true, false) => "answered by a partial device",
@@ -85,6 +95,19 @@ impl Fleet {
         let round = phone.as_witness().map(|(_, round)| round).or(briefings.map(|(_, round)| *round).min());
         promise!(phone, NoStaleTrust, round.is_some(), "answers, and has neither caught up nor been briefed");
         let whole = &self.rounds[round.unwrap_or_default()];
+        let is_due = |fact: &&Fact| {
+            let chain = whole.chain(fact).collect_vec();
+            held.none_revoked(&chain)
+                && !chain.iter().any(|key| self.flooders.contains(key))
+                && phone.keeps_fact(whole, fact)
+        };
+        let lacked = whole.live().filter(|fact| !held.holds(fact)).find(is_due);
+        promise!(
+            phone,
+            NoStaleTrust,
+            phone.is_catching_up() || lacked.is_none(),
+            "has caught up without {lacked:?}"
+        );
         let is_out_of_sight = |key: Key| {
             let is_unseen = |grant: &Grant| {
                 grant.role == Role::Subkey && (phone.is_catching_up() || !phone.keeps_subkey(whole, grant))
