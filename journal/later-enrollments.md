@@ -43,3 +43,4 @@ Each pinned the refusal after a meeting with equal digests. No name changed.
 | `late_enrollment::a_handover_of_a_key_that_the_last_meeting_showed_stops_no_answer`, `a_late_enrollment_elsewhere_does_not_silence_a_team_that_has_had_many_admins` | The same. They passed without it, but no longer reached their rule |
 | `requests::a_request_can_carry_what_a_fresh_verifier_lacks`, `handover::a_device_that_hears_of_the_revocation_first_still_gets_its_new_chain` | Each runs twice: the old refusal after a round, and a yes without one |
 | `requests::the_largest_request_that_can_be_signed_is_read`, `access::a_request_is_let_in_once_and_not_after_its_key_is_revoked` | The yes comes at once, without the further meeting |
+| the console's `it does not claim to answer for a member about whom it refuses` | The admin restarts, and her one meeting has a round. The assertions are the same |

@@ -83,6 +83,14 @@ test("every revocation that has reached nobody is shown, and the codes hold them
 
 test("it does not claim to answer for a member about whom it refuses", async () => {
   const { root, alma } = await team();
+  // Her only meeting since a restart brings an orphan, and so does not speak for later enrollments.
+  const tablet = root.sponsor("device", "south");
+  const app = tablet.sponsor("subkey", "south");
+  await tablet.serve();
+  await root.post("facts", { facts: [(await tablet.post("revocations", { key: app.key })).bytes] });
+  await new Promise((resolve) => alma.daemon.once("exit", resolve).kill());
+  await alma.serve();
+  alma.run("meet", root.address);
   const newcomer = alma.sponsor("device", TEAM);
   alma.run("roster", "add", TEAM, newcomer.key, "--yes");
   newcomer.run("meet", alma.address);
