@@ -5,8 +5,8 @@
 //! least as late as the start of the wait, and does not wait for what arrives later: a thief can keep that up for ever.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use parking_lot::Mutex;
 
@@ -28,6 +28,8 @@ pub(crate) struct OrphanList {
     is_outdated: AtomicBool,
     /// A whole piece of work on it has left more to do.
     is_far_behind: AtomicBool,
+    /// How many orphans there were when maintenance last made an offer, or 0 if a meeting has asked for one since.
+    offered_in_vain: AtomicUsize,
     /// Maintenance holds it while it works on the list. It has the store as it was when that last failed.
     upkeep: Mutex<Option<(Generation, Position)>>,
     at_start: Option<(Generation, Position)>,
@@ -49,6 +51,7 @@ impl OrphanList {
 
     /// Whether [`Self::offer`] would return at once, after about so many `reads`.
     pub fn can_offer(&self, store: &Store, reads: u64) -> Result<bool> {
+        self.offered_in_vain.store(0, Relaxed);
         Ok(self.if_soon_listed(store, reads, |orphans| !lacks_slow_offer(orphans))? == Some(true))
     }
 
@@ -124,7 +127,7 @@ impl OrphanList {
         match kept.as_ref().filter(|kept| kept.generation == view.generation()) {
             Some(orphans) => {
                 let few = if orphans.by_key.len() > QUICKLY_OFFERED { 0 } else { FEW_REVOCATIONS };
-                lacks_slow_offer(orphans) || orphans.is_behind(view, few).unwrap_or(true)
+                self.is_offer_due(orphans) || orphans.is_behind(view, few).unwrap_or(true)
             }
             // A start alone reads no revocation. The first new fact begins the list, or a meeting does.
             None => self.at_start != Some((view.generation(), view.end())),
@@ -132,15 +135,22 @@ impl OrphanList {
     }
 
     fn keep_up(&self, store: &Store, is_idle: bool) -> Result<bool> {
-        let Some(lacks_offer) =
-            self.after_piece(store, latest, WHOLE_PIECE, |_, orphans| Ok(lacks_slow_offer(orphans)))?
-        else {
+        let due =
+            |_: &View, orphans: &mut Orphans| Ok(self.is_offer_due(orphans).then(|| orphans.by_key.len()));
+        let Some(due) = self.after_piece(store, latest, WHOLE_PIECE, due)? else {
             return Ok(true);
         };
-        if lacks_offer && is_idle {
+        if let Some(orphans) = due.filter(|_| is_idle) {
             self.offer(store, &|| {})?;
+            self.offered_in_vain.store(orphans, Relaxed);
         }
-        Ok(lacks_offer)
+        Ok(due.is_some())
+    }
+
+    /// Nearly every revocation of a device outdates the offer, and few meetings need one. So after one that went unused,
+    /// the next waits for a meeting to ask, or for a large fall.
+    fn is_offer_due(&self, orphans: &Orphans) -> bool {
+        orphans.offer.is_none() && orphans.by_key.len() > self.offered_in_vain.load(Relaxed) + QUICKLY_OFFERED
     }
 
     /// Calls `work` with the list as it is now or later, which takes two passes at most. It calls `pause` between the
