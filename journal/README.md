@@ -57,6 +57,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | --- | --- |
 | [announcements](announcements.md) | The latest revocations cross before the handshake |
 | [waiting-for-turns](waiting-for-turns.md) | An opening takes one turn, and what else an announced revocation waits for |
+| [slowest-percent](slowest-percent.md) | An offer of orphans is made ahead only if the last was of use, and why 0.8 round trips are out of reach |
 | [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
 | [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
 | [layout-tried](layout-tried.md) | A newcomer follows a revocation with the architecture page alone |

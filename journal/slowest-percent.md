@@ -1,0 +1,55 @@
+# The slowest 1% of `meetings`
+
+## The problem
+
+At `a4971332` a carried revocation was in force after 0.85 round trips at the median, but 1.3 at the slowest 1%, against a target of 0.8. Nobody had traced those meetings.
+
+| alternating runs on an idle server: median; slowest 1% | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| 0.1.0 | 1.07; 1.58 | 1.01; 2.91 | 1.43; 2.97 |
+| `a4971332` | 0.88; 1.38 | 0.84; 1.22 | 1.38; 2.46 |
+
+In the third pair the server's host was busy. Every sync was timed in these runs: in the first two, the log's took 0.6 to 0.9 ms at the median, and 3.5 to 5.5 at the slowest 1%.
+
+## A wrong guess
+
+The slow meetings came in bunches, so we blamed the disk, which 16 devices share. A short run with a phone's flash, where a sync is a fixed wait, seemed to agree: 0.98; 1.04.
+But the whole run gave 0.99; 1.42, and in a run on the real disk the 20 slowest all lay in its second half. So something grew.
+
+## The cause
+
+We logged each step in real daemons, on a busy machine, with a real-time priority. In the slow meetings every thread stood still for about 15 ms, just after some device had put a revocation in force.
+A profile of the end of the run gave 17% of all CPU to the offer of orphans. A revoked device's revoked subkeys are orphans, so after a few thefts a store has over 1,024.
+From then on each revocation had maintenance make the offer again, on every device, though few meetings ask for one.
+
+| option | |
+| --- | --- |
+| a higher threshold | The cost grows with the orphans, so it would only come later and be larger |
+| make it only when a meeting asks | The first short meeting after a flood's fall would have to wait for it |
+| keep the offer up to date in place | Its order is fair down the tree, so one key can move every page |
+| **after an offer that went unused, wait for a meeting to ask, or for 1,024 more orphans** | One number in memory |
+
+| with 10 ms for each fsync, in ms: median; 90%; 98% | before | after |
+| --- | --- | --- |
+| from in force until a listener's API has answered | 0.8; 11.5; 16.8 | 0.6; 1.8; 3.1 |
+| the same on a dialer | 0.6; 2.3; 14.4 | 0.6; 1.6; 2.7 |
+
+That is one run each. The slowest 1% of the second was 2.6, since one round's syncs stalled for up to 90 ms while others used the disk.
+
+## What is left
+
+| a listener, median | ms |
+| --- | --- |
+| from link-up until the dialer's first byte | 0.5 |
+| flight | 25 |
+| the dialer's handshake and five revocations: three packets, between two of the listener's | 9.8 |
+| unpacking, a worker, the signatures and staging | 0.9 |
+| writing the seals | 0.6 |
+| one round of syncs; with a phone's flash | 3.4; 10.7 |
+| spoiling the old seal, and publishing | 0.7 |
+| the API's answer, which the lab times | 0.6 |
+
+**So 0.8 at the slowest 1% is out of reach on this wire and disk.** The air alone takes 0.71 round trips whenever the fifth revocation is waited for, which leaves 4.7 ms, and the slowest 1% of single syncs take as long.
+The limit of 0.54 counts one revocation on an empty link, but the frozen opening puts a handshake ahead of it, and the peer's opening beside it. On the weak link the same five packets take 0.83 round trips, against a target of 0.9.
+
+Taking each packet's revocations at once would gain 4 ms where the news is in the first. It was not built: a tenth of these meetings carry four or more, which would then need two commits, so the slowest 1% would get worse.
