@@ -25,7 +25,7 @@ pub const NUMBER: u8 = 72;
 /// How many of the latest revocations show where the crowds are.
 const SAMPLED: usize = 32;
 /// How many of the oldest keys of a crowd's admin are probed at once.
-const PROBED: usize = 64;
+const PROBED: usize = 32;
 /// How many of the crowds' latest keys are named in any case.
 const NAMED: usize = 16;
 /// A revocation that lies this close to its key's enrollment in the log came together with it.

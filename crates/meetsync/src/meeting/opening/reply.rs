@@ -135,7 +135,7 @@ impl Replier {
         if sets_crowds_apart && is_due && !self.has_sent_sketch {
             let crowds = crowds::find(view)?;
             if !crowds.is_empty() {
-                let seniors = view.seniors_among(&view.recently_revoked_in_turns(), crowds.len())?;
+                let seniors = view.seniors_among(&view.recently_revoked_in_turns(), EAGER_REVOCATIONS / 2)?;
                 let mut reply = self.sketch_without(view, crowds)?;
                 reply.messages.splice(..0, openings.push(view, seniors)?);
                 self.awaits_sketch = Some(openings);
