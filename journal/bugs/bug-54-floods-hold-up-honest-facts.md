@@ -76,3 +76,7 @@ Without that floor the search for subtrees that lack room would have had to visi
 ## A revocation beside the worst flood
 
 It now takes 1.9 round trips: see [many revocations](../many-revocations.md). `the_worst_flood_does_not_hold_up_a_revocation_beside_it` has lost its mark, and is otherwise unchanged.
+
+## Honest facts beside two saved floods
+
+`huge-facts-overdue` and `own-revocation` now meet the limit of 2 s: see [what one live thief costs](../live-thief.md).
