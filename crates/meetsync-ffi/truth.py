@@ -5,6 +5,7 @@
 Verdict.__bool__ = lambda self: self.yes
 RosterAnswer.__bool__ = lambda self: self.roster is not None
 HandoverStatus.__bool__ = lambda self: self.complete
+Audit.__bool__ = lambda self: not self.disagreements
 Standing.__bool__ = lambda self: self is Standing.TRUSTED
 Intake.__bool__ = lambda self: not self.is_REFUSED()
 Heard.__bool__ = lambda self: self.is_REVOKED() or self.is_ALREADY_REVOKED()
@@ -16,6 +17,8 @@ def _is_no_answer(self):
 
 Explanation.__bool__ = _is_no_answer
 Status.__bool__ = _is_no_answer
+KeySummary.__bool__ = _is_no_answer
+TeamView.__bool__ = _is_no_answer
 
 
 # Nor may an object stand for a person's yes: an owner might return "no", or a coroutine that nobody has run.

@@ -2,6 +2,7 @@
 
 mod access;
 mod asking;
+mod browsing;
 mod credentials;
 mod datagrams;
 mod handover;

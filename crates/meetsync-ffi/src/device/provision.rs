@@ -6,7 +6,7 @@ use std::sync::Arc;
 use meetsync::Provenance;
 use meetsync::fact::{FactId, Key};
 use meetsync::platform::Folder;
-use meetsync_admin::SnapshotInfo;
+use meetsync_admin::{Audit, DeviceExt, SnapshotInfo};
 
 use super::{Device, platform};
 use crate::Settings;
@@ -80,6 +80,13 @@ impl Device {
         let compaction = self.inner()?.compact(&mut reporting_to(progress));
         self.background.bell().ring();
         Ok(compaction?.dropped_facts)
+    }
+
+    /// Verifies every fact, recomputes every verdict, and checks the index against both. That takes minutes for
+    /// millions of facts. If it throws for damage, call it again after the repair.
+    #[uniffi::method(default(progress = None))]
+    pub fn audit(&self, progress: Option<Arc<dyn Progress>>) -> Result<Audit> {
+        Ok(self.inner()?.audit(&mut reporting_to(progress))?)
     }
 
     /// Writes a snapshot into an empty folder, for `provision`. It holds no secret key. A device that has

@@ -38,11 +38,11 @@ uniffi::custom_type!(Label, String, {
     },
 });
 
-/// A label in quotes, with its control characters escaped. Show it beside the key's scope and first digits,
-/// since a thief can copy any label.
+/// A label in quotes, with all that is invisible or could pass for a quote escaped. Show it beside the key's scope and
+/// first digits, since a thief can copy any label.
 #[uniffi::export]
 pub fn printable_label(label: Label) -> String {
-    label.to_string()
+    format!("\"{}\"", meetsync_admin::labels::escaped(&label))
 }
 
 /// What an app may choose. What it leaves out has the library's default. No setting changes a verdict.

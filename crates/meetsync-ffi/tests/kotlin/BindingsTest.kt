@@ -17,6 +17,7 @@ fun main() {
     val tests = listOf(
         Network::revocationCrosses, Network::subtreeFills, Network::guardiansRevoke, Network::ownerIsAsked,
         Network::keyStoreSigns, Network::errorsAreTyped, Network::requestIsGoodOnce,
+        Network::adminLooksAround,
     )
     for (test in tests) {
         Network().use(test)
@@ -49,6 +50,30 @@ fun Network.revocationCrosses() {
     check(phone.fact(revocation.id)!!.encoded.contentEquals(revocation.encoded))
     check(meet(tablet, phone)[0].outcome == Outcome.REFUSED)
     check(tablet.status().standing == Standing.REVOKED)
+}
+
+fun Network.adminLooksAround() {
+    val (phone, tablet) = List(2) { join() }
+    val keys = listOf(phone.key(), tablet.key()).sorted()
+    root.signRoster("north/t1", keys, evenIfStale = true)
+    val first = root.listDevices(limit = 1u)
+    check(first.devices.single().key == root.key() && !first.complete)
+    check(root.listDevices(start = first.next).devices.map { it.key } == keys)
+    check(root.listTeams("north").teams.single().roster?.members == keys)
+    check(root.search("spare", mapOf("Spare tablet" to tablet.key())).keys == root.summaries(listOf(tablet.key())))
+    check(root.search("t1").teams == listOf("north/t1"))
+    check(root.teamView("north/t1").members.map { it.key } == keys)
+    check(root.previewRevocation(root.key()).run { falling.keys.sorted() == keys && rosters.single().after == null })
+
+    root.revoke(root.planRevocation(tablet.key()))
+    check(root.listRevocations().revocations.single().revoked.standing == Standing.REVOKED)
+    check(root.reach().single().yetToMeet == listOf(phone.key()))
+    meet(phone, root)
+    check(root.reach(tablet.key()).single().run { reached.single().key == phone.key() && yetToMeet.isEmpty() })
+    check(phone.coverage().allTeams?.witness == root.key())
+    check(root.successorRoster("north/t1", phone.key(), root.key()).members == listOf(root.key()))
+    check(root.cutOff("north").isEmpty() && root.droppedFrom("north/t1", keys).isEmpty())
+    check(phone.audit().run { disagreements.isEmpty() && verdictsDigest == root.audit().verdictsDigest })
 }
 
 fun Network.subtreeFills() {
