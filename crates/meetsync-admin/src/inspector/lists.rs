@@ -1,14 +1,11 @@
 //! The lists of devices, teams and revocations, whole or in pages.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
-
 use itertools::Itertools;
-use meetsync::fact::{Date, Enrollment, FactId, Key, Label, Role, Scope};
+use meetsync::fact::{Date, FactId, Key, Label, Scope};
 use meetsync::{CallerError, Error, InForce};
 use serde::{Deserialize, Serialize};
 
-use super::{Inspector, KeySummary};
+use super::{Inspector, KeySummary, device_order};
 use crate::labels::LabelSearch;
 
 /// The most entries that a list has. A whole fleet has a fifth of that, but a thief can add any number.
@@ -18,10 +15,10 @@ pub const MAX_LIST_ENTRIES: usize = 200_000;
 /// repair.
 #[derive(Clone, Debug)]
 pub struct Page<Cursor> {
-    scope: Scope,
+    pub(super) scope: Scope,
     text: Option<String>,
-    from: Option<Cursor>,
-    limit: usize,
+    pub(super) from: Option<Cursor>,
+    pub(super) limit: usize,
 }
 
 impl<Cursor> Page<Cursor> {
@@ -36,7 +33,7 @@ impl<Cursor> Page<Cursor> {
         Self { scope: scope.unwrap_or_default(), text, from, limit: limit.unwrap_or(usize::MAX).max(1) }
     }
 
-    fn key_filter(&self) -> impl Fn(&Scope, Option<&Label>) -> bool {
+    pub(super) fn key_filter(&self) -> impl Fn(&Scope, Option<&Label>) -> bool {
         let search = self.text.as_deref().map(LabelSearch::new);
         move |scope, label| {
             let is_found = |search: &LabelSearch| label.is_some_and(|label| search.finds(label));
@@ -119,7 +116,7 @@ pub struct ListedRevocation {
 impl Inspector<'_> {
     /// The roots, admins and devices, trusted or not.
     pub fn list_devices(&self, page: Page<Key>) -> Result<DeviceList, Error> {
-        let (members, is_all_read) = self.members_in_order(&page)?;
+        let (members, is_all_read) = device_order::around(self, &page)?;
         let place_of =
             |first| members.iter().position(|(_, key)| *key == first).ok_or(CallerError::UnknownCursor);
         let start = page.from.map_or(Ok(0), place_of)?;
@@ -133,30 +130,6 @@ impl Inspector<'_> {
         devices.sort_by_cached_key(|one| (one.scope.clone(), one.role, one.label.clone(), one.key));
         let next = rest.first().map(|(_, key)| key.to_string());
         Ok(DeviceList { devices, complete: is_all_read && next.is_none(), next })
-    }
-
-    /// Each key once, with the scope of the enrollment that sorts first, and whether all were read.
-    fn members_in_order(&self, page: &Page<Key>) -> Result<(Vec<(Scope, Key)>, bool), Error> {
-        let (admits, places) = (page.key_filter(), RefCell::new(HashMap::new()));
-        let note = |key: Key, scope: &Scope, role: Role, label: Option<&Label>| {
-            if admits(scope, label) {
-                let place = (scope.clone(), role, label.cloned());
-                let mut places = places.borrow_mut();
-                let first = places.entry(key).or_insert_with(|| place.clone());
-                *first = place.min(first.clone());
-            }
-        };
-        self.roots().iter().for_each(|root| note(*root, &Scope::ALL, Role::Admin, None));
-        let found = self.members(
-            &page.scope,
-            |one: &Enrollment| {
-                note(one.key, &one.scope, one.role, one.label.as_ref());
-                false
-            },
-            MAX_LIST_ENTRIES,
-        )?;
-        let sorted = places.into_inner().into_iter().map(|(key, place)| (place, key)).sorted();
-        Ok((sorted.map(|((scope, ..), key)| (scope, key)).collect(), found.complete))
     }
 
     /// The teams that have ever had a roster, each with the one in force.

@@ -1,9 +1,11 @@
 //! Looking at what a device holds, for screens and lists.
 
+mod device_order;
 mod flagged;
 mod lists;
 mod search;
 mod summaries;
+mod walk;
 
 use meetsync::fact::{Fact, FactId, Key, Role, Scope};
 use meetsync::store::Subtree;

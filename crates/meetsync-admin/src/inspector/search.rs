@@ -1,21 +1,18 @@
 //! Finding keys and teams, in a bounded number of steps. Labels have no index: a fleet has few enough admins and
 //! devices to read them all.
 
-use std::collections::{HashSet, VecDeque};
-
 use itertools::Itertools;
 use meetsync::Error;
-use meetsync::fact::{Enrollment, Key, Role, Scope};
+use meetsync::fact::{Enrollment, Key, Scope};
 use serde::{Deserialize, Serialize};
 
+use super::walk::{Visitor, overlap};
 use super::{Inspector, KeySummary, MAX_LIST_ENTRIES};
 use crate::labels::LabelSearch;
 
 const MAX_FOUND: usize = 20;
 /// A thief can make up any number of teams.
 const MAX_TEAMS_READ: usize = 10_000;
-/// A sponsor with more enrollments waits for its next turn, so that a thief's do not crowd out the others.
-const READ_PER_TURN: usize = 1024;
 
 /// What [`Inspector::members`] found.
 #[derive(Clone, Debug)]
@@ -107,40 +104,25 @@ impl Inspector<'_> {
         wanted: impl Fn(&Enrollment) -> bool,
         max_read: usize,
     ) -> Result<FoundMembers, Error> {
-        let mut admins: HashSet<Key> = self.roots().iter().copied().collect();
-        let (mut trusted, mut fallen) =
-            (VecDeque::from_iter(self.roots().iter().map(|root| (*root, 0))), VecDeque::new());
-        let (mut keys, mut read) = (Vec::new(), 0);
-        while read < max_read
-            && let Some((sponsor, since)) = trusted.pop_front().or_else(|| fallen.pop_front())
-        {
-            let mut records: Vec<_> = self
-                .trust
-                .view()
-                .members_enrolled_by(&sponsor, since)?
-                .take(READ_PER_TURN + 1)
-                .try_collect()?;
-            let mut turns = Vec::from_iter(records.get(READ_PER_TURN).map(|next| (sponsor, next.at)));
-            records.truncate(READ_PER_TURN);
-            read += records.len();
-            for enrollment in records.iter().filter_map(|record| record.fact.as_enrollment()) {
-                let is_within = scope.holds(&enrollment.scope);
-                if is_within && wanted(enrollment) {
-                    keys.push(enrollment.key);
-                }
-                let may_lead_there =
-                    enrollment.role == Role::Admin && (is_within || enrollment.scope.holds(scope));
-                if may_lead_there && admins.insert(enrollment.key) {
-                    turns.push((enrollment.key, 0));
-                }
-            }
-            for turn @ (admin, _) in turns {
-                if self.trust.looks_trusted(&admin)? { &mut trusted } else { &mut fallen }.push_back(turn);
-            }
-        }
-        Ok(FoundMembers {
-            keys: keys.into_iter().unique().collect(),
-            complete: trusted.is_empty() && fallen.is_empty(),
-        })
+        let mut search = Matching { scope, wanted, keys: Vec::new() };
+        let complete = self.walk(&mut search, max_read)?;
+        Ok(FoundMembers { keys: search.keys.into_iter().unique().collect(), complete })
+    }
+}
+
+struct Matching<'a, F> {
+    scope: &'a Scope,
+    wanted: F,
+    keys: Vec<Key>,
+}
+
+impl<F: Fn(&Enrollment) -> bool> Visitor for Matching<'_, F> {
+    fn visit(&mut self, one: &Enrollment) -> Result<(), Error> {
+        self.keys.extend((self.scope.holds(&one.scope) && (self.wanted)(one)).then_some(one.key));
+        Ok(())
+    }
+
+    fn wants_below(&self, scope: &Scope) -> bool {
+        overlap(self.scope, scope)
     }
 }

@@ -82,6 +82,29 @@ class AnAdminsDay(NetworkTest):
         self.assertEqual(found[twin.key()].label_warning, LabelWarning.LOOK_ALIKE)
         self.assertEqual(printable_label(found[imitation.key()].label), '"Tab1et\\u{3164} 3\\u{201d}"')
 
+    def test_pages_add_up_to_the_list_whoever_has_enrolled_whom(self):
+        # "north-a" sorts between "north" and "north/a". Ben is also in a scope on either side of his own.
+        cora, sam = self.cora, self.sam
+
+        def enroll(sponsor, signer, scope, role=Role.DEVICE):
+            consent = signer.consent(sponsor.network(), sponsor.key())
+            sponsor.enroll(consent, role, scope, even_if_stale=True, even_if_known=True)
+
+        enroll(self.root, self.signers["Sam"], "south", Role.ADMIN)
+        self.meet(sam, self.root)
+        for sponsor, scope in (self.root, "north-a"), (cora, "north/a"), (cora, "north/z"), (sam, "south/a"), (sam, "south/b"):
+            for signer in new_signer(), new_signer(), self.signers["Ben"]:
+                enroll(sponsor, signer, scope)
+        self.meet(sam, cora)
+        self.meet(sam, self.root)
+        everyone = listed(sam.list_devices().devices)
+        self.assertEqual(len(everyone), 17)
+        for limit in range(1, 18):
+            pages = [sam.list_devices(limit=limit)]
+            while pages[-1].next:
+                pages.append(sam.list_devices(start=pages[-1].next, limit=limit))
+            self.assertCountEqual([key for page in pages for key in listed(page.devices)], everyone)
+
     def test_a_tablet_is_stolen_and_two_admins_edit_at_once(self):
         alma, stolen = self.alma, self.tablet.key()
         preview = alma.preview_revocation(stolen)
@@ -90,6 +113,9 @@ class AnAdminsDay(NetworkTest):
         revocation = alma.revoke(alma.plan_revocation(stolen))
         self.assertEqual(alma.explain(stolen).revocation.id, revocation.id)
         self.meet(self.sam, alma)
+        credentials = alma.credentials(alma.key())
+        alma.shut_down()
+        alma = self.keep(Device.open(self.folder(alma.key()), self.signers["Alma"], credentials))
         [reach] = alma.reach()
         self.assertEqual((reach.key, listed(reach.reached)), (stolen, keys(self.sam)))
         self.assertCountEqual(reach.yet_to_meet, keys(self.ana, self.ben))
@@ -99,6 +125,7 @@ class AnAdminsDay(NetworkTest):
         [entry] = self.sam.list_revocations(TEAM).revocations
         self.assertEqual((entry.id, entry.revoked.label, entry.by.label), (revocation.id, "Tablet 3", "Alma"))
 
+        self.meet(alma, self.cora)
         self.edit(alma, remove=stolen)
         self.edit(self.sam, remove=self.ben.key())
         self.assertEqual(self.sam.dropped_from(TEAM, keys(self.ana, self.ben)), keys(self.ben))

@@ -60,7 +60,7 @@ struct RosterChange {
     pub shut_out: Vec<Key>,
 }
 
-/// Whom one revocation has reached, by this device's own meetings since it started.
+/// Whom one revocation has reached, by this device's own meetings.
 #[uniffi::remote(Record)]
 struct Reach {
     /// The revoked key.
