@@ -301,13 +301,14 @@ impl Look<'_> {
             if enrolled.len() > left {
                 (admins, devices) = Default::default();
             }
+            let sponsor_stays = !enrolled.is_empty() && self.after.looks_trusted(sponsor)?;
             for Record { fact, .. } in enrolled.into_iter().take(most) {
                 left -= 1;
                 let Some(enrollment) = fact.as_enrollment() else { continue };
                 if self.before.is_revoked(&enrollment.key)? || view.chain_of(&fact)? != chain {
                     continue;
                 }
-                self.count(enrollment.key, sponsor)?;
+                self.count(enrollment.key, sponsor, sponsor_stays)?;
                 self.note_if_demoted(enrollment, sponsor)?;
                 self.note_if_raise_falls(enrollment, sponsor)?;
                 let below = chain.child(enrollment.key);
@@ -361,15 +362,22 @@ impl Look<'_> {
     }
 
     /// Counts a key that is trusted now, once, in its highest role.
-    fn count(&mut self, key: Key, sponsor: &Key) -> Result<()> {
+    fn count(&mut self, key: Key, sponsor: &Key, sponsor_stays: bool) -> Result<()> {
         if !self.seen.insert(key) {
             return Ok(());
         }
-        if self.after.looks_trusted(&key)? {
-            self.found.preview.surviving += 1;
-        } else if let Some(grant) = self.before.best_grant(&key)? {
+        let best = match self.before.all_grants(&key)?.exactly_one() {
+            // That is the one which falls.
+            Ok(only) => Some(only?),
+            Err(_) if self.after.looks_trusted(&key)? => {
+                self.found.preview.surviving += 1;
+                None
+            }
+            Err(_) => self.before.best_grant(&key)?,
+        };
+        if let Some(grant) = best {
             if *sponsor != self.found.preview.key {
-                self.note_unless_falling(*sponsor)?;
+                self.found.to_sign_again.extend(sponsor_stays.then_some(*sponsor));
             } else if grant.role == Role::Subkey {
                 self.found.own_subkeys += 1;
             } else {
