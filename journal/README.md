@@ -130,6 +130,8 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [three-days](three-days.md) | Where three new users stumbled, and what was changed |
 | [cold-read](cold-read.md) | Where a new developer stumbled, and what was changed |
 | [platforms](platforms.md) | Where the code disagreed with Android, iOS and others |
+| [android-library](android-library.md) | Linking the Android library with no NDK at hand |
+| [an-admins-app](an-admins-app.md) | The bindings get an admin's screens, by the program's own code |
 | [packages](packages.md) | How the wheel, the Debian package and the Android code are built and checked |
 
 **How it is tested**
@@ -632,6 +634,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
 | [1271](bugs/bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
 | [1272](bugs/bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
+| [1490](bugs/bug-1490-an-apps-label-hides-things.md) | An app's label could imitate its closing quote | fixed |
 
 ### Limits that have no test
 
