@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Grant, LogPoint, Trust};
-use crate::fact::{Bulletin, Date, FactId, Key};
+use crate::fact::{Bulletin, Date, FactId, Key, Role};
 use crate::store::{Result, Topic};
 
 /// Room for sixty of the longest bulletins.
@@ -62,6 +62,13 @@ impl Weighter<Signer, Newest> for ByNames {
 impl Default for NewestBulletins {
     fn default() -> Self {
         Self(Cache::with_weighter(1, CACHE_BYTES, ByNames))
+    }
+}
+
+impl Grant {
+    /// Whether it is a root's or a coordinator's.
+    pub(crate) fn signs_bulletins(&self) -> bool {
+        self.role == Role::Admin && self.chain.len() < Bulletin::MAX_CHAIN
     }
 }
 

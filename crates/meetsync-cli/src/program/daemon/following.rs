@@ -17,7 +17,7 @@ pub async fn run(node: Arc<Node>) {
     let mut changes = node.changes();
     while changes.changed().await.is_ok() {
         // Every meeting is a change or two, and a thread for each would be a tenth of an idle one's cost.
-        if node.device.has_one_chain_at_hand() {
+        if node.device.signs_nothing_unasked() {
             continue;
         }
         let device = node.device.clone();

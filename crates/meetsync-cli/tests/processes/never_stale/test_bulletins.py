@@ -21,13 +21,13 @@ class Bulletins(ProcessTest):
     def says(self, device, key, *options):
         return json.loads(device.run("--json", "check", key, *options).stdout)
 
-    def fetch_bulletin(self, device):
-        """Meets the root until the device has a bulletin that was signed after this call began."""
+    def fetch_bulletin(self, device, signer=None, about=None):
+        """Meets the root, or `signer`, until the device has a bulletin that was signed after this call began."""
         began = int(time.time())
 
         def has_it():
-            device.run("meet", self.root.address)
-            return self.says(device, self.ana.key).get("unrevoked_as_of", {}).get("date", 0) > began
+            device.run("meet", (signer or self.root).address)
+            return self.says(device, (about or self.ana).key).get("unrevoked_as_of", {}).get("date", 0) > began
 
         self.assertTrue(comes_to_hold(has_it))
 
@@ -54,6 +54,17 @@ class Bulletins(ProcessTest):
             return self.says(self.depot, self.ana.key, "--team", TEAM).get("answer") == "allowed"
 
         self.assertTrue(comes_to_hold(serves_ana))
+
+    def test_a_coordinator_signs_for_its_region_while_the_root_is_in_its_safe(self):
+        cora = self.root.sponsor("cora", "--role", "admin", "--scope", "north")
+        (self.root.dir / "config.toml").write_text('bulletin_every = "off"\n')
+        (cora.dir / "config.toml").write_text('bulletin_every = "1s"\n')
+        cora.serve().meet(self.root.serve())
+        self.root.stop()
+        ben = cora.sponsor("ben").serve()
+        for _ in range(2):
+            self.fetch_bulletin(ben, cora, ben)
+        self.assertEqual(ben.ok("check", ben.key)["unrevoked_as_of"]["signer"], cora.key)
 
     def test_every_way_to_ask_gives_the_date_and_can_demand_one(self):
         (self.root.dir / "config.toml").write_text('bulletin_every = "off"\n')

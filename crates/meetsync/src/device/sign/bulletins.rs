@@ -6,7 +6,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::device::{Device, Error};
-use crate::fact::{Author, Bulletin, Date, Fact, Role};
+use crate::fact::{Author, Bulletin, Date, Fact};
 use crate::trust::{Grant, Trust};
 
 /// A key store may ask a person each time, so a failure is not tried again at every change.
@@ -67,7 +67,11 @@ impl Device {
     }
 
     fn grants_for_bulletins(&self, trust: &Trust) -> Result<Vec<Grant>, Error> {
-        let may_sign = |grant: &Grant| grant.role == Role::Admin && grant.chain.len() < Bulletin::MAX_CHAIN;
-        Ok(trust.live_grants(&self.key())?.into_iter().filter(may_sign).unique_by(Grant::subtree).collect())
+        Ok(trust
+            .live_grants(&self.key())?
+            .into_iter()
+            .filter(Grant::signs_bulletins)
+            .unique_by(Grant::subtree)
+            .collect())
     }
 }

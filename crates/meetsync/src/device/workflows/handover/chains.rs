@@ -25,11 +25,13 @@ pub struct Chains {
 
 #[cfg(feature = "internals")]
 impl crate::Device {
-    /// Whether the caches show a single enrollment of its key, so that there is no handover to follow. It reads nothing.
+    /// Whether the caches show a single enrollment of its key, and not a coordinator's. Then there is no handover to follow
+    /// and no bulletin to sign. It reads nothing.
     #[doc(hidden)]
-    pub fn has_one_chain_at_hand(&self) -> bool {
+    pub fn signs_nothing_unasked(&self) -> bool {
         let find = || self.store().view()?.sole_live_enrollment(&self.key());
-        self.check_process().is_ok() && matches!(crate::platform::work::without_waiting(0, find), Ok(Some(_)))
+        self.check_process().is_ok()
+            && matches!(crate::platform::work::without_waiting(0, find), Ok(Some(link)) if !Grant::of_link(&link).signs_bulletins())
     }
 }
 
