@@ -60,7 +60,6 @@ pub fn serve(
     signals::install();
     limit_retention(memory::FEW_HEAPS);
     descriptors::raise_limit();
-    routes::prepare_in_background();
     let mut node = open_node(folder)?;
     let wanted = listen.unwrap_or_else(|| node.config.listen.clone());
     let addresses = wanted.resolve();

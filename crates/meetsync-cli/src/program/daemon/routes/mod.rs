@@ -21,7 +21,7 @@ mod survey;
 mod watching;
 mod welcomes;
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
@@ -38,21 +38,10 @@ use plumbing::{Json, Reply, answer, respond};
 
 type Shared = State<Arc<Node>>;
 
-static ENDPOINTS: LazyLock<(Router<Arc<Node>>, arguments::Endpoints)> = LazyLock::new(|| {
-    let (router, description) = endpoints().split_for_parts();
-    (router, arguments::of(description))
-});
-
-/// Describing the endpoints takes milliseconds, which can pass while the store is opened.
-pub fn prepare_in_background() {
-    // Without a thread, `router` does it.
-    drop(std::thread::Builder::new().spawn(|| _ = LazyLock::force(&ENDPOINTS)));
-}
-
 pub fn router(node: Arc<Node>) -> Router {
-    let (router, arguments) = ENDPOINTS.clone();
+    let (router, description) = endpoints().split_for_parts();
     router
-        .route_layer(middleware::from_fn_with_state(arguments, arguments::check))
+        .route_layer(middleware::from_fn_with_state(arguments::of(description), arguments::check))
         .route_layer(middleware::from_fn_with_state(node.clone(), labelling::add_labels))
         .route_layer(middleware::from_fn_with_state(node.clone(), metrics::time_request))
         .fallback(no_such_endpoint)
