@@ -96,6 +96,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [speed-against-0.1.0](speed-against-0.1.0.md) | Every run against the last release: most rows gained, and most targets are missed |
 | [receiving-pipeline](receiving-pipeline.md) | A peer's facts are checked and committed beside the link, and later messages wait for them |
 | [cost-of-receiving](cost-of-receiving.md) | The profiles of a backlog and of short meetings, and why small savings do not reach their targets |
+| [cost-of-a-meeting](cost-of-a-meeting.md) | Every target for cost, met or missed and why; other allocators; 10 and 30 million facts |
 | [budget](budget.md) | All meetings share one budget of memory and CPU. The comparison with negentropy |
 | [processor](processor.md) | Where the CPU time went, and why idle memory stayed high |
 | [public-api](public-api.md) | The store is private, and what only an administrator needs is a crate of its own |
@@ -664,4 +665,5 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | fixed |
 | [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
 | [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
+| [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

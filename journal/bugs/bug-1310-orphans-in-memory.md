@@ -20,9 +20,18 @@ A profile of page faults showed two thirds of them in choosing the offer, which 
 
 The exported orphans were the same, byte for byte. The limit is 64 MiB, and idle memory did not fall. The first guess, that the copies in the list were most of it, was wrong.
 
+Later the list became one sorted block, of 80 bytes an orphan. The B-tree had taken over 200, and the pass that filled it left its pages scattered.
+
+| MiB, on another such store | `status`, peak | that daemon, peak | idle |
+| --- | --- | --- | --- |
+| before | 69 | 60 | 45 |
+| after | 55 | 49 | 28 |
+
+The export was the same again. So the peak is now within its limit at this size, and idle memory is not.
+
 ## What is left
 
 No entry may just be dropped: two devices compare a digest of them all, and the rooms count them. A bound needs the list in the index, by group, with the offer read from there.
 Making the offer only once at a time would lower the peak, but a meeting would then wait for maintenance.
 
-The test is `test_idle_memory_with_80000_orphans`.
+`test_idle_memory_with_80000_orphans` now passes, unchanged but for its mark. No test is large enough to show what is left.
