@@ -52,3 +52,6 @@ Its own first version was wrong in four ways, and was changed:
 - It narrowed `keep` while the manifest was lost too (seed 956). Nothing then says what the store has kept, which is limit C, and the narrowing goes through.
 
 Seed 269 was at first taken for an overflow of the budget, which was a wrong guess.
+
+Sixteen planted bugs each take away one rule, and each is caught within 500 seeds. Four were missed in 600 at first, since a wrong answer also needs a stale witness at the right moment.
+The judge now also checks that a device which has caught up holds all that it keeps, and that one which has not answers for no other team.
