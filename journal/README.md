@@ -168,6 +168,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
+| [larger-fleet](larger-fleet.md) | Fitting thousands of devices on one disk, and the question for 40,000 |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
 
 ## Bugs
