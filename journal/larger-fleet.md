@@ -56,7 +56,7 @@ One device takes the last days' facts in order, and leaves a snapshot wherever t
 | answered when due | 99.1% | 99.6% |
 | round trips for the slowest 1%, between upgraded devices | 16.8 | 9.2 |
 
-No test was restated. The check of 4 round trips over all meetings stays, beside the new one of 3.
+The check of 4 round trips over all meetings stays, beside the new one of 3. So `each_target_can_be_missed_and_only_a_refusal_excuses_a_cut_off_device` expects one more missed target. No other test was restated.
 
 ## The question for 40,000
 

@@ -84,7 +84,17 @@ fn each_target_can_be_missed_and_only_a_refusal_excuses_a_cut_off_device() {
     let are_met = |report: &Report| report.targets().into_iter().map(|(is_met, _)| is_met).collect_vec();
     let (refused, cut) = (report("refused"), report("cut"));
     assert_eq!(refused.spreading.misses_by_cause, [(Cause::CutOff, 1)].into());
-    assert_eq!(are_met(&refused), [false, true, true, false, false]);
+    assert_eq!(are_met(&refused), [false, true, true, false, false, false]);
     assert_eq!(cut.spreading.misses_by_cause, [(Cause::NotPassedOn, 1)].into());
-    assert_eq!(are_met(&cut), [false; 5]);
+    assert_eq!(are_met(&cut), [false; 6]);
+}
+
+#[test]
+fn upgraded_devices_have_three_round_trips_and_all_have_four() {
+    let mut report = report("refused");
+    for (round_trips, are_met) in [(3.0, [true, true]), (3.5, [false, true]), (4.5, [false, false])] {
+        report.revoked_round_trips_if_upgraded.p99 = Some(round_trips);
+        report.figures.revoked_round_trips.p99 = Some(round_trips);
+        assert_eq!(report.targets()[4..].iter().map(|(is_met, _)| *is_met).collect_vec(), are_met);
+    }
 }
