@@ -11,7 +11,7 @@ who is cut off, the roster after a rescue, and the audit. `explain` was there. M
 | --- | --- |
 | Write it again in the bindings | The one such copy, `printable_label`, had already drifted ([bug 1490](bugs/bug-1490-an-apps-label-hides-things.md)) |
 | Link the program's crate into the bindings | A phone would link an HTTP server, TLS and D-Bus |
-| **Move it to `meetsync-admin`** | Chosen. A route and a call of the bindings are each a line or two, and `openapi.json` did not change |
+| **Move it to `meetsync-admin`** | Chosen. A route and a call of the bindings are each a line or two, and `openapi.json` only gained descriptions |
 
 Left to the program: enrolling from a spreadsheet, bundles of everything (an app has snapshots), and the fleet's survey.
 

@@ -23,4 +23,4 @@ Stripped, the library has 9.0 MB for `arm64-v8a` and 10.3 MB for `x86_64`. Every
 Each takes over four minutes on a busy machine, so this is in `scripts/test-platforms android` and not in CI.
 
 [The mismatches with Android and iOS](platforms.md) were held against the code again, and each has its change. Only the restore without times of birth could be run: the device refused in all 6 cases.
-[A backup from before the seals](bugs/bug-181-a-backup-from-before-the-upgrade.md) stays open on such a system. Nothing was loaded on Android, and no real NDK has run the script.
+[A backup from before the seals](bugs/bug-181-a-backup-from-before-the-upgrade.md) stays open on such a system. Nothing was loaded on Android, and no real NDK has run the script. Its branch for one was run with the stand-in laid out as an NDK, against the final list.
