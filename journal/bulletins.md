@@ -37,4 +37,4 @@ The simulator's `--bulletins` has a judge that reads the bytes by itself, and 14
 
 A bulletin that lists a key could veto the others. It does not, for two reasons. A root's list overflows within a year in a large fleet, and then names whole honest teams. And a thief chooses which bulletins to carry, so the one that lists it does not arrive.
 
-The tests of real programs and of the bindings, the lab and the history checker turn bulletins off unless they are about them. They count facts, and a bulletin is signed some time after a meeting.
+The tests of real programs and of the bindings, and the lab, turn bulletins off unless they are about them. They count facts, and a bulletin is signed some time after a meeting.

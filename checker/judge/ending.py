@@ -1,4 +1,5 @@
 """Once the faults have stopped, all devices that are neither revoked nor cut off hold the same accepted facts, are confirmed, and answer."""
+import math
 from collections import defaultdict
 
 from . import snapshots
@@ -28,15 +29,25 @@ def check_convergence(history, findings):
     for device in final.keys() - honest:
         unaware = [each for each in honest if not trusts[each].finished(history.keys[device])]
         findings.require(not unaware, CONVERGENCE, device, f"is left out as revoked or cut off, but {unaware} do not know that")
-    camps = defaultdict(list)
+    camps, digests, late = defaultdict(list), defaultdict(set), late_bulletins(history)
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
         if device in honest:
-            camps[accepted, audit.body["accepted_digest"], audit.body["verdicts_digest"]].append(device)
+            camps[accepted[0] - late, accepted[1], audit.body["verdicts_digest"]].append(device)
+            digests[accepted].add(audit.body["accepted_digest"])
             findings.require(audit.body["facts"] == len(run.arrivals) + 1, AUDIT, audit, f"counts {audit.body['facts']} facts")
             check_counts(history, findings, audit, trusts[device])
             asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
             findings.require(any(call.body for call in asked), CONVERGENCE, device, "does not answer after its last meeting")
             findings.require(run.answers("status")[-1].body["confirmed"], CONVERGENCE, device, "ends unconfirmed")
     findings.require(len(camps) <= 1, CONVERGENCE, "the fleet", f"ended in camps: {list(camps.values())}")
+    findings.require(all(len(each) == 1 for each in digests.values()), CONVERGENCE, "the fleet", "ended with different digests of the same facts")
     return honest
+
+
+def late_bulletins(history):
+    """A coordinator that only the last meetings confirm signs one then, which they need not spread."""
+    barriers = (call.start for run in history.runs for call in run.all_calls if call.op == "rosters" and "/quiet-" in call.args["team"])
+    # Its date is that of a meeting that still counted, cut to seconds twice.
+    earliest = min(barriers, default=math.inf) - history.boots[0]["stale_after"] - 2
+    return {id for id, view in history.views.items() if history.catalog.is_bulletin(id) and view["date"] > earliest}

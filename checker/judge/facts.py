@@ -1,4 +1,6 @@
 """Facts come back byte for byte, and only valid ones are ever used."""
+import math
+
 from .history import SIGNING
 from .revocations import needs_notice
 from .unread import may_have_unread_edit
@@ -37,10 +39,21 @@ def check_origins(history, findings):
     """Reading a fact back does not make it genuine. If no reply gave it, its author was asked for it and the reply was lost."""
     for id in history.views.keys() - history.signed_at.keys():
         view = history.views[id]
+        if history.catalog.is_bulletin(id):
+            check_bulletin(history, findings, view)
+            continue
         findings.count("facts whose signing lost its reply")
         if view["body"]["kind"] == "notice" and history.views.get(history.catalog.revocation_in(id), {}).get("author") == view["author"]:
             continue  # its revocation answers for it
         findings.require(history.lost_requests_for(view), VALID, id, f"nobody asked {view['author']} to store {view['body']}")
+
+
+def check_bulletin(history, findings, view):
+    """Nobody asks for one. Its date is that of a meeting, cut to seconds twice, so its signer was running then."""
+    findings.count("bulletins")
+    runs = [run for run in history.runs if history.keys[run.device] == view["author"] and not run.is_old]
+    was_running = any(run.start - 2 < view["date"] < (run.stop or {"t": math.inf})["t"] + 2 for run in runs)
+    findings.require(was_running, VALID, view["id"], f"{view['author']} was not running at the date of its bulletin")
 
 
 def check_proofs(history, findings):

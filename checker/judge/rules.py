@@ -8,6 +8,7 @@ from functools import cache
 
 MAX_CHAIN = 8
 MAX_QUORUM = 8
+BULLETIN = 12
 MAY_ENROLL = {"admin": {"admin", "device", "subkey"}, "device": {"subkey"}, "subkey": set()}
 
 
@@ -44,7 +45,7 @@ class Catalog:
                 self.enrollments[body["key"]].append(id)
             elif "edit" in body:
                 self.edits.append(id)
-            else:
+            elif not self.is_bulletin(id):
                 self.revoked_by[id] = self.body(self.revocation_in(id))["key"]
                 self.revocations[self.revoked_by[id]].append(id)
 
@@ -53,6 +54,12 @@ class Catalog:
 
     def kind(self, id):
         return self.body(id)["kind"]
+
+    def is_bulletin(self, id):
+        return self.body(id).get("number") == BULLETIN
+
+    def signs_bulletins(self, key):
+        return key in self.roots or any(self.body(id)["role"] == "admin" and len(self.chain(id)) == 1 for id in self.enrollments.get(key, ()))
 
     def size(self, id):
         return int(self.views[id]["bytes"].partition(":")[2] or 0)
@@ -92,7 +99,9 @@ class Catalog:
         if author is None:
             return None
         chain = (view["author"], *author.above)
-        if body["kind"] in ("roster", "unknown"):  # the clients ask for no other unknown kind than a roster's edit
+        if self.is_bulletin(id):  # nobody else is to sign one
+            valid = author.role == "admin" and len(chain) <= 2
+        elif body["kind"] in ("roster", "unknown"):  # the clients ask for no other unknown kind than a roster's edit
             signed = body.get("edit", body)
             valid = author.role == "admin" and "team" in signed and within(signed["team"], author.scope)
         elif body["kind"] == "enrollment":

@@ -28,6 +28,7 @@ class Daemon(Api):
         super().__init__(recorder, next(recorder.numbers), folder)
         self.cursors, self.ids = collections.deque([0], maxlen=20), []
         self.deaf_reader = None
+        self.reads_bulletins, self.bulletins = False, set()
         self.following = threading.Lock()
         recorder.write("start", run=self.run, device=device, is_old=is_old, is_sealed=names_a_mount(folder / "store" / "seal"))
         free = self.free_bytes()
@@ -65,6 +66,15 @@ class Daemon(Api):
             while (page := self.get("arrivals", after=self.cursors[-1]))["ids"]:
                 self.ids += page["ids"]
                 self.cursors.append(page["next"])
+                if self.reads_bulletins:
+                    self.read_bulletins()
+
+    def read_bulletins(self):
+        """No reply names one, and faults may take all its copies before the end."""
+        for signer in (signer for region in self.get("fleet")["regions"] for signer in region["signers"]):
+            if signer["bulletin"] and (id := signer["bulletin"]["id"]) not in self.bulletins:
+                self.get("fact", id=id)
+                self.bulletins.add(id)
 
     def sign_roster(self, **args):
         """Its edit, if it has one, arrives just before it. No reply names that, so it is read back."""

@@ -19,7 +19,6 @@ from .relay import Relay
 STALE_AFTER_SECONDS = 3
 PATIENCE_SECONDS = 3
 CONFIG = f"""stale_after = "{STALE_AFTER_SECONDS}s"
-bulletin_every = "off"
 meeting_patience = "{PATIENCE_SECONDS}s"
 team_allowance_bytes = {TEAM_ALLOWANCE_BYTES}
 verify_threads = 1
@@ -116,6 +115,8 @@ class Device:
 
     def start(self):
         self.daemon = Daemon(self.machine, self.folder, self.name, self.is_old())
+        # That reads the whole log, and would find any damage before the questions could.
+        self.daemon.reads_bulletins = not self.is_old() and not self.unexamined.exists()
 
     def is_old(self):
         return bool(self.machine.old_program) and not (self.folder / UPGRADED).exists()
