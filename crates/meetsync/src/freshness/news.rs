@@ -39,14 +39,20 @@ impl AnswerContext<'_> {
         if self.has_lost_past || self.is_only_briefed || !self.doubted.is_empty() || !view.has_all_marks() {
             return Ok(None);
         }
-        // It waits for the second word instead of listing a suspect, who would then have no date for a whole period.
-        for suspect in &self.suspects {
-            if self.trust.live_grants(suspect)?.iter().any(|grant| signer.holds(&grant.chain)) {
-                return Ok(None);
-            }
-        }
         // The revocations that found no room have no marks.
         let mut unsure = self.ledger.unvouched_subtrees(view)?.to_vec();
+        // A listed suspect has no date for a whole period, so it waits for another witness. But not for a complete meeting,
+        // which one full subtree anywhere prevents.
+        for suspect in &self.suspects {
+            for grant in self.trust.live_grants(suspect)?.iter().filter(|grant| signer.holds(&grant.chain)) {
+                if !self.has_finished_with_other_than(suspect)? {
+                    return Ok(None);
+                }
+                if !self.has_other_word(grant, suspect, true)? {
+                    unsure.push(grant.subtree());
+                }
+            }
+        }
         while let Some(awaited) =
             self.ledger.awaited(view, |fact| Ok(fact.is_of_revocations() && !unsure.contains(&fact.chain)))?
         {

@@ -103,7 +103,22 @@ impl AnswerContext<'_> {
         Ok(false)
     }
 
-    fn has_other_word(&self, grant: &Grant, key: &Key, must_be_shown: bool) -> Result<bool, NoAnswer> {
+    /// Whether a meeting has run to its end with a witness that the thief of `key` could not be.
+    pub(super) fn has_finished_with_other_than(&self, key: &Key) -> Result<bool, NoAnswer> {
+        for other in self.others_than(key).filter(|other| other.is_exhaustive) {
+            if self.stands(other)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn has_other_word(
+        &self,
+        grant: &Grant,
+        key: &Key,
+        must_be_shown: bool,
+    ) -> Result<bool, NoAnswer> {
         let leaf = self.trust.view().named_link(&grant.id)?;
         let links = std::iter::successors(leaf, |link| link.above.clone()).collect_vec();
         let place = links.iter().position(|link| link.enrollment().key == *key);

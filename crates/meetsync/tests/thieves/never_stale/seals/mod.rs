@@ -2,6 +2,7 @@
 
 mod alarms;
 mod boots;
+mod bulletins;
 mod faults;
 mod restores;
 mod resuming;

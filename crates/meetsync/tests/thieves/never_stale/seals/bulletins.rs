@@ -1,0 +1,43 @@
+//! After a boot a coordinator may be an old image. It clears no key before a second word, and no thief can make it wait.
+
+use meetsync::fact::{Bulletin, Role};
+use meetsync::{Device, Outcome};
+use meetsync_testkit::network::give;
+use meetsync_testkit::{Member, Network};
+
+use super::support::Home;
+
+fn booted(home: &Home, holds: &Member) -> Device {
+    give(&home.first_start(), &holds.chain);
+    home.faults.lock().boots += 1;
+    home.start()
+}
+
+fn bulletin_of(device: &Device) -> Option<Bulletin> {
+    device.sign_bulletins().unwrap().first().and_then(|fact| Bulletin::parse(fact.body()))
+}
+
+#[test]
+fn a_thiefs_full_subtree_takes_the_bulletin_from_no_other_team() {
+    // In another region, and in the coordinator's own.
+    for team in [1, 3] {
+        let net = Network::new();
+        let (thief, honest) = (&net.teams[team][0], &net.teams[0][1]);
+        let puppet = net.enroll(thief, Role::Device);
+        let mut home = Home::of(&net, &net.coordinators[0]);
+        home.settings.allowances.team_bytes = 20_000;
+        let coordinator = booted(&home, &puppet);
+        net.meet(&coordinator, &net.device(&puppet, &puppet.chain), 30.0).assert_both(Outcome::Complete);
+        if team == 3 {
+            assert_eq!(bulletin_of(&coordinator), None, "it has only the thief's word");
+        }
+        let flood = Vec::from_iter((1..400).map(|version| net.roster(thief, version, &net.teams[team])));
+        for member in [honest, &net.teams[6][1], honest] {
+            net.meet(&coordinator, &net.device(member, &flood), 30.0).assert_both(Outcome::Partial);
+        }
+        assert!(coordinator.is_trusted(&honest.key()).unwrap());
+        let bulletin = bulletin_of(&coordinator).expect("it answers for its region, and signs nothing");
+        assert!(!net.teams[0].iter().chain(&net.teams[6]).any(|member| bulletin.lists(&member.key())));
+        assert_eq!(bulletin.lists(&puppet.key()), team == 3, "nobody else has spoken for the puppet");
+    }
+}
