@@ -32,7 +32,7 @@ From a model of 4,000 hostile histories with 6.3 million questions, one team and
 | option | result |
 | --- | --- |
 | the guess of 0.1.0 | 276,388 yeses for a member whose removal was live or handed over, flagged or not |
-| a fact for each removal and each return, and a **refusal** while a removal is open | none of those yeses, but 45% of all yeses for removed members remain. A lower version vetoes the highest, against the rule, and 0.6% of the questions about a member who was put back are refused. A removed member who names her teammates as her later keys has them all refused. 20,000 removals by a thief make one honest `roster add` sign 20,000 returns. Additions are still lost |
+| a fact for each removal and each return, and a **refusal** while a removal is open | none of those yeses, but 45% of all yeses for removed members remain. A lower version vetoes the highest, against the rule, and 0.6% of all questions are refused although the member was put back. A removed member who names her teammates as her later keys has them all refused. 20,000 removals by a thief make one honest `roster add` sign 20,000 returns. Additions are still lost |
 | the same, counting cut-off removals | answers differ 5,308 times after complete meetings, and revoked thieves cause 7,717 refusals instead of 110 |
 | the same, with admins copying removals unasked | 13,211 such refusals |
 | **one fact for each edit, which only flags** | 97% of undone removals and 99.9% of lost additions are flagged, and no two devices differ. The rest are additions of the same key, in a higher version, by an admin who had not seen the removal |
