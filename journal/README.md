@@ -171,6 +171,18 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [larger-fleet](larger-fleet.md) | Fitting thousands of devices on one disk, and the question for 40,000 |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
 
+**Designs that were rejected** after [the hunt for bugs did not converge](not-converging.md)
+
+| entry | why |
+| --- | --- |
+| [rejected-three-ways](rejected-three-ways.md) | A simpler wire has one room for unknown keys, and one flood fills it on every device |
+| [rejected-permanent-marks](rejected-permanent-marks.md) | If marks outlast a fall, a revoked thief's junk travels again, and a wrong yes remains |
+| [rejected-alarms](rejected-alarms.md) | An alarm for a dropped revocation silences a phone, or ends too soon |
+| [rejected-removals](rejected-removals.md) | Removals that veto a roster arm thieves, and leave 45% of the yeses for removed members |
+| [rejected-self-revocation](rejected-self-revocation.md) | Whoever photographs a request could revoke the device's old keys |
+| [rejected-anchor](rejected-anchor.md) | A stamp outside the backup is less safe on plain Linux than the rules for witnesses |
+| [rejected-bulletin-chain](rejected-bulletin-chain.md) | An hourly chain of bulletins arrives slowly, and one lost link ends it |
+
 ## Bugs
 
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../docs/known-issues.md).
