@@ -36,6 +36,15 @@ impl Agreements {
         Self { caps, period, ..Self::default() }
     }
 
+    /// For a partial store, whose agreements have two spans for each kept subtree. It has the same room in fewer places.
+    pub fn of_partial_store(mut caps: Caps, period: Duration) -> Self {
+        const TIMES: usize = 4;
+        caps.agreements = (caps.agreements / TIMES).max(caps.agreements.min(TIMES));
+        caps.kept_spans *= TIMES;
+        caps.kept_span_bytes *= TIMES;
+        Self::new(caps, period)
+    }
+
     /// How long ago anything was agreed. A store that was repaired since may have lost what it had agreed on.
     pub fn age(&self, generation: Generation, now: Duration) -> Option<Duration> {
         self.last.filter(|(then, _)| *then == generation).map(|(_, at)| now.saturating_sub(at))
