@@ -209,6 +209,7 @@ mod tests {
             shown: Default::default(),
             log_end: 0,
             is_exhaustive: false,
+            is_witness_partial: false,
             skipped: Vec::new(),
             only_unvouched: Vec::new(),
         }

@@ -82,6 +82,9 @@ impl AnswerContext<'_> {
     /// Why a peer may hold more below `key` than the verdicts show.
     pub fn staleness_below(&self, key: &Key) -> Result<Option<Staleness>, NoAnswer> {
         let grants = self.trust.live_grants(key)?;
+        if !grants.iter().all(|grant| self.answers_below(grant)) {
+            return Ok(Some(Staleness::NotKept));
+        }
         let spans: Vec<_> = grants.iter().flat_map(|grant| address::below(&grant.subtree())).collect();
         Ok(if spans.is_empty() { None } else { self.support_for_basis(|| Ok(spans.clone()))?.err() })
     }

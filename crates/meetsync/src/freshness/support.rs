@@ -35,7 +35,10 @@ impl AnswerContext<'_> {
         if let Some(key) = self.declined.first_on(&grant.subtree()) {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
-        let support = self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?))?;
+        let support = match self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?))? {
+            Ok(_) if self.is_other_scopes_subkey(grant)? => self.support_by_whole_witness(grant)?,
+            support => support,
+        };
         let support = self.with_second_word(grant, self.with_chain_shown(&grant.id, support)?)?;
         let awaited = self.awaited(|fact| fact.may_revoke(self.trust.view(), grant))?;
         Ok(support.and_then(|index| awaited.map_or(Ok(index), Err)))
@@ -61,6 +64,40 @@ impl AnswerContext<'_> {
         self.trust.view().keep().map_or_else(|| Ok(Spans::from_iter([address::everything()])), kept)
     }
 
+    /// Whether it answers about what is signed under `grant`. That goes by scopes, and not by [spans](Self::kept): those can
+    /// grow at any time, by subtrees on which the device has never caught up.
+    pub(super) fn answers_below(&self, grant: &Grant) -> bool {
+        self.answers_for(&grant.scope) || self.is_own(&grant.subtree())
+    }
+
+    fn answers_for(&self, scope: &Scope) -> bool {
+        self.trust.view().keep().is_none_or(|keep| keep.holds(scope))
+    }
+
+    fn is_other_scopes_subkey(&self, grant: &Grant) -> crate::store::Result<bool> {
+        let view = self.trust.view();
+        if grant.role != Role::Subkey || view.keep().is_none() || self.is_own(&grant.chain) {
+            return Ok(false);
+        }
+        let sponsor = view.named_link(&grant.id)?.map(|link| view.link_above(&link.fact)).transpose()?;
+        Ok(!sponsor.flatten().is_some_and(|sponsor| self.answers_for(&sponsor.enrollment().scope)))
+    }
+
+    /// A partial one may know as little of that subtree as this device.
+    fn support_by_whole_witness(&self, grant: &Grant) -> crate::store::Result<Support> {
+        let basis = Spans::from_iter(self.trust.basis_of_grant(grant)?);
+        for (index, agreement) in self.agreements.iter().enumerate() {
+            if !agreement.is_witness_partial && agreement.covers(&basis) && self.is_valid(agreement)? {
+                return Ok(Ok(index));
+            }
+        }
+        Ok(Err(self.not_agreed(grant.chain.last().copied())))
+    }
+
+    fn is_own(&self, subtree: &Subtree) -> bool {
+        self.ledger.options.own_key.is_some_and(|own| subtree.contains(&own))
+    }
+
     /// Takes away the `support` for a denial if `key` may be a subkey of a listed member whose subkeys are not held.
     pub(super) fn with_no_subkey_of_members(
         &self,
@@ -74,8 +111,12 @@ impl AnswerContext<'_> {
         // A member may have a further enrollment anywhere.
         let mut needed = vec![Tier::Members.span()];
         for member in &roster.members {
-            let slot = |grant: &Grant| Tier::Rest.slot(&grant.subtree(), Role::Subkey, key);
-            needed.extend(self.trust.live_grants(member)?.iter().map(slot));
+            for grant in self.trust.live_grants(member)? {
+                if !self.answers_below(&grant) {
+                    return Ok(Err(Staleness::NotKept));
+                }
+                needed.push(Tier::Rest.slot(&grant.subtree(), Role::Subkey, key));
+            }
         }
         Ok(self.support_for_spans(needed)?.map(|index| index.max(*oldest)))
     }
@@ -105,6 +146,9 @@ impl AnswerContext<'_> {
     }
 
     pub(super) fn support_for_team(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
+        if !self.answers_for(team) {
+            return Ok(Err(Staleness::NotKept));
+        }
         // The spans of its team's subkeys also hold every roster below its sponsor.
         if let Some(own) = self.ledger.options.own_key.filter(|_| self.is_only_briefed)
             && !self.trust.own_teams(&own)?.iter().any(|grant| grant.scope == *team)

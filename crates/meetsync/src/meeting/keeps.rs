@@ -47,6 +47,7 @@ impl Keeps {
         let own_key = host.link_key.owner();
         let own = spans(host.ledger.store().keep(), Some(&own_key))?;
         progress.limit_to(own, spans(self.peers.as_ref(), parameters.peer.last())?);
+        progress.peer_lacks_scope = !Keep::covers(self.peers.as_ref(), host.ledger.store().keep());
         Ok(())
     }
 

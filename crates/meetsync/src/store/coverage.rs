@@ -43,6 +43,11 @@ impl Keep {
     pub fn holds(&self, scope: &Scope) -> bool {
         self.0.iter().any(|kept| kept.holds(scope))
     }
+
+    /// Whether `one` holds each scope of `other`. `None` stands for everything.
+    pub(crate) fn covers(one: Option<&Self>, other: Option<&Self>) -> bool {
+        one.is_none_or(|one| other.is_some_and(|other| other.0.iter().all(|scope| one.holds(scope))))
+    }
 }
 
 impl Manifest {
@@ -51,10 +56,10 @@ impl Manifest {
     /// It cannot be less: nobody would fetch the facts that the store has acknowledged outside it.
     pub(super) fn widen(&mut self, disk: &dyn Disk, wanted: Option<Keep>) -> Result<()> {
         let held = self.coverage.keep.as_ref().map_or(vec![Scope::ALL], |held| held.scopes().to_vec());
-        match &wanted {
+        match Keep::covers(wanted.as_ref(), self.coverage.keep.as_ref()) {
             _ if wanted == self.coverage.keep => Ok(()),
-            Some(wanted) if !held.iter().all(|scope| wanted.holds(scope)) => Err(StoreError::KeepsMore(held)),
-            _ => self.update(disk, |manifest| (manifest.caught_up, manifest.coverage.keep) = (false, wanted)),
+            false => Err(StoreError::KeepsMore(held)),
+            true => self.update(disk, |manifest| (manifest.caught_up, manifest.coverage.keep) = (false, wanted)),
         }
     }
 }

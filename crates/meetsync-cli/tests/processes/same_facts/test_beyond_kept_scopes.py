@@ -1,0 +1,121 @@
+"""A partial device at the edge of what it keeps: what it says there, and what it passes on."""
+
+import unittest
+
+from known_issues import known_issue
+from support import ERROR, NO, STALE, YES, ProcessTest
+
+# With more keys than this in a kept scope, their sponsor's whole subtree is kept.
+KEPT_SUBTREES = 24
+
+
+class BeyondKeptScopes(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder()
+        self.tablet = self.root.sponsor("tablet", "--scope", "south/c")
+        self.root.serve()
+
+    def phone(self, name, keep="north", scope="north/a"):
+        phone, request = self.root.request(name, *(f"--keep={scope}" for scope in keep.split()))
+        phone.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", scope)["welcome"])
+        return phone.serve()
+
+    def enroll(self, sponsor, name, *options):
+        """The new device, and its enrollment."""
+        device, request = sponsor.request(name)
+        enrolled = sponsor.ok("enroll", request, "--even-if-stale", "--yes", *options)
+        device.ok("accept", enrolled["welcome"])
+        return device, enrolled["enrollment"]["bytes"]
+
+    def enroll_many(self, sponsor, scope, count):
+        requests = (sponsor.request(f"{sponsor.dir.name}-{number}")[1] for number in range(count))
+        enrolled = (sponsor.ok("enroll", request, "--even-if-stale", "--yes", "--scope", scope) for request in requests)
+        return [it["enrollment"]["bytes"] for it in enrolled]
+
+    def roster(self, version, *members):
+        roster = {"team": "south/c", "version": version, "members": [it.key for it in members], "even_if_stale": True}
+        return self.root.api("POST", "/v1/rosters", roster)[1]["bytes"]
+
+    def reconcile(self, dialer, listener):
+        report = dialer.ok("meet", listener.address)
+        self.assertEqual((report["outcome"], report["unsettled"]), ("partial", []))
+
+    def outgrow(self, phone):
+        """The phone hears of so many devices that it keeps all below the root, though it has none of the south yet."""
+        phone.ok("add", *(f"--hex={fact}" for fact in self.enroll_many(self.root, "north/a", KEPT_SUBTREES)))
+
+    def test_a_subtree_that_is_kept_only_for_its_size_gives_no_answer_about_other_scopes(self):
+        outdated, _ = self.roster(1, self.tablet), self.roster(2)
+        app, enrollment = self.enroll(self.tablet, "app", "--role", "subkey")
+        self.root.ok("add", "--hex", enrollment)
+        self.root.ok("revoke", app.key, "--yes")
+        one, other = self.phone("one"), self.phone("other")
+        for phone in one, other:
+            self.reconcile(phone, self.root)
+        self.outgrow(one)
+        one.run("add", "--hex", outdated, "--hex", enrollment)
+        self.reconcile(one, other)
+        asked = (self.tablet.key, "--team", "south/c"), (app.key,), (other.key,)
+        self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, STALE, YES])
+        self.reconcile(one, self.root)
+        self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, NO, YES])
+
+    def test_nobody_catches_up_on_a_scope_from_a_device_that_keeps_it_only_for_a_subtrees_size(self):
+        self.roster(1, self.tablet)
+        northern, southern = self.phone("northern"), self.phone("southern", "south", "south/c")
+        self.reconcile(northern, self.root)
+        self.outgrow(northern)
+        self.reconcile(southern, northern)
+        self.assertEqual(southern.run("check", self.tablet.key, "--team", "south/c").returncode, STALE)
+        self.reconcile(southern, self.root)
+        self.assertEqual(southern.run("check", self.tablet.key, "--team", "south/c").returncode, YES)
+
+    def test_it_answers_for_several_teams_whose_devices_were_enrolled_from_above(self):
+        teams = [f"region{number}/a" for number in range(4)]
+        for region in (team.removesuffix("/a") for team in teams):
+            admin = self.enroll(self.root, region, "--role", "admin", "--scope", region)[0].serve()
+            self.enroll_many(admin, f"{region}/a", 18)
+            admin.meet(self.root)
+        phone = self.phone("phone", " ".join(teams), teams[0])
+        self.reconcile(phone, self.root)
+        self.assertEqual(phone.ok("status")["partly_stale"], {"reason": "not_kept"})
+        self.assertEqual({phone.run("check", phone.key, "--team", team).returncode for team in teams}, {NO})
+
+    def test_a_provision_that_fails_leaves_it_partial(self):
+        phone, _ = self.root.request("phone", "--keep", "north")
+        self.assertEqual(phone.run("provision", self.home / "misspelt").returncode, ERROR)
+        self.assertEqual(phone.ok("status")["keep"], ["north"])
+
+    @known_issue(1504, "caught_up")
+    def test_it_catches_up_from_a_peer_that_keeps_the_same_whatever_its_own_scope(self):
+        first, second = (self.phone(name, "north/a", "north") for name in ("first", "second"))
+        self.reconcile(first, self.root)
+        self.reconcile(second, first)
+        self.assertTrue(second.ok("status")["caught_up"])
+
+    def test_it_passes_on_the_revocation_of_another_scopes_subkey(self):
+        app, enrollment = self.enroll(self.tablet, "app", "--role", "subkey")
+        self.root.ok("add", "--hex", enrollment)
+        phone = self.phone("phone")
+        self.reconcile(phone, self.root)
+        phone.ok("add", "--hex", app.ok("revoke", app.key, "--yes")["revocation"]["bytes"])
+        self.reconcile(phone, self.root)
+        self.assertEqual(self.root.standing(app.key), "revoked")
+
+    @known_issue(1503, "'trusted' != 'revoked'")
+    def test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move(self):
+        phone = self.phone("phone", "north/a", "north")
+        app, _ = self.enroll(phone, "app", "--role", "subkey")
+        self.reconcile(phone, self.root)
+        phone.stop()
+        phone.ok("revoke", app.key, "--yes")
+        request = phone.ok("join", self.root.ok("invite")["invitation"], "--yes")["request"]
+        phone.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", "north/a")["welcome"])
+        self.reconcile(phone.serve(), self.root)
+        self.reconcile(self.root, phone)
+        self.assertEqual(self.root.standing(app.key), "revoked")
+
+
+if __name__ == "__main__":
+    unittest.main()
