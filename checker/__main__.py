@@ -30,6 +30,7 @@ def parser():
         command.add_argument("--old-program", help="an earlier release, on which the fleet starts; devices are upgraded one by one")
     for command in prepare, whole:
         command.add_argument("--machines", type=int, default=3, help="from 2 to 16")
+        command.add_argument("--partial", action="store_true", help="with new devices, and ones that keep only some scopes")
     for command in prepare, record:
         command.add_argument("--kit", type=Path, required=True)
     for command in record, whole:
@@ -42,6 +43,7 @@ def parser():
     record.add_argument("--history", type=Path, required=True, help="on storage that the faults spare")
     record.add_argument("--since", type=float, required=True, help="when the run began, in seconds since 1970")
     record.add_argument("--until", type=float, required=True, help="when load and faults end")
+    judge.add_argument("--partial", action="store_true", help="the kit was prepared with that")
     judge.add_argument("history", type=Path)
     judge.add_argument("--skew", type=float, default=0.25, help="the most seconds by which the machines' clocks differ")
     whole.add_argument("folder", type=Path, help="a new folder, with a short path")
@@ -53,16 +55,16 @@ def parser():
 def main():
     options = parser().parse_args()
     if options.command == "prepare":
-        return kit.prepare(options.old_program or options.program, options.machines, options.kit)
+        return kit.prepare(options.old_program or options.program, options.machines, options.kit, options.partial)
     if options.command == "record":
         return Machine(options).run()
     if options.command == "local":
         if options.fill_gap and not options.disk_mb:
             sys.exit("--fill-gap needs --disk-mb, or it would fill this machine's own disk")
         load = [f"{name}={getattr(options, name[2:].replace('-', '_'))}" for name, *_ in LOAD_OPTIONS]
-        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb, options.old_program)
+        options.history = local.run(options.program, options.folder, options.machines, options.seconds, load, options.disk_mb, options.old_program, options.partial)
         options.skew = 0.01
-    findings = judge_folder(options.history, options.skew, (contract, *GROUPS))
+    findings = judge_folder(options.history, options.skew, (contract,) if options.partial else (contract, *GROUPS))
     print(findings)
     return 1 if findings.violations else 0
 

@@ -24,7 +24,7 @@ def check(history: History, findings: Findings) -> None:
         for call in (call for call in run.calls if call.op in QUESTIONS and (call.body or call.staleness)):
             findings.count(f"contract: questions {'answered' if call.body else 'refused'}")
             if trusts := run.trusts_around(call):
-                is_due = is_answer_due(history, call, trusts[1])
+                is_due = is_answer_due(history, call, trusts[1]) and not may_need_more(history, call, *trusts)
                 due, refused = due + is_due, refused + (is_due and not call.body)
                 if call.staleness:
                     check_reason(history, findings, call, is_due, first_answer, *trusts)
@@ -47,17 +47,45 @@ def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None
             outcome, before = meeting.body["outcome"], meeting.start - history.skew
             # One that leaves out a thief's subtree is enough, but for a device that has lost its past.
             is_finished = outcome == "complete" or outcome == "partial" and claimed_to_be_witness(run, before)
+            # A peer that keeps less is a witness for less.
+            is_finished &= not history.items.unkept(peer) & ~history.items.unkept(run)
             is_sound = len(history.far_ends(meeting)) == 1 and not had_disk_trouble(history, peer, meeting.end)
             is_finished &= not (subtree and was_cut_before(history, meeting, subtree))
+            is_finished &= not (subtree and is_kept_since(history, meeting, peer, subtree, held))
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
                 return True
     return False
+
+
+def may_need_more(history: History, call: Call, before: Trust, after: Trust) -> bool:
+    """Whether the answer can depend on something that the device is not bound to keep."""
+    catalog, device, key, team = history.catalog, call.run.device, call.args.get("key"), call.args.get("team")
+    if not history.keeps.get(device) or key and before.revoked(key):
+        return False
+    if team and not history.keeps_scope(device, team) or key and not (before.trusted(key) and after.trusted(key)):
+        return True
+    if any(after.holds(id) and not history.keeps_fact(device, id) for id in catalog.enrollments.get(key, ())):
+        return True
+    if not (key and team) or before.allowed(key, team) and before.roster(team) == after.roster(team):
+        return False
+    # A no has to rule out that the key is a subkey of any member.
+    members = before.roster(team)[1] | after.roster(team)[1]
+    return bool(members & catalog.roots) or any(not history.keeps_below(device, id) for member in members for id in catalog.enrollments.get(member, ()))
 
 
 def was_cut_before(history: History, meeting: Call, subtree: str) -> bool:
     """A partial meeting that ran to its end gives a reason. Release 0.1.0 gives none for one that did not, and no fault."""
     is_cut = meeting.body.get("fault") == "link" or not meeting.body.get("reason")
     return is_cut and not {subtree}.union(*history.catalog.lineages(subtree)).isdisjoint(meeting.body.get("unsettled", ()))
+
+
+def is_kept_since(history: History, meeting: Call, peer: Run, subtree: str, held: Trust) -> bool:
+    """A meeting with a partial device says nothing about the subtree of a member of whom neither side had heard."""
+    if not history.items.unkept(meeting.run, peer):
+        return False
+    catalog, known = history.catalog, [run.least_trust(meeting.start - history.skew) for run in (meeting.run, peer)]
+    members = (id for key, ids in catalog.enrollments.items() for id in ids if subtree in (key, *catalog.chain(id)) and catalog.body(id)["role"] != "subkey")
+    return any(held.holds(id) and not any(then.holds(id) for then in known) for id in members)
 
 
 def claimed_to_be_witness(run: Run, time: float) -> bool:
@@ -89,6 +117,8 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
             is_true = lacked_room and may_be_revoked(history, staleness["key"])
         case "enrolled_since":
             is_true = any(may_be_enrolled_since(history, run, staleness["key"], visit.meeting) for visit in met)
+        case "not_kept":
+            is_true = may_need_more(history, call, before, after)
         case "no_room" | "fact_awaited" | "not_agreed":
             is_true = True
             has_cause = not is_answer_due(history, call, after, staleness.get("subtree")) if reason == "not_agreed" else lacked_room

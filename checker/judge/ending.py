@@ -16,7 +16,7 @@ def check(history, findings):
 def check_convergence(history, findings):
     """Returns the devices that are left."""
     final = {}
-    for device in history.keys:
+    for device in (device for device in history.keys if device not in history.visitors):
         timeline = history.timelines[device]
         ended = timeline and not isinstance(timeline[-1], Run) and timeline[-1]["event"] == "final"
         findings.require(ended, CONVERGENCE, device, "never settled")
@@ -33,8 +33,11 @@ def check_convergence(history, findings):
     for device, run in final.items():
         audit, accepted = run.answers("audit")[-1], trusts[device].accepted()
         if device in honest:
-            camps[accepted[0] - late, accepted[1], audit.body["verdicts_digest"]].append(device)
-            digests[accepted].add(audit.body["accepted_digest"])
+            if history.keeps.get(device):
+                check_part(history, findings, device, trusts[device], next(trusts[each] for each in honest if not history.keeps.get(each)), late)
+            else:
+                camps[accepted[0] - late, accepted[1], audit.body["verdicts_digest"]].append(device)
+                digests[accepted].add(audit.body["accepted_digest"])
             findings.require(audit.body["facts"] == len(run.arrivals) + 1, AUDIT, audit, f"counts {audit.body['facts']} facts")
             check_counts(history, findings, audit, trusts[device])
             asked = [call for call in run.calls if call.op == "trusted" and call.start > run.answers("meetings")[-1].end]
@@ -51,3 +54,15 @@ def late_bulletins(history):
     # Its date is that of a meeting that still counted, cut to seconds twice.
     earliest = min(barriers, default=math.inf) - history.boots[0]["stale_after"] - 2
     return {id for id, view in history.views.items() if history.catalog.is_bulletin(id) and view["date"] > earliest}
+
+
+def check_part(history, findings, device, part, whole, late):
+    """A partial device has all that it keeps, and has passed on all that it holds."""
+    own, everything = set(part.all_live()) - late, set(whole.all_live()) - late
+    lacking = [id for id in everything - own if history.keeps_fact(device, id)]
+    findings.require(not lacking, CONVERGENCE, device, f"lacks {len(lacking)} facts that it keeps, such as {lacking[:3]}")
+    # A notice that it does not keep is taken only for the revocation in it.
+    stranded = [id for id in own - everything if id not in history.catalog.revoked_by or history.keeps_fact(device, id)]
+    findings.require(not stranded, CONVERGENCE, device, f"has not passed on {len(stranded)} facts, such as {stranded[:3]}")
+    split = [key for key in history.catalog.revocations for one, other in ((part, whole), (whole, part)) if one.revoked(key) and other.trusted(key)]
+    findings.require(not split, CONVERGENCE, device, f"differs from the whole devices on whether {split[:3]} are revoked")

@@ -15,7 +15,7 @@ def check(history, findings):
             if call.body and call.op in (*SIGNING, "fact"):
                 check_view(history, findings, call)
             elif call.body and call.op == "facts":
-                check_results(findings, call, history.id_of)
+                check_results(history, findings, call, history.id_of)
             elif call.op == "consents":
                 check_consent(history, findings, call)
     check_arrivals(history, findings)
@@ -82,7 +82,7 @@ def check_consent(history, findings, call):
         findings.require(call.args["owner_agrees"] and is_admin and is_trusted and not is_below, CONSENT, call, "was given")
 
 
-def check_results(findings, call, genuine):
+def check_results(history, findings, call, genuine):
     sent, results = call.args["facts"], call.body["results"]
     findings.require(len(sent) == len(results), VALID, call, "not one result for each fact")
     for fact, result in zip(sent, results):
@@ -90,9 +90,18 @@ def check_results(findings, call, genuine):
             findings.count("bad facts offered")
             findings.require(result["result"] == "refused", VALID, call, f"a bad fact got {result}")
         elif result["result"] == "refused":
-            findings.require(result["code"] in ("disk_full", "too_many_pending"), VALID, call, f"a good fact got {result}")
+            is_unkept = result["code"] == "not_kept" and may_be_unkept(history, call, genuine[fact])
+            findings.require(is_unkept or result["code"] in ("disk_full", "too_many_pending"), VALID, call, f"a good fact got {result}")
         else:
             findings.require(result["id"] == genuine[fact], EXACT, call, f"{genuine[fact]} got {result}")
+
+
+def may_be_unkept(history, call, id):
+    """Without the signer's enrollment a partial device cannot tell. It takes any revocation."""
+    if not history.keeps.get(call.run.device) or id in history.catalog.revoked_by:
+        return False
+    lacks_signer = call.run.on_damage or not all(map(call.run.least_trust(call.start).holds, history.catalog.names(id)))
+    return lacks_signer or not history.keeps_fact(call.run.device, id)
 
 
 def check_arrivals(history, findings):

@@ -48,10 +48,12 @@ def check_recruit(history, findings, run):
         may_catch_up &= any(peer.readiness.confirmed <= meeting.end + history.skew for peer in history.far_ends(meeting))
         must_catch_up = meeting.body["outcome"] == "complete" and certain_witness(history, meeting)
         findings.count("fresh keys that one meeting had to confirm", bool(must_catch_up))
+        above = {key for status in run.statuses() for key in lineage(history.catalog, status.body["key"])}
+        may_be_briefed = any(history.keys[peer.device] in above and peer.readiness.confirmed <= meeting.end + history.skew for peer in history.far_ends(meeting))
         for call in run.all_calls:
-            is_after = call.start > meeting.end
-            if acts_fresh(call) or call.op == "status" and call.body and call.body["caught_up"]:
-                findings.require(is_after and may_catch_up, CATCH_UP, call, "a new device has caught up with no meeting that could have done that")
+            is_after, says_caught_up = call.start > meeting.end, call.op == "status" and call.body and call.body["caught_up"]
+            if acts_fresh(call) or says_caught_up:
+                findings.require(is_after and (may_catch_up or may_be_briefed and not says_caught_up), CATCH_UP, call, "a new device has caught up with no meeting that could have done that")
             if has_fallen and acts_fresh(call):
                 is_no_for_witness = call.op == "trusted" and any(call.args["key"] == history.keys[peer.device] for peer in history.far_ends(meeting))
                 findings.require(is_no_for_witness, CATCH_UP, call, "a new device answers on the word of a witness that has fallen")

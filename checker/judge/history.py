@@ -7,7 +7,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 from typing import Any
 
-from .rules import Catalog, Trust
+from .rules import Catalog, Trust, within
 
 SIGNING = ("enrollments", "rosters", "revocations")
 MAY_HAVE_SIGNED = (None, "failed", "disk_full", "damaged")
@@ -189,6 +189,7 @@ class History:
         self.timelines = defaultdict(list)  # device: its runs and events, in order
         self.lost_requests = defaultdict(list)  # key: its signing requests that may have taken effect unanswered
         self.runs, self.couriers, self.boots, self.floods, self.settled = [], [], [], [], set()
+        self.keeps, self.visitors = {}, set()  # the scopes of each device that began with no store, and those that left again
         self.disks_filled = 0
         for events in files:
             self.read(events)
@@ -267,9 +268,13 @@ class History:
 
     def read_other(self, event):
         if event["event"] == "kit":
-            self.keys = event["keys"]
+            self.keys.update(event["keys"])
+            self.keeps.update(event.get("keeps", {}))
             self.signed_at.update((view["id"], 0) for view in event["facts"])
             self.views.update((view["id"], view) for view in event["facts"])
+        elif event["event"] == "visitor":
+            self.keys[event["device"]], self.keeps[event["device"]] = event["key"], event["keep"]
+            self.visitors.add(event["device"])
         elif event["event"] == "boot":
             self.boots.append(event)
             self.device_at.update((address, name) for name, address in event["addresses"].items())
@@ -285,6 +290,23 @@ class History:
     def lost_requests_for(self, view):
         lost = self.lost_requests.get(view["author"], ())
         return [call for call in lost if call.start - 2 < view["date"] < call.end + 2 and call.asks_for(view)]
+
+    def keeps_scope(self, device, scope):
+        return any(within(scope, kept) for kept in self.keeps.get(device) or [""])
+
+    def keeps_below(self, device, enrollment):
+        """Whether it is bound to keep what is signed under that, which may be the charter."""
+        if enrollment == self.catalog.charter:
+            return self.keeps_scope(device, "")
+        body = self.catalog.body(enrollment)
+        return self.keeps_scope(device, body["scope"]) or self.keys[device] in (body["key"], *self.catalog.chain(enrollment))
+
+    def keeps_fact(self, device, id):
+        """Whether it is bound to. It may keep more."""
+        view, body = self.views[id], self.catalog.body(id)
+        if view["via"] is None or body["kind"] == "enrollment" and body["role"] != "subkey":
+            return True
+        return body["kind"] == "roster" and self.keeps_scope(device, body["team"]) or self.keeps_below(device, view["via"])
 
     def far_ends(self, meeting):
         """The runs that may have answered this meeting."""

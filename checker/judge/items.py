@@ -70,6 +70,7 @@ class Items:
         bodies = (catalog.body(id) for ids in catalog.enrollments.values() for id in ids)
         self.fillable_keys = {body["key"] for body in bodies if body["role"] == "admin" and "/" in body["scope"] and body["key"] in below}
         self.fillable = reduce(or_, (self.below[key] for key in self.fillable_keys), 0)
+        self.unkept_by = {device: mask(id for id in catalog.tree if not history.keeps_fact(device, id)) for device, keep in history.keeps.items() if keep}
         self.revoked_by = catalog.revoked_by
         signed = sorted((history.signed_at.get(id, history.views[id]["date"]), key) for id, key in self.revoked_by.items())
         self.signing_times, self.anywhere = [time for time, _ in signed], Revoked(self, [key for _, key in signed])
@@ -85,6 +86,9 @@ class Items:
                 self.of_notices[notices] = Revoked(self, [self.revoked_by[id] for id in notices]).first(len(notices))
             cut_off, ended = cut_off | self.of_notices[notices][0], ended | self.of_notices[notices][1]
         return State(holding.mask, cut_off, ended)
+
+    def unkept(self, *runs):
+        return reduce(or_, (self.unkept_by.get(run.device, 0) for run in runs))
 
     def before(self, run, time):
         return self.of(run, run.acknowledged_before(time))

@@ -38,7 +38,7 @@ def check_side(history, findings, meeting, giver, taker):
     findings.count(f"sides of {outcome} meetings judged")
     owed, given, taken = items.owed_by(giver, start, end), items.before(giver, start), items.of(taker, listing)
     enrolled_at_taker = items.before(taker, takers_start).held & ~items.most_cut_off(giver, end)
-    lacking = Owed(owed.facts, owed.marks | enrolled_at_taker & given.ended).lacking(taken)
+    lacking = Owed(owed.facts, owed.marks | enrolled_at_taker & given.ended).outside(items.unkept(giver, taker)).lacking(taken)
     findings.count("sides that rightly left cut-off facts behind", bool(given.held & given.cut_off & ~taken.held))
     if outcome == "partial":
         for key in meeting.body["unsettled"]:

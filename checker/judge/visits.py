@@ -65,7 +65,10 @@ def add(history, run, meeting, peer, start, end, outcome):
         since = max(start, run.listings[lacking - 1].time) if lacking else start
         return since if since <= end else math.inf
 
-    visit = Visit(meeting, peer, start, end, history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew))
+    owed = history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew)
+    visit = Visit(meeting, peer, start, end, owed.outside(history.items.unkept(run, peer)))
+    if not all(history.keeps_scope(peer.device, scope) for scope in history.keeps.get(run.device) or [""]):
+        outcome = "cut"  # nobody catches up from a peer that keeps less
     if outcome in (None, "complete"):
         visit.complete_from = held_from(visit.owed)
     if outcome in (None, "complete", "partial"):

@@ -28,6 +28,16 @@ def device_name(machine, part):
     return f"{machine}-{part}"
 
 
+def phones(machine):
+    """With `--partial`, the sponsor, scope and `keep` of each part that begins with no store. Some of them are whole."""
+    teams = [f"{SCOPE}/team-{number}" for number in range(7)]
+    return {
+        "tablet": ("standby", teams[machine % 4], [*teams, SMALL_SCOPE]),
+        "stolen": ("coordinator", SCOPE, teams),
+        "orphan": ("coordinator", teams[machine % 4], [] if machine % 2 else teams[:4]),
+    }
+
+
 def command(program, folder, *args):
     done = subprocess.run([program, "--json", "--dir", folder, *args], capture_output=True, text=True, check=True)
     return json.loads(done.stdout)
@@ -54,7 +64,7 @@ def copy_key(folder, other):
     return other
 
 
-def prepare(program, machines, kit):
+def prepare(program, machines, kit, is_partial=False):
     kit.mkdir(parents=True)
     with tempfile.TemporaryDirectory() as scratch:
         def run(name, *args):
@@ -66,28 +76,33 @@ def prepare(program, machines, kit):
             run(name, "accept", founded["welcome"])
         facts = run("root0", "get", founded["network"])["facts"]
         run("root0", "snapshot", str(kit / FOUNDERS_SNAPSHOT))
-        keys, invitations = {}, {}
+        keys, invitations, keeps = {}, {}, {}
         for machine in range(machines):
             for place, (part, role, sponsor, guardians) in enumerate(CAST):
-                name = device_name(machine, part)
+                name, scope = device_name(machine, part), SCOPE
+                if is_partial and part in phones(machine):
+                    sponsor, scope, keeps[name] = phones(machine)[part]
                 sponsor = device_name(machine, sponsor) if sponsor else f"root{(machine + place) % 3}"
                 guardians = [keys[device_name(machine, guardian)] for guardian in guardians]
                 joined = join(program, Path(scratch, name), run(sponsor, "invite")["invitation"], guardians, len(guardians))
-                enrolled = run(sponsor, "enroll", joined["request"], "--role", role, "--scope", SCOPE, "--even-if-stale", "--yes")
+                enrolled = run(sponsor, "enroll", joined["request"], "--role", role, "--scope", scope, "--even-if-stale", "--yes")
                 run(name, "accept", enrolled["welcome"])
                 facts.append(enrolled["enrollment"])
                 keys[name], invitations[name] = joined["key"], run(name, "invite")["invitation"]
                 run(name, "provision", str(kit / FOUNDERS_SNAPSHOT))  # or nobody in the fleet would have caught up
                 shutil.copytree(Path(scratch, name, "store"), kit / name / "store", ignore=shutil.ignore_patterns("seal", "sources"))  # or it would count as a backup, or as new
+                if name in keeps:
+                    shutil.rmtree(kit / name / "store")
+                    (kit / name / "fresh").touch(0o600)
                 for file in ("secret.key", "credentials"):
                     shutil.copy(Path(scratch, name, file), kit / name)
         run("stranger", "found")
         foreign = run("stranger", "roster", "sign", SCOPE, "--empty", "--even-if-stale")["bytes"]
-    description = {"machines": machines, "keys": keys, "invitations": invitations, "facts": facts, "foreign": foreign}
+    description = {"machines": machines, "keys": keys, "invitations": invitations, "facts": facts, "foreign": foreign, "keeps": keeps}
     (kit / "kit.json").write_text(json.dumps(description))
 
 
 def load(kit, recorder: Recorder):
     description = json.loads((kit / "kit.json").read_text())
-    recorder.write("kit", keys=description["keys"], facts=description["facts"])
+    recorder.write("kit", keys=description["keys"], facts=description["facts"], keeps=description["keeps"])
     return description

@@ -31,10 +31,10 @@ def kill(group):
     group.wait()
 
 
-def run(program, folder, machines, seconds, load_options=(), disk_mb=None, old_program=None):
+def run(program, folder, machines, seconds, load_options=(), disk_mb=None, old_program=None, is_partial=False):
     """Returns the history's folder. Now and then a whole group is killed, recorder and all, and started again."""
     folder = folder.resolve()
-    kit.prepare(old_program or program, machines, folder / "kit")
+    kit.prepare(old_program or program, machines, folder / "kit", is_partial)
     history, since, port = folder / "history", time.time(), free_ports(machines * len(kit.PARTS))
     hosts = ",".join(f"127.0.0.1:{port + index * len(kit.PARTS)}" for index in range(machines))
 

@@ -15,6 +15,7 @@ from .clients import Clients
 from .courier import send_courier
 from .device import PATIENCE_SECONDS, STALE_AFTER_SECONDS, Device
 from .kit import PARTS, SCOPE, TEAM_ALLOWANCE_BYTES, device_name
+from .phones import Phone, send_visitor
 from .recorder import NoAnswer, Recorder
 from .thieves import bring_key_back, overfill, send_flood
 
@@ -31,7 +32,8 @@ class Machine:
         self.scratch.mkdir(parents=True, exist_ok=True)
         self.half_time = (options.since + options.until) / 2
         self.load_over = threading.Event()
-        self.parts = {part: Device(self, device_name(self.index, part)) for part in PARTS}
+        names = {part: device_name(self.index, part) for part in PARTS}
+        self.parts = {part: (Phone if name in self.kit["keeps"] else Device)(self, name) for part, name in names.items()}
         self.devices = list(self.parts.values())
         addresses = {name: self.address(name) for name in self.kit["keys"]}
         self.recorder.write("boot", machine=self.index, addresses=addresses, stale_after=STALE_AFTER_SECONDS, patience=PATIENCE_SECONDS,
@@ -68,6 +70,8 @@ class Machine:
         work += [(clients.repeat, send_outsider, 10 * pause, clients), (clients.repeat, send_recruit, 50 * pause, clients)]
         work += [(clients.repeat, overfill, 3 * self.options.flood_gap, clients), (clients.repeat, clients.heed_warnings, 2 * self.kit["machines"])]
         work.append((clients.repeat, bring_key_back, 25 * pause, clients))
+        if self.kit["keeps"]:
+            work.append((clients.repeat, send_visitor, 10 * pause, clients))
         if self.options.fill_gap:
             work.append((clients.repeat, self.fill_disk, self.options.fill_gap))
         work.append((clients.repeat, send_flood, self.options.flood_gap, clients, self.options.flood))
@@ -92,6 +96,13 @@ class Machine:
         hub = self.parts["coordinator"]
         hubs = [device_name(machine, "coordinator") for machine in range(self.kit["machines"]) if machine != self.index]
         locals_ = [device for device in self.devices if device is not hub]
+        # A partial device that calls the earlier release never finishes.
+        for device in (device for device in self.devices if self.kit["keeps"] and device.is_old()):
+            device.stop(signal.SIGTERM)
+            device.upgrade()
+            device.ensure_running()
+        if self.kit["keeps"]:
+            self.barrier(hub, hubs, "upgraded")
         for stage in ("quiet", "gathered"):
             for device in locals_:
                 self.meet_to_the_end(device, hub.name)
@@ -146,7 +157,7 @@ class Machine:
             elif waiting == before:
                 provisioned.add(undeclared := waiting[0])
                 for device in (device for device in own if device.name == waiting[0]):
-                    device.provision(next((device for device in own if device.name in witnesses), None))
+                    device.provision(next((device for device in own if device.name in witnesses and not self.kit["keeps"].get(device.name)), None))
                 self.barrier(hub, hubs, f"provisioned-{number}")
             else:
                 for device, peer in itertools.product(own, witnesses):
@@ -157,7 +168,9 @@ class Machine:
     def meet_to_the_end(self, device, peer):
         while True:
             with contextlib.suppress(NoAnswer):
-                if self.meet(device, peer)["outcome"] in ("complete", "refused"):
+                report = self.meet(device, peer)
+                is_limited = any(map(self.kit["keeps"].get, (device.name, peer)))
+                if report["outcome"] in ("complete", "refused") or is_limited and report["outcome"] == "partial" and not report["unsettled"]:
                     return
                 Clients(self).heed_warnings()  # no meeting is complete while a thief's subtree is full
                 if device.api().get("status")["standing"] in ("revoked", "cut_off"):
