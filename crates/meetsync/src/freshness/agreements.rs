@@ -183,7 +183,7 @@ fn least_needed(kept: &[Arc<Agreement>], period: Duration) -> usize {
     }
     let rank = |index: &usize| {
         let is_outlived = *index >= first_expired && !are_most_expired;
-        (is_outlived, !kept[*index].is_whole(), !kept[*index].is_complete(), *index)
+        (is_outlived, !kept[*index].is_complete(), !kept[*index].is_exhaustive, *index)
     };
     let best = branch.iter().copied().min_by_key(rank);
     branch.into_iter().max_by_key(|index| (Some(*index) != best, *index)).expect("a branch has an agreement")

@@ -3,7 +3,7 @@
 import unittest
 
 from known_issues import known_issue
-from support import ERROR, NO, STALE, YES, ProcessTest
+from support import ERROR, NO, STALE, YES, ProcessTest, comes_to_hold
 
 # With more keys than this in a kept scope, their sponsor's whole subtree is kept.
 KEPT_SUBTREES = 24
@@ -16,8 +16,10 @@ class BeyondKeptScopes(ProcessTest):
         self.tablet = self.root.sponsor("tablet", "--scope", "south/c")
         self.root.serve()
 
-    def phone(self, name, keep="north", scope="north/a"):
+    def phone(self, name, keep="north", scope="north/a", setting='never_restored = ""'):
         phone, request = self.root.request(name, *(f"--keep={scope}" for scope in keep.split()))
+        config = phone.dir / "config.toml"
+        config.write_text(config.read_text().replace('never_restored = ""', setting))
         phone.ok("accept", self.root.ok("enroll", request, "--even-if-stale", "--yes", "--scope", scope)["welcome"])
         return phone.serve()
 
@@ -77,9 +79,14 @@ class BeyondKeptScopes(ProcessTest):
             admin = self.enroll(self.root, region, "--role", "admin", "--scope", region)[0].serve()
             self.enroll_many(admin, f"{region}/a", 18)
             admin.meet(self.root)
-        phone = self.phone("phone", " ".join(teams), teams[0])
+        phone = self.phone("phone", " ".join(teams), teams[0], 'never_restored = "../outside-backups"')
         self.reconcile(phone, self.root)
         self.assertEqual(phone.ok("status")["partly_stale"], {"reason": "not_kept"})
+        self.assertTrue(comes_to_hold((self.home / "outside-backups/at-rest").exists))
+        self.assertTrue(comes_to_hold(lambda: not phone.ok("status")["maintaining"]))
+        phone.daemon.kill()
+        phone.daemon.wait()
+        phone.serve()
         self.assertEqual({phone.run("check", phone.key, "--team", team).returncode for team in teams}, {NO})
 
     def test_a_provision_that_fails_leaves_it_partial(self):

@@ -109,8 +109,12 @@ impl Device {
     fn agreements_to_note(&self) -> Result<Vec<u8>, Error> {
         let context = self.answer_context()?;
         let mut best = Vec::from_iter(context.agreements.iter().map(|agreement| &**agreement));
-        best.sort_by_key(|agreement| !agreement.is_whole());
+        best.sort_by_key(|agreement| (!agreement.is_whole(), !agreement.is_exhaustive));
         let (mut noted, mut room) = (Vec::new(), self.0.settings.caps.note_bytes);
+        // It has two spans for each kept subtree, and may not fit even when nothing was left out.
+        if let Some(first) = best.first().filter(|_| self.store().keep().is_some()) {
+            room = room.max(packed(first).len());
+        }
         for agreement in best {
             if let Some(left) = room.checked_sub(packed(agreement).len())
                 && context.is_valid(agreement)?
