@@ -24,3 +24,11 @@ class RealRun(unittest.TestCase):
         for evidence in EVIDENCE:
             self.assertTrue(findings.counts[evidence], f"no {evidence}\n{findings}")
         shutil.rmtree(folder)
+
+    def test_they_hold_for_new_and_partial_devices(self):
+        folder = Path(tempfile.mkdtemp(prefix="checker"))
+        history = local.run(os.environ["MEETSYNC"], folder, machines=2, seconds=15, load_options=["--fault-gap=4", "--flood=300"], is_partial=True)
+        findings = judge_folder(history, skew=0.01, groups=(contract,))
+        self.assertFalse(findings.violations, f"\n{findings}\nThe run is kept in {folder}")
+        self.assertTrue(findings.counts["contract: answers held against all the facts of a whole device"], findings)
+        shutil.rmtree(folder)

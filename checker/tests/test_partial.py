@@ -1,0 +1,44 @@
+"""The contract's judge catches what only a partial device can get wrong."""
+import unittest
+
+from ..contract.lines import AS_WHOLE, HONEST, SAME
+from .story import FIRST, KIT, Script, in_force, roster, stale
+from .test_contract import violations
+
+
+class Phone(Script):
+    """`b` does not keep the team, and has only its older roster."""
+
+    KIT, DEVICES, KEEP = [*KIT, roster("r1", 1, "C"), roster("r2", 2)], "ab", ["elsewhere"]
+
+    def chapters(self):
+        return (self.asking,)
+
+    def asking(self):
+        self.events[0]["keeps"] = {"b": self.KEEP}
+        for device, rosters in ("a", ("r1", "r2")), ("b", ("r1",)):
+            self.start(device, *FIRST, *rosters)
+            self.link(device)
+        self.call("b", "meetings", {"outcome": "partial", "unsettled": []}, address="a")
+        self.call("b", "trusted", {"answer": "trusted"}, "a device", key="C")
+        self.call("b", "allowed", stale("not_kept"), "a removed member", key="C", team="t")
+        self.call("b", "roster", stale("not_kept"), "the roster", team="t")
+        for device in "ab":
+            self.follow(device)
+
+
+class Keeper(Phone):
+    KEEP = ["t"]
+
+
+class Partial(unittest.TestCase):
+    def test_an_honest_one_passes(self):
+        self.assertEqual(violations(Phone, {}), set())
+
+    def test_an_answer_must_hold_with_the_facts_that_it_left_out(self):
+        for lies in {"a removed member": {"answer": "allowed"}}, {"the roster": in_force(1, "C")}:
+            self.assertEqual(violations(Phone, lies), {AS_WHOLE})
+
+    def test_it_neither_refuses_nor_leaves_out_what_it_keeps(self):
+        self.assertEqual(violations(Phone, {"a device": stale("not_kept")}), {HONEST})
+        self.assertEqual(violations(Keeper, {}), {HONEST, SAME})
