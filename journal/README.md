@@ -116,6 +116,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [fleet-view](fleet-view.md) | What headquarters can know of its fleet; keeping whom a revocation has reached; naming builds |
 | [early answers](early-answers.md) | A new device answers for its team once its sponsor has briefed it |
 | [partial devices](partial-devices.md) | A device keeps only some scopes, and only their names cross the link |
+| [their independent check](partial-check.md) | One wrong yes, what a thief can fill of a phone, and new and partial devices in the history checker |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
@@ -641,6 +642,11 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
 | [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
 | [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | limit H |
+| [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
+| [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
+| [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed, up to 512 spans |
+| [1503](bugs/bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | open |
+| [1504](bugs/bug-1504-own-scope-not-kept.md) | A partial device whose own scope is not kept cannot catch up from its team | open |
 | [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
 | [1520](bugs/bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signed a bulletin | fixed |
 | [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |

@@ -26,4 +26,13 @@ To tell them apart, P would have to hold something for every revoked subkey of t
 Promise 4 holds: D's word never gives the yes. A meeting with a partial device speaks only for the enrollments that it has shown, even if the summaries were equal, so P refuses with `enrolled_since` until its next meeting.
 Revoked admins and devices are known everywhere. The enrollment needs S's consent and a sponsor's signature, and that sponsor could as well have enrolled a fresh key of the same thief.
 
-The test is `a_key_that_was_revoked_in_a_scope_that_no_witness_keeps_gets_no_yes`, and the simulator counts each use of the limit. The argument has yet to be checked by someone else.
+The test is `a_key_that_was_revoked_in_a_scope_that_no_witness_keeps_gets_no_yes`, and the simulator counts each use of the limit.
+
+## The independent check
+
+The argument holds, with three amendments.
+
+- The two histories are alike only as long as P is sent nothing about other scopes' subkeys. A filter of their names could tell them apart at about 10 bits each, 300 KB today, and would only refuse, so it needs no proof.
+  But a thief can revoke subkeys until any bounded filter is full. P must then either refuse in history 1, against promises 10 and 11, or say yes in history 2. So some such limit is forced, and a filter would only move it, for a new message and a new file.
+- S can come back as an admin. On real daemons its roster was then in force, and gave a yes for another key. One meeting with the depot ended that. The limit now says so.
+- A briefed device lacks the same revocations, even if it is whole. The limit now names that too.
