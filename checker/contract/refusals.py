@@ -48,7 +48,7 @@ def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None
             # One that leaves out a thief's subtree is enough, but for a device that has lost its past.
             is_finished = outcome == "complete" or outcome == "partial" and claimed_to_be_witness(run, before)
             # A peer that keeps less is a witness for less.
-            is_finished &= not history.items.unkept(peer) & ~history.items.unkept(run)
+            is_finished &= history.keeps_scopes_of(peer.device, run.device) and not history.items.unkept(peer) & ~history.items.unkept(run)
             is_sound = len(history.far_ends(meeting)) == 1 and not had_disk_trouble(history, peer, meeting.end)
             is_finished &= not (subtree and was_cut_before(history, meeting, subtree))
             is_finished &= not (subtree and is_kept_since(history, meeting, peer, subtree, held))

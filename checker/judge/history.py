@@ -294,6 +294,9 @@ class History:
     def keeps_scope(self, device, scope):
         return any(within(scope, kept) for kept in self.keeps.get(device) or [""])
 
+    def keeps_scopes_of(self, device, other):
+        return all(self.keeps_scope(device, scope) for scope in self.keeps.get(other) or [""])
+
     def keeps_below(self, device, enrollment):
         """Whether it is bound to keep what is signed under that, which may be the charter."""
         if enrollment == self.catalog.charter:

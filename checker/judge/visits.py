@@ -67,7 +67,7 @@ def add(history, run, meeting, peer, start, end, outcome):
 
     owed = history.items.owed_by(peer, meeting.start - history.skew, meeting.end + history.skew)
     visit = Visit(meeting, peer, start, end, owed.outside(history.items.unkept(run, peer)))
-    if not all(history.keeps_scope(peer.device, scope) for scope in history.keeps.get(run.device) or [""]):
+    if not history.keeps_scopes_of(peer.device, run.device):
         outcome = "cut"  # nobody catches up from a peer that keeps less
     if outcome in (None, "complete"):
         visit.complete_from = held_from(visit.owed)
