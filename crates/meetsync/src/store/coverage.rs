@@ -59,7 +59,9 @@ impl Manifest {
         match Keep::covers(wanted.as_ref(), self.coverage.keep.as_ref()) {
             _ if wanted == self.coverage.keep => Ok(()),
             false => Err(StoreError::KeepsMore(held)),
-            true => self.update(disk, |manifest| (manifest.caught_up, manifest.coverage.keep) = (false, wanted)),
+            true => {
+                self.update(disk, |manifest| (manifest.caught_up, manifest.coverage.keep) = (false, wanted))
+            }
         }
     }
 }

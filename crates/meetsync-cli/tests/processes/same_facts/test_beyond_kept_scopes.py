@@ -89,6 +89,15 @@ class BeyondKeptScopes(ProcessTest):
         phone.serve()
         self.assertEqual({phone.run("check", phone.key, "--team", team).returncode for team in teams}, {NO})
 
+    def test_a_caller_is_a_witness_also_below_an_admin_that_it_first_hears_of_in_that_meeting(self):
+        caller, called = self.phone("caller"), self.phone("called")
+        self.reconcile(caller, self.root)
+        self.enroll(self.root, "admin", "--role", "admin", "--scope", "north/a")
+        self.reconcile(called, self.root)
+        called.stop()
+        self.reconcile(caller, called.serve())
+        self.assertEqual(called.run("check", caller.key, "--team", "north/a").returncode, NO)
+
     def test_a_provision_that_fails_leaves_it_partial(self):
         phone, _ = self.root.request("phone", "--keep", "north")
         self.assertEqual(phone.run("provision", self.home / "misspelt").returncode, ERROR)
