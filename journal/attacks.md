@@ -247,3 +247,15 @@ Two trial changes confirmed the causes, and were thrown away. If a checkpoint ne
 If `took_effect` always looks the fact up, the second test passes, and the 149 become 0.
 
 Not tried: live daemons, a power loss during these steps, and the first attack with a repair or a snapshot in place of the compaction, which by the code should work as well.
+
+## What a thief can still cost
+
+These attacks cost time or room, and change no verdict.
+
+- **Make some lookups take time in proportion to its flood.** One is the first lookup, after each start, of a key of its own that has very many revoked or cut-off sponsors. Another is the first list of conflicts after each start or 8 MB of new facts.
+  The third is the first question about a team that a stolen admin has flooded with signers or conflicts. That takes [up to about 100 ms](verdicts.md#the-first-question-within-an-allowance) on a server for a team admin's allowance and 0.7 s for a coordinator's, until it is revoked.
+  The fourth is the first lookup, after each start, repair or `compact`, of a made-up key that begins like one with very many enrollments. With two real keys that begin alike, which take about 2^32 tries, it is every lookup. And each new roster of a team makes the next question about such a subkey in that team go through its enrollments again: 44 ms for 20,000.
+- **Make a device work after a revocation.** The revocation of a key with very many sponsors is in force at once, but its bookkeeping takes a step for each sponsor. Until that is done the device is no witness.
+- **Cost a round trip.** A thief's junk revocations can take two of the five places in an announcement, or three if the stolen key is a coordinator's. So several thieves can take all five. A thief can also search for ids and keys that begin like honest ones, so that a packed fact is misread and must be sent again.
+- **Slow a device down, by its share.** All the keys below one admin share that admin's time. Beside 64 of them on one core, the slowest of 20 honest meetings took 0.6 s at most ([the measurements](budget.md#sixty-four-hostile-peers)).
+- **Take memory, up to the budget.** All meetings together hold 16 MiB, and beyond that the subtree with the most loses a meeting. 64 hostile peers took a daemon to 46 MiB at most, and left it at up to 13 MiB when idle.

@@ -87,3 +87,23 @@ The bugs that we planted to prove the checks had the same bias. Each broke somet
 8. **Run honest extremes through the same checks**, so that a defence cannot pass by refusing work.
 9. **Measure what an outsider sees, and what all peers cost together.**
 10. **When an attack gets in, mend the rule and then vary the attack.** A new excuse in a judge, or a new limit in the promises, is a finding and needs an independent check.
+
+## What broke the first design
+
+[The first design](README.md#the-three-designs) asked devices to recognise floods, and to be either wholly up to date or not at all. An independent check broke it in thirteen ways, and [the table above](blind-spots.md#what-we-measured) has our measurements of the first ten. Each now has a test.
+
+| | what went wrong | what prevents it | the test |
+| --- | --- | --- | --- |
+| M1 | A stolen admin kept its own revocation from crossing, by spreading junk over hundreds of keys | A revocation is filed beside its key's enrollment, above all that the key signed | `meetings/bounded_floods/floods.rs::a_thief_cannot_bury_its_own_revocation_or_another_teams` |
+| M2 | A flood hid another key's revocation, and the peer answered `trusted` | Fair shares, and no yes without agreement on that key | `meetings/witnesses/answers.rs::no_yes_is_given_while_a_revocation_or_a_roster_may_lie_in_what_is_left` |
+| M3 | Honest devices passed on the junk of a key that they all knew to be revoked | Only accepted facts travel | `meetings/bounded_floods/dead_subtrees.rs::no_piece_of_a_revoked_keys_flood_travels_whoever_has_the_revocation` |
+| M4 | Junk in small pieces, or in rosters that pack well, filled every disk unnoticed | Allowances count the facts' own bytes, for good | `meetings/bounded_floods/allowances.rs::a_thief_stays_within_its_allowance_over_any_meetings_restarts_and_keys`, `thieves/bounded_floods/large_rosters.rs` |
+| M5 | A device that had lost a revocation took the thief's word that nothing was missing | The second copy; a first witness must be confirmed; agreements fall with their witness. **An old copy of the whole disk remains open** | `library/store/second_copy.rs::a_thief_cannot_undo_its_revocation_after_damage_a_wipe_or_an_old_copy_of_the_store`, `meetings/witnesses/answers.rs::an_agreement_lapses_with_its_witness_and_an_older_one_stands` |
+| M6 | Two stolen devices got their honest admin blamed for their flood | Nobody is blamed, and each device has its own allowance | `meetings/bounded_floods/allowances.rs::full_devices_are_named_themselves_and_their_team_goes_on` |
+| M7 | One false report of a flood stopped all questions about teams | No word of a peer's ends an agreement or raises a warning | `thieves/theft_stays_local/claims.rs::no_accusation_makes_a_device_refuse_or_warn` |
+| M8 | Honest bulk work was reported as theft, and the report never ended | A warning is a size against an allowance, and ends when that is raised | `cli/allowances.rs::forty_new_teams_and_five_hundred_tablets_raise_no_alarm` |
+| M9 | A thief's spare keys took a gigabyte of memory with a few megabytes of packed facts | Facts are counted while they are rebuilt, and all meetings share one budget | `thieves/bounded_floods/memory.rs::a_group_is_counted_while_it_is_rebuilt_and_before_it_is_verified`, `thieves/bounded_floods/crowds.rs::many_keys_share_one_budget_and_push_out_only_each_other` |
+| M10 | A stranger could track a device by replaying a frame, and an invitation was enough to learn its team | The members' secret, and a first reply of fixed size | `thieves/theft_stays_local/outsiders.rs::a_replayed_meeting_gets_the_same_answer_from_any_device_and_is_no_meeting`, `thieves/theft_stays_local/outsiders.rs::a_handshake_made_from_an_invitation_gets_no_more_than_silence_does` |
+| M11 | A device that had been away for a week refused every question for dozens of meetings | Agreement subtree by subtree, the own teams first | `meetings/witnesses/answers.rs::a_returning_device_answers_for_both_teams_and_all_members_after_one_meeting` |
+| M12 | A fleet whose roots stayed offline could never catch up | A signed snapshot or whole bundle catches a device up | `cli/stores.rs::a_fleet_whose_root_stays_offline_starts_from_its_bundle` |
+| M13 | Other versions of the protocol, of facts and of the store were all refused | [Releases can be mixed](../docs/behaviour.md#10-releases-can-be-mixed) | `thieves/same_facts/versions.rs::with_no_version_in_common_revocations_are_swapped_and_both_say_why`, `library/frozen/stores.rs::the_store_of_every_format_opens` |

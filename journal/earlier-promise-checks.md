@@ -1,6 +1,6 @@
 # Checks against the frozen promises
 
-Every run of [the checks](../checker/README.md#the-frozen-promises) against [the frozen promises](../docs/frozen-promises.md), good or bad, by commit. Every device was a process of its own, on one machine of 32 cores that other work kept busy.
+Every run of [the checks](../checker/README.md#the-frozen-promises) against [the frozen promises](../checker/frozen-promises.md), good or bad, by commit. Every device was a process of its own, on one machine of 32 cores that other work kept busy.
 
 ## `d65c0dc`, before any fix
 
@@ -32,7 +32,7 @@ Both of the fleet's B15 alarms were traced. One is bug 6: a flipped bit destroye
 | `spot`, with `bafd728` as the earlier release | **failed**: 26 held, and D38 was broken (bug 46) |
 | `plain`, 180 s | no violation, in 261,221 requests and 559 restarts that owed facts |
 | `full`, 180 s | no violation, in 236,273 requests and 518 such restarts |
-| `mixed`, and the drills | not run again. [The list](../docs/frozen-promises.md) has their results at this commit |
+| `mixed`, and the drills | not run again. [The list](../checker/frozen-promises.md) has their results at this commit |
 
 The history checker excuses the limits that the documents admit, which is why it passes where the strict check fails.
 

@@ -190,3 +190,17 @@ We changed the search twice after it had missed M2, so M1 to M3 are not a blind 
 A breach that needs several things at once is found by one or two climbers in eight, after a thousand trials or more. So a short run that finds nothing is weak evidence: use several seeds,
 and replay the saved cases. The search also cannot find what a shape cannot say. It has no thief that takes part in a meeting, no ids ground to be equal, and no failing disk.
 Its floods have thousands of facts, not millions, and the honest network has only 1,172 facts.
+
+## Where the fair shares end
+
+- **Some floods miss [the targets](../docs/behaviour.md#7-a-flood-gets-only-its-share-of-the-airtime)**. None has led to a wrong answer.
+  - A revocation gets ahead of a flood while it is among the 256 that its carrier lists as the latest. Once that list is full, each region keeps about ten places in it, so ten later revocations or five thieves in that region push it out. Half of a team's places go to the keys that were enrolled first, so new keys in its own team do not. Once out, it waits for the search down the tree, which has taken 25 round trips.
+  - Huge facts or junk on both sides make honest facts take several seconds. After a meeting of 3 s beside such a flood, a device can still refuse answers that the thieves could not change.
+  - Many revoked thieves have slowed a meeting by 6.3 round trips.
+- **A revocation that is sent in reply to an enrollment skips the queue.** So an admin that plants padded revocations on one device, and those keys' enrollments on another, gets more than its share of the link between the two. That once held up honest facts for half a minute. The cause of most of it is fixed, and the floods tried since take under 2 s.
+- **A search can take several meetings**, if a thief has jammed a sketch or the meetings are very short. It goes on between the same two devices, while the listener keeps running. A single fact that takes longer than the meeting waits for a longer one, and so do the answers that rest on its author's facts.
+- **A small flood is not separated from honest facts.** Up to about 1,280 differing items can share one sketch and one digest. The honest facts still get their share of the link, but agreement on them, and so the answers about other teams, waits for that flood's airtime: at 1,000 kbit/s up to about 1.5 s, or longer if its facts are large.
+- **For a key below the flooding key, there is no bound in round trips.** Where a sponsor has too many revocations to reconcile soon, a device asks for those of the keys that it has trusted longest. In one meeting it asks about a sponsor's oldest 256 keys, and 128 of its younger admins and devices, which are chosen anew each time. It asks about 2,048 keys in one subtree, and 4,096 in 16 subtrees besides the first sponsor of each
+  ([`limits.rs`](../crates/meetsync/src/meeting/limits.rs)). Other revocations there cross with the flood, at that subtree's share. In a full subtree every trusted key is asked about after all else, at about 8 bytes a key, and a meeting that is too short for that is cut. The next one with that peer goes on from there, and an older agreement can give a yes until then.
+- **Older keys get that priority only for their revocations.** An honest enrollment or roster under a sponsor with many keys waits among the junk.
+- Shares are by sponsor, so honest work below a stolen admin shares that admin's airtime with the thief, and several thieves in different subtrees get a share each.

@@ -111,7 +111,7 @@ It also found what the documents had wrong or left out. All of this is now in th
 
 ## Where we were wrong
 
-- **"The judge covers the promises."** Someone new then listed [the claims](../docs/claims.md) from the documents, before reading the checker, and wrote a lie for each. 30 of those lies passed.
+- **"The judge covers the promises."** Someone new then listed [the claims](../checker/claims.md) from the documents, before reading the checker, and wrote a lie for each. 30 of those lies passed.
   The worst gap: a device with an old or empty disk could answer after any call, even one that was cut and brought nothing.
 - **"The runs cover devices that answer for some teams only."** Clients never asked about the one team that thieves fill. Now they ask about it and then about another, and the judge counts how often only the second is answered.
 - **"One machine's disks fail like the others'."** A disk in memory gives back all of a failed allocation, and needs no block for a folder. The first misled the recorder, and the second a check of an error's words.
