@@ -48,6 +48,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [formats](formats.md) | Facts, tickets and the wire are frozen, with room to grow |
 | [agreement](agreement.md) | A yes needs a recent comparison with a trusted peer |
 | [resuming](resuming.md) | A killed app goes on answering, a boot costs one meeting, and how many questions are refused |
+| [news-checked](news-checked.md) | An independent check of resuming, later enrollments, bulletins and the fleet view |
 | [later-enrollments](later-enrollments.md) | Equal revoked keys let a meeting speak for keys that are enrolled after it |
 | [honest-teams](honest-teams.md) | Only a device that has lost its past must doubt its first peer |
 
@@ -651,6 +652,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
 | [1520](bugs/bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signed a bulletin | fixed |
 | [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |
+| [1522](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop on a disk that had just healed left an outdated note at rest | fixed; after a kill it is limit A |
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
 | [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |

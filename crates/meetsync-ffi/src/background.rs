@@ -155,5 +155,5 @@ fn maintain(
         }
     }
     // An app may never keep the device open for longer than one question takes.
-    device.finish_copy_check();
+    device.prepare_to_stop();
 }

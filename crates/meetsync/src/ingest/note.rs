@@ -137,6 +137,12 @@ impl Ledger {
         self.note.iter().for_each(|note| note.remove(|| self.seals().renew(self.store())));
     }
 
+    pub(crate) fn remove_stuck_note(&self) {
+        if self.note.as_ref().is_some_and(|note| note.state.lock().is_stuck) {
+            self.remove_note()
+        }
+    }
+
     /// To be called once all that it has learnt has had its effect, also on the agreements.
     pub(crate) fn end_intake(&self) {
         if self.note.as_ref().is_some_and(Note::end) {

@@ -85,7 +85,7 @@ pub fn serve(
         if let Err(error) = std::fs::remove_file(&socket).at(&socket) {
             tracing::warn!(%error, "could not remove the API's socket");
         }
-        node.device.finish_copy_check();
+        node.device.prepare_to_stop();
         ran.map_err(|panic| Failure::System(io::Error::other(panic)))?;
         if node.restarts.load(Ordering::SeqCst) && signals::may_restart() {
             crate::log::flush();

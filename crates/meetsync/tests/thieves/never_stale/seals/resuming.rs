@@ -182,6 +182,22 @@ fn a_start_that_cannot_remove_the_note_does_not_believe_it() {
 }
 
 #[test]
+fn an_orderly_stop_just_after_both_disks_have_healed_leaves_no_outdated_note() {
+    let net = Network::new();
+    for arrive in ARRIVALS {
+        let (home, device) = at_rest(&net);
+        device.prepare_to_stop();
+        assert!(home.path(NOTE).exists());
+        home.faults.lock().killed_after = Some(0);
+        arrive(&net, &device);
+        home.heal();
+        device.prepare_to_stop();
+        drop(device);
+        assert_starts_stale(&home);
+    }
+}
+
+#[test]
 fn there_is_no_note_while_any_meeting_is_open() {
     let net = Network::new();
     let (home, device) = at_rest(&net);
