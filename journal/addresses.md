@@ -25,3 +25,10 @@ Each was checked against its source.
 | A one-shot query of multicast DNS got no reply | RFC 6762, 6.7, as four responders quote and implement it | A query from another port than 5353 gets a reply to that port, with its id and question, 10 s to live, and no cache-flush bit. Only on the device's own subnets and 16 a second, since a source can be forged |
 | The textfile collector does not read OpenMetrics, so four counters lost their types | node_exporter's issue 1988 | Prometheus's own format, unless `Accept` asks for OpenMetrics, as the Prometheus server's does. No one text is right for both |
 | BlueZ 5.66 has one notification socket | its `gatt-database.c`: `ccc_write_cb` only counts a second subscriber, and `sock_io_read` notifies all | A caller with no writer of its own is heard, so its announcement counts, and a subscriber that stays silent loses the socket at the next packet after 10 s. A second meeting cannot be had, since no notification can be addressed. This has run only against a unit test, not on that BlueZ |
+
+## How an address is read and dialed
+
+`meet`, `--listen`, the API and the settings read an address alike: `192.168.4.1`, `base.example:7420`, `2001:db8::1` or `[fe80::1%wlan0]:7420`. Without a port it means 7420, though a modem's must have one, and so must a name without a dot, which might be a nickname. IPv6 needs brackets before a port, and a link-local address needs its interface.
+Anything else, such as `192.168.4` or `tcp://base.example`, is refused with the reason. Each address of a name is tried, a quarter of a second apart, until a key is proved at one. `listen` takes the first that the device has.
+
+`status` names each entry of `peers` that has not been met since the start, or was not at the last try, and says why. A slip in one entry keeps the daemon from no other. While the name server is silent, a listed name is dialed where it was last found.

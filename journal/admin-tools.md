@@ -51,3 +51,22 @@ Putting revocations first is not enough either: in the design of that time, one 
 forward into the part that enrolls its key.
 
 Exporting 3.8 million facts (1.24 GiB) took 111 s on the same machine. Choosing the urgent revocations reads them all: 1.6 s with 100,000 junk ones.
+
+## What a rescue inherits, and what bundles hold
+
+In the request each key signs for the other, and from the last enrolled key on its trail `enroll` takes the scope, the label and the nickname. It never takes the role `admin`, since a thief may have given that,
+and it refuses if that key or a later one is revoked, unless given `--even-if-revoked`. It then offers the [successor roster](../docs/api.md#get-v1successor-roster), and signs that if told yes, `--yes` or `--team`, and never with `--no-team`.
+
+Neither grants more than the old key had, unless asked to. `--role` is needed if the old key's role is not known here, or if it was another key's subkey: a subkey acts as whoever enrolls it. `--role admin` needs `--scope` if the old key's scope is not known here, or if the default would be wider than any that it had.
+Without `--team`, no roster is offered for a key that a later roster left out, even if it is listed again, for a device that is given another scope, or for a new key that was enrolled already.
+In a request of an earlier release only the old key signs, as a thief can for anyone's request. It then gets the old key's nickname, label and place only by `--name`, `--label` and `--team`.
+The console asks for the role in the same cases, and always lets you leave the device off the roster.
+
+`import` takes bundles that follow each other in one file or pipe, with only zeros or white space between them. Anything else there, a damaged signature too, is an error once the facts are stored. It verifies every fact, stops at the first part that is cut short or damaged, and does nothing for freshness. [Allowances](../docs/cli.md#allowances) do not apply to a bundle,
+but it [asks](../docs/cli.md#what-cannot-be-undone) before it stores more than 1,000 revocations of keys that nobody is known to have enrolled, unless a trusted member has signed them. A whole bundle that a trusted device has signed may bring 4 MiB more of them unasked.
+
+An urgent export has the revocations of `keys`, or else those of the admins and devices that would be trusted without them, or that a trusted key has revoked: the latest first, but no more than eight from one subtree
+before the others have had their turn. "Latest" takes turns between the order of arrival and, among one signer's, their dates. The last that this device has signed comes first or second. If that is of an earlier key, the present key's comes just before it. Up to 512 orphans follow, and then those that a failing disk has kept out of the store. Each is in force by itself. The revoked [earlier keys](../docs/cli.md#fresh-keys) of those devices come last, where this one knows them. `left_out` counts those that did not fit.
+
+`cosignatures` gives `untrusted_asker` if the plan's author is revoked or cut off, or is unknown here. While no key has been revoked, an unknown author passes if it is one of the guardians, or the key to revoke is unknown too. A revocation that the disk has declined counts too. Set `even_if` to that standing only when a person has been told of it, and agrees.
+The revocation of an admin or a device is stored together with a **notice** of it, unless it cuts this device off. The notice carries it to devices that hold no live enrollment of the key.

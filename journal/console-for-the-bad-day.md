@@ -43,3 +43,17 @@ Instead the daemon runs its own program with `--json`, for six typed actions, an
 
 A rescue restarts the daemon, which would have closed the console just before it had to show the request. The listening socket is now handed to the new daemon. Binding the port again was the other option,
 but another user could have taken it in between, and been sent the secret.
+
+## What protects a phone's link
+
+Everyone on a hotspot can listen, send, and pose as another address, the stolen tablet included. So:
+
+| someone who | is stopped by |
+| --- | --- |
+| listens | TLS 1.3. Each link has a new key and certificate, which are never on disk |
+| connects, or guesses | the same 128-bit secret and checks as on loopback |
+| photographs the QR code | a code that works once. A second use ends the link for both, and says so |
+| poses as the device | **the person, who compares fingerprints.** The phone warns of the unknown certificate either way. Its SHA-256 must begin with the eight pairs of digits that the device shows |
+
+**Whoever taps past the warning without comparing is not protected from the last of these**, and an impostor then has all the console's powers until the link ends. Nor does anything stop a neighbour from jamming the port.
+A stranger who uses a photographed code first has access until its owner tries it. A phone cannot let in another phone. All this has been tested in Chromium and on loopback, and not on a real phone.

@@ -33,3 +33,12 @@ Beyond `max_meetings`, admitted callers are cut as before. By then their announc
 ## Since then
 
 An independent check showed that the slow caller above is cut in any lasting crowd, whatever the addresses ([bug 1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md)). Now only a caller whose announcement has arrived is ever cut for another.
+
+## The places and their limits
+
+Callers who have not yet been admitted have 128 places and 10 s each, or up to two minutes more while their bytes keep coming on a very slow link. Half of the places are open to anyone. The others are only for callers whose announcement has arrived whole.
+Up to 2,048 more wait, or an eighth of the limit on open files if that is less. **A waiting caller's announcement is read when its turn comes, even if it has gone by then.** The IP address with the fewest goes first, and its newest caller.
+For one that waits, the oldest caller from whichever address has the most of those others is cut, once it has had a second. A waiting caller has 10 s for its announcement. So holding connections open keeps nobody out, though a crowd can make a caller wait. Past the limit, the oldest waiting caller from whichever address has the most is hung up on at once.
+
+Admitted callers have `max_meetings` places, and so have the meetings that this device dials. When those of the callers are full, the newcomer gets in and another is cut. They count by root, then by each sponsor in turn, then by key, so all the keys that a stolen admin makes count together.
+All meetings share the processor and one budget of memory down the tree, so the keys below one admin count as one.

@@ -27,3 +27,8 @@ Real daemons, 3 million facts, meetings of 3 s on the standard link, with the sp
 
 A full subtree of revoked members keeps the briefing from happening, since all of tier 0 must be agreed. The device then waits until it has caught up, as before.
 No existing test was restated. [Partial devices](partial-devices.md#the-simulator) has the planted bugs.
+
+## What a briefed device answers
+
+A new device catches up in the same way, but need not wait for that. Once its sponsor, or another key above it, has agreed with it in one meeting on all revoked admins and devices and on its team, it is **briefed**.
+From then on, any witness lets it answer about admins, devices and its own team, and about the team's subkeys once the sponsor has also agreed on the revoked ones. Until it has caught up it refuses the rest, is no witness, signs nothing as an admin, and follows no handover.

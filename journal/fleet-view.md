@@ -45,3 +45,22 @@ An idle meeting had 4 bytes to spare, and a message each way takes more. But the
 | --- | --- |
 | `status_says_whom_a_revocation_has_reached_and_whom_it_has_yet_to_meet` | It asserted that a restart forgets the peer. It now asserts that exactly that peer is still listed, and the other still to be met |
 | `a_thiefs_many_keys_push_out_only_each_other` | The same story and sizes, on the slots |
+
+## What the view counts
+
+A team is all the keys that a root or a region's admin has enrolled in one scope, with all below them. A device that keeps only some scopes lists only the teams in those.
+
+**It shows only what has reached this device.** A silent team may be out of reach, or may have had nothing to sign. A team that is not silent may still lack a revocation.
+The dates are the signers' own. Facts that are over an hour ahead are left out, and counted. A thief who backdates its junk does not show as growing, but does [near its allowance](../docs/cli.md#allowances).
+
+The first look reads the whole log, which takes a few seconds at 3 million facts. For five minutes, a daemon then reads only what is new.
+
+A release build from a Git checkout also gives its commit in `--version`. The bindings have a build of their own. A development build's hash leaves out the program's own sources.
+
+`status` and the console list, for the last three revocations that concern the device's team:
+
+- **has reached**: the peers with which a meeting agreed on that revocation. A meeting that is cut later still counts. One that began before the revocation was in force here does not.
+- **yet to meet**: the other trusted admins and devices of this device's team and of the revoked key's, or for a coordinator of its whole region. They may well have it from someone else.
+- **cut off**: those that lost their trust with the key. They get no meeting, so nothing shows whether they have heard.
+
+It is a peer's own word, at the time of that meeting. The device remembers 512 meetings, also after a restart. It claims less after a compaction or a repair, and a power cut may cost the last few.

@@ -64,3 +64,19 @@ One upgrade was also run on real processes: a daemon of 0.1.0 kept a revocation 
 | `second_copy::ten_thousand_revocations_fit_and_a_start_reads_none_of_them` | the same | A look at the home follows the check of the copy, so two calls are due in place of one. Neither may write |
 | `second_copy::beside_a_bad_sector_new_revocations_are_copied_…` | the same | The maintenance that follows a commit now runs, and its reads count towards the same limit. The last start has no home to read. It found a fault: with the home, each revocation had the failed rewrite tried again, at 128 KB of reads here |
 | `seals::faults::nor_does_one_that_was_trimmed` | `nor_does_a_long_one_which_drops_none` | Nothing is trimmed, so all 100 keys must be revoked after the wipe |
+
+## What a migration needs, and what it cost
+
+**A store of format 14, from release 0.1.0, is migrated as the device starts.** Nothing is rewritten, and cursors stay valid. It is safe to stop it, or to lose power.
+
+- The revocations in the `spare-*`, `shelf` and `unpaid` files are put in force. Those files go once that is durable, so on a full disk they may stay for a while. Do not delete them.
+- Maintenance checks every fact again, while the device answers. A command without a daemon does that to its end, once. A store that [may hold an invalid one](bugs/bug-806-an-invalid-enrollment-is-cached.md) is checked first, and repaired if it does.
+- A device that had marked a subtree now refuses every question and only swaps revocations, until you hand the revocations in again and run `declare-current --handed-in-again`. Do that before you upgrade it.
+
+**A store of format 12 or 13 is converted at the first start**, and the device does nothing else meanwhile. A terminal shows a progress bar, and the daemon logs each step. It is safe to stop it, or to lose power: the next start goes on where it stopped.
+
+- **Leave free room of 225% of the `facts-*` files in `store/`**, or 90% for format 12: about 1 GB for 3 million facts. From format 12 to 13, such a store went from 1.49 GB to 0.70 GB, and took 0.62 GB more than before at the peak. That cost 9 minutes of one core in a test build, and 29 MiB of memory.
+  The conversion now also verifies every old fact, which takes about as long as an `audit` more.
+- With less room the device works all the same, but its records stay as they are, without [the new protection against damage](../docs/behaviour.md#6-damage-is-never-answered-from). It logs a warning, and tries again at each start.
+  But it does not start until its new index fits, which takes the place of the old one. Other programs can take that room meanwhile. It then says that the disk is full, and loses nothing.
+- Any cursor that an app holds into the list of arrivals becomes invalid, as after a `compact`. With too little room, that happens again at the later start that packs the facts.

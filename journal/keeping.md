@@ -78,3 +78,20 @@ Catching up came only from the founder, by a meeting or a snapshot, so a fleet w
 That does not work for a bundle, which goes into a store that already holds other facts, such as its own enrollment. So the voucher signs the hash of the bundle's parts. A token from before the first part shows whether either store was repaired on the way.
 
 The parts go through the local API one by one, and the caller hashes them. So the device takes its operator's word that none was left out, as it does for everything else that it signs.
+
+## The details of compacting and provisioning
+
+What a revoked key signed stays on the disk until you run `compact`. Meanwhile it counts against a device above it, and against an admin only beyond one further allowance (half of one for a deputy). `compact` drops every fact that is cut off, except pending facts and the device's own consents to a successor, and never a revocation. No verdict changes.
+It needs free space for a second copy of what stays, and the device works meanwhile. A kill or a power loss leaves the old store or the new. A snapshot that shares the store's files is not touched, and its space is not freed.
+If a repair has left records that it cannot read for want of a lost enrollment, those can be most of the log. It then fails with `not_caught_up` until a complete meeting has had the chance to bring that enrollment. After that it keeps the ones that still wait, since it cannot tell whether they are cut off.
+
+Afterwards the device has still caught up. As after a repair, meetings under way are cut, cursors are void, and it answers again after its next meeting. If nothing is cut off, it only reads the log: nothing changes, and it needs no room.
+A key whose enrollment was dropped is unknown afterwards. `enroll` takes it for new, unless a roster in force lists it or its request was made with `--keep-key`.
+
+`snapshot` reads the whole store first, and a compaction or a repair waits meanwhile. If it finds damage it waits for the repair, and fails if that takes over a minute or has lost facts.
+`provision` runs on a device that has joined, with its daemon stopped. It verifies every fact, keeps those that the device already held, pending ones too, and changes nothing if it fails, except that it repairs damage which it finds in the old store.
+It also keeps the records that a repair could not read for want of a lost enrollment. If the snapshot lacks their facts, it needs room for a second copy of the new store.
+It refuses a snapshot whose signer is revoked or cut off by the facts of both stores together, and one that nobody vouches for if the device has already caught up.
+With `--same-machine` it verifies nothing and shares the snapshot's files: use that only for a snapshot that this machine took. It is [one word](../docs/cli.md#catching-up), like any other.
+Either way, the device has then caught up only if the snapshot is signed by a trusted root, admin or device that had. One signed by a key that the device knows as revoked or cut off is refused.
+A snapshot does not hold the members' secret. A device without it answers nothing. It meets the devices that know its key, and gets it from the first of those that has it, so one welcome does for a team.

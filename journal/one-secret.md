@@ -114,3 +114,33 @@ Many other tests only gained `--give-up-key` where they move an admin or ask an 
 | | `…needs_a_persons_word_also_after_a_compaction` | the same, but **a roster now lists the key**. Unlisted, it would pass for new: see the costs |
 | `showing.test.js` | the two in which a sponsor ended a key that she is not above | the same names: the root's page does it |
 | | `a rescue puts no member back unseen…` | the same: the admin must also choose the roster |
+
+## What the commands do with earlier keys
+
+A root that is not revoked is never replaced. In these cases `--yes` is not enough, and a script needs `--give-up-key` too:
+
+- The key is a trusted admin's, or may be by a handover that the device has yet to hear of, or the device has lost its past and cannot tell.
+- The key is trusted, and the device does not know the sponsor as a trusted admin.
+- Eight requests in a row have come to nothing, so that the next cannot name the key before them.
+
+The request carries the device's **trail**: the proof that it had its last eight keys. It also has up to four of the subkeys' revocations, and the rest travel in meetings. It has no revocation of the old key, so a photograph of it can end nothing.
+**The old key stays trusted until a person revokes it**, and a backup may hold its secret. The sponsor passes the trail on to every device, so that these can show it:
+
+| where | what it does with earlier keys |
+| --- | --- |
+| `enroll` | names them, and offers to revoke those that it can. With `--yes` it does so only if given `--revoke-earlier` |
+| `revoke`, also `--for-later` | names them (`earlier_keys`), and revokes those that it can with the present key. The others are in `not_revoked`. It warns if there was too much to read |
+| `status`, and the console's first page | list the replaced keys below this device that are still trusted (`replaced_keys`). `status` also names the device's own (`earlier_keys`), even if its sponsor has not passed them on. To mend that, give `enroll` the whole request again |
+| `import`, `datagram` | name those of the keys that they revoke |
+
+A device can revoke an earlier key with the present one if it is above that key, and neither it nor the moved device knows it as an admin's. A team hangs from an admin's old key: [hand that over](../docs/cli.md#handover), and then revoke the key by name.
+A device that has just moved is still known by its old key. So `revoke`, `import`, `datagram` and the console also name the keys that it has taken since ([`later_keys`](../docs/api.md#get-v1later-keyskey)), once the new sponsor's facts have come. They revoke none of those: ask that sponsor, and have it revoked.
+
+`join --keep-key` is the one exception. It gives a trusted key a second sponsor, so that it stays trusted if the first is revoked. It asks, and refuses an invitation unless that is signed by an admin whom the device trusts and who is not below it.
+On the other side, `enroll` refuses such a request, a key that it has seen enrolled before, and one that a roster in force lists already (but for that of `--team`), unless given `--even-if-known`: the key may have been stolen and revoked where this device has not heard of it.
+
+`POST /v1/request-reviews` gives `{reviews: [{standing, keeps_key, listed_in, old?, inherits, revoked?, earlier}]}`: what `enroll` [checks](../docs/cli.md#rescue) before it signs. It reads every team's roster, so send many at once.
+Given a `request`, `POST /v1/enrollments` and its batches make the same review, and refuse with `bad_request`: a key that is not new, unless `even_if_known`, and a device whose earlier key is revoked, unless `even_if_revoked`. `listed_in` names a team whose roster may list a new key already. A rescued admin needs a `scope`, unless this device's is known to be no wider than her old key's.
+
+`GET /v1/later-keys` gives the keys that the device with `key` [has taken since](../docs/cli.md#fresh-keys), as far as sponsors have said, but for those that are revoked. Show them once `key` is revoked, and revoke none unasked.
+It reads up to 131,072 facts, shared down the tree, and checks up to 256 signatures. Beyond that `is_complete` is false.

@@ -55,3 +55,19 @@ Seed 269 was at first taken for an overflow of the budget, which was a wrong gue
 
 Sixteen planted bugs each take away one rule, and each is caught within 500 seeds. Four were missed in 600 at first, since a wrong answer also needs a stale witness at the right moment.
 The judge now also checks that a device which has caught up holds all that it keeps, and that one which has not answers for no other team.
+
+## What a partial device holds and refuses
+
+- It holds every admin and device of the network, and their revocations. Of the rest it holds its scopes' rosters, all that the keys in them have signed, and its own subtree.
+- It answers as a whole device would, or refuses with `not_kept`: about other teams, about a key that is unknown or cut off, and in place of a no if the roster lists a member from another scope. [Limit H](../docs/promises.md#what-no-system-can-do) is the one exception.
+- It is a witness only for what it keeps. So its meetings end as `partial`, only devices that keep no more catch up from it, and it signs no snapshot or whole bundle.
+- It refuses other scopes' facts from its operator, but takes and carries any revocation. So fill it from a snapshot: a whole bundle would leave it every revocation there is.
+- `provision --keep` takes only those scopes of a snapshot, and fails if the device already holds others. One finished meeting then catches it up.
+
+A device of release 0.1.0 that dials a partial one reconciles all that this keeps. When it is dialed, only admins, devices and their revocations cross.
+
+## Why drivers stay whole
+
+**Drivers and depots must stay whole.** A roster travels only through devices that keep its scope, so whoever moves between camps has to carry them all. In a model of 40,000 devices, whole drivers (3%) were enough. With a random 10% whole instead, those fell further behind every day.
+A depot serves teams from anywhere, and only a whole device can answer for them all, deny a stranger's key, sign a snapshot or catch another whole device up.
+A whole device that meets only phones stays fresh for their scopes alone, so let it meet another whole one every day.

@@ -67,3 +67,21 @@ In the 780 s none of 19,318 questions was refused. A revocation was at all twelv
 
 No test was restated. `transport/schedule/tests.rs` is now `tests/mod.rs`, whose helpers fill the new fields.
 The new ones are `transport/schedule/tests/budgets.rs`, `meetings/converging/radio_budget.rs`, `test_metered_link.py` and the bindings' `test_links.py`.
+
+## The quotas in full
+
+- **Routine tries** pass on or ask for ordinary facts. A device earns three in each `meet_every`, and can save up 16. Its peers take turns, and none waits longer than a quarter of `stale_after`.
+  In a team of 13 that gets 20,000 facts a day, that is 1,700 meetings a day for each device, and all have such a fact after about five minutes. With mains power, shorten `meet_every`.
+- **Dialing every peer** has a quota for any 24 hours. Past it, the pause before each further time doubles from one second, and routine tries carry the news meanwhile.
+  So a thief who enrolls and revokes devices without end causes a few dozen a day, and none of those counts against a revocation outside its subtree, or its own.
+
+  | for | times a day |
+  | --- | --- |
+  | revocations below one root; below a key that a root has enrolled; below any deeper key | 512; 32; 16 |
+  | what this device has signed | 32 |
+  | others' enrollments and rosters; revocations while the store cannot be read | 8 each |
+
+- **On a low battery** (`POST /v1/battery`), routine tries are earned six times as slowly, and others' enrollments and rosters wait for those.
+- **`metered_peers`** share `metered_bytes_per_day`, counted both ways, over any 24 hours. A quarter can be spent at once, and the rest comes evenly, so a backlog never silences the link for the day. A meeting is cut when it has used what there is.
+  On top of the cap, a meeting of up to 64 KiB is allowed for a revocation, at each start, and after a quarter of `stale_after` without one. A restart forgets at most 64 KiB.
+  Callers, `meetsync meet`, packet headers and what is in flight at a cut are not counted, so leave a margin.

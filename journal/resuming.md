@@ -102,3 +102,7 @@ Eleven planted bugs each take one rule away, and the simulator's scripts catch e
 So the scripts have disks that are read-only, or fail only the log and the home. Nothing is planted for the awaited facts in the stamp.
 
 Seed 44106 of `--resuming` failed, because the judge forgot a device's meetings at a start that died before it had read the note. The next start had rightly resumed.
+
+## When a restart still costs a meeting
+
+A restart still costs a meeting if it cuts a meeting or a commit short, if the device was waiting for a second word, or if its disks were mounted anew, as in a container.

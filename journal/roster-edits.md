@@ -74,3 +74,18 @@ The store of 3 million facts had no edits, having been written by 0.1.0. Its fir
 | `a_settled_conflict_is_still_listed_but_raises_no_alarm_until_its_settler_is_revoked` | the settler's empty roster has its edit, or it would be an undone addition |
 | `a_batch_signs_one_roster_for_each_team_and_only_once`, `test_a_key_store_signs_facts_but_not_meetings`, `a_roster_under_any_number_of_chains_is_copied_only_so_often_and_makes_no_conflict` | they count the edits too |
 | the simulator's check that nothing is signed unasked | an edit passes if it is of that team, and agrees with the list that was asked for |
+
+## How the commands treat flags and conflicts
+
+An edit is signed only while the roster that it was made from still stands. If a meeting or another command changes that first, the command makes its edit again on the new roster. If a person had been shown the old one, it fails with `changed` instead.
+
+A conflict is **settled** while a higher version is in force, with two exceptions. They are flags, and change no answer.
+
+- Each edit [records](../docs/protocol.md#roster-edits) whom it added and dropped. A key is flagged if the roster in force contradicts the highest live edit that names it: as `brought_back` if that dropped it, and as `left_out` if that added it. A key that took the place of its device's earlier one answers for that too, and a removal drops the device's earlier keys as well. The flag is listed at the edit's version, even if that has only one list. `roster add` confirms that the key belongs, and `roster remove` that it does not, even where the list stays the same. Revoking the key ends it too. To add a key that is listed and not flagged decides nothing, and `roster sign` confirms no return of a key that another admin has dropped.
+- One key other than a root signed two of the lists, or they come from the subtree of one admin whose scope is just that team. The conflict then stays, with that key as `made_by`, until an admin outside its subtree signs a higher version, with the same list or another.
+
+`status`, the console's home page and the metric count only unsettled ones; `roster show` and `roster conflicts` list every version that has two lists.
+Revoking the admin who settled a conflict brings it back.
+
+While a team has a conflict above the version in force, `roster sign`, `add` and `remove` show what each list adds and drops, whom the new roster brings back, and whom it leaves out. They then ask, and the JSON
+gains `brought_back: [key]`. A person who agrees has decided about those keys. With `--yes`, each edit that the new roster undoes is flagged. `enroll` signs no roster of such a team, even with `--yes`.

@@ -57,3 +57,25 @@ Edits made the third way possible: copy the roster, but without that member. It 
 | `test_the_teams_admin_has_since_removed_a_member` and its control; `an_admin_who_moves_keeps_her_team_and_can_hand_it_over_to_her_new_key` | `--yes` is refused, and `--seen` takes the plan |
 | `test_after_a_flipped_bit_in_the_note`, now `test_beside_a_damaged_note_of_the_last_release` | the note is no longer written, so a damaged one is put there |
 | `test_roster_edits.py`, the two rescues | they also decline to revoke the old key |
+
+## What the commands refuse
+
+**`handover accept`** needs a fresh device. It copies the enrollments of the keys that have consented, all the leaver's rosters and edits in the successor's scope, and notices of the revoked keys among them. It lists all of that, and signs it or nothing: if the plan changes while it asks, it fails with `changed`. It refuses, and says why, if:
+
+| | cure |
+| --- | --- |
+| the copies would fill three quarters of an [allowance](../docs/cli.md#allowances) | have it raised |
+| a roster's version is so high that the team could run out | its signer withdraws it, by signing another list with that version |
+| the leaver has signed over 4,096 notices, further enrollments of one key and further lists of one version, as a thief would | revoke it, and rescue its keys |
+
+`--yes` signs no roster, and no key that has more than one role, scope or allowance from the leaver. Only a person can tell those from a thief's work. Without a terminal, read the plan with `--dry-run`, and give its code to `--seen`.
+
+**A running device below the leaver follows by itself,** once it is fresh: it signs all its live enrollments, rosters, edits and notices again under its new chain. A new enrollment or roster is signed under all its chains at once.
+It does so for its first 16 chains, and for any that branch off nearer to it than those; `compact` forgets those that are cut off.
+
+**`handover recover`** is for a device that heard of the leaver's revocation first. Nothing that is cut off is signed again until a person has seen it, so `--yes` is refused. Each roster is copied without the members whom another admin has dropped since, even one who has fallen. Revoke the keys that were lost or rescued since, or leave them out. It needs the facts, which `compact` drops.
+
+**`handover status`** waits for a copy of every enrollment, roster and edit below the leaver, and `revoke` says what has none. A stale device never says that it is complete, and exits 3 instead. An admin whose release copies only current rosters must be upgraded.
+A successor from below the leaver who is waited for consents to an invitation of the admin who enrolled it from above, which needs no accept.
+
+`status` names the coordinators, among this device and the admins that it has enrolled, with whom an admin of a narrower scope would fall. `deputy` cures that. It also names those whose last roster of some team the deputy has not copied. Only `deputy status` shows all that would fall, such as a device that she has enrolled herself.
