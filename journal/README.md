@@ -3,7 +3,7 @@
 Why meetsync is built as it is. Each entry is one key decision: what the problem was and how we knew, the options with their numbers, why one was chosen, and what we guessed wrong.
 
 An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../results/README.md) have the current figures.
-[The glossary](../docs/glossary.md) explains the terms, and [the older words](../docs/glossary.md#older-words) that early entries use.
+[The glossary](../docs/glossary.md) explains the terms, and [the older words](older-words.md) that early entries use.
 
 ## Start here
 
@@ -62,6 +62,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
 | [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
 | [layout-tried](layout-tried.md) | A newcomer follows a revocation with the architecture page alone |
+| [older-words](older-words.md) | The words that early entries use, and what they are called now |
 | [live-thief](live-thief.md) | What a flood costs while it goes round, a second sketch that leaves it out, and why it is not rationed |
 | [many-revocations](many-revocations.md) | Only one side names its keys, and a team's oldest keys keep their places in the list |
 | [accepted-facts](accepted-facts.md) | Nothing below a revoked key travels, and a revocation is filed above the thief's junk |

@@ -8,7 +8,7 @@
 
 ## Cause
 
-The judge was wrong. The peer never sent the roster. It lay in the device's own log as a [remnant](../../docs/architecture.md#the-store), and came back with its author's enrollment, as promise 6 demands. The judge took all that arrives during a meeting for the peer's, unless it had been pending.
+The judge was wrong. The peer never sent the roster. It lay in the device's own log as a [remnant](../../crates/meetsync/INTERNALS.md#the-store), and came back with its author's enrollment, as promise 6 demands. The judge took all that arrives during a meeting for the peer's, unless it had been pending.
 
 ## Fix
 

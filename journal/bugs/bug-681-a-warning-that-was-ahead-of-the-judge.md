@@ -8,7 +8,7 @@
 
 ## Cause
 
-The judge was wrong. It read the store and then asked for the status, which first takes [remnants](../../docs/architecture.md#the-store) back. The warning counted those.
+The judge was wrong. It read the store and then asked for the status, which first takes [remnants](../../crates/meetsync/INTERNALS.md#the-store) back. The warning counted those.
 
 ## Fix
 
