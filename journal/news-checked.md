@@ -7,6 +7,7 @@ It used real daemons, with strace for failing disks and a preload for wrong cloc
 - [1520](bugs/bug-1520-a-coordinators-daemon-signs-no-bulletin.md): a coordinator's daemon hardly ever signed.
 - [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md): one thief could silence every rebooted coordinator.
 - [1522](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md): a yes for a revoked key after an orderly restart.
+- [1523](bugs/bug-1523-the-fleet-view-makes-up-damage.md): a look at the fleet stopped a sound store's answers.
 
 ## What held
 

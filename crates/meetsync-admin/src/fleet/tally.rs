@@ -78,13 +78,13 @@ impl Tally {
                 self.add_member(name(&root.0), *root, None, (Role::Admin, &Scope::ALL, 0));
             }
         }
-        let mut records = view.records_from(start.unwrap_or(0));
+        let (mut records, took_effect) = (view.records_from(start.unwrap_or(0)), view.took_effect()?);
         while let Some(skimmed) = records.skim()? {
             match skimmed {
                 Skimmed::Packed { card, date, len } => {
                     self.count(self.cards.get(&card).copied(), date, len as u64, now)
                 }
-                Skimmed::Whole(record) if !record.pending => self.add(&record, view, now)?,
+                Skimmed::Whole(record) if took_effect(&record)? => self.add(&record, view, now)?,
                 Skimmed::Whole(_) => {}
             }
         }
