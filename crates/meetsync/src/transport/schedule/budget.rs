@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::entry::AddressEntry;
+use super::entry::{AddressEntry, AddressSource};
 use super::meter::{Meter, Ration};
 use super::routine::{Account, RoutineBudget};
 use crate::meeting::Report;
@@ -14,6 +14,18 @@ pub struct Budget {
     metered: BTreeSet<String>,
     /// No peer is kept waiting for longer, so that neither of the two goes stale.
     longest_wait: Duration,
+    /// The one whose turn it is comes first.
+    paths: [Path; 4],
+}
+
+/// How a peer is reached. These take turns at the routine tries: a listed peer may have no way to call with a revocation,
+/// so the wait for it must not grow with the neighbours, or with the addresses that a thief announces.
+#[derive(Clone, Copy, PartialEq)]
+enum Path {
+    Metered,
+    Listed,
+    Found,
+    Heard,
 }
 
 #[derive(Clone, Copy)]
@@ -35,7 +47,8 @@ impl Payment {
 impl Budget {
     pub fn new(longest_pause: Duration, longest_wait: Duration) -> Self {
         let routine = RoutineBudget::new(longest_pause, longest_wait);
-        Self { routine, meter: None, metered: BTreeSet::new(), longest_wait }
+        let paths = [Path::Metered, Path::Listed, Path::Found, Path::Heard];
+        Self { routine, meter: None, metered: BTreeSet::new(), longest_wait, paths }
     }
 
     pub fn set_metered(&mut self, addresses: BTreeSet<String>, mut meter: Meter, now: Duration) {
@@ -47,6 +60,21 @@ impl Budget {
 
     pub fn is_metered(&self, address: &str) -> bool {
         self.metered.contains(address)
+    }
+
+    /// How many other paths have their turn before that of this address.
+    pub fn paths_ahead(&self, address: &str, entry: &AddressEntry) -> usize {
+        let path = self.path_to(address, entry);
+        self.paths.iter().take_while(|other| **other != path).count()
+    }
+
+    fn path_to(&self, address: &str, entry: &AddressEntry) -> Path {
+        match entry.source {
+            _ if self.is_metered(address) => Path::Metered,
+            AddressSource::Listed => Path::Listed,
+            AddressSource::Found(_) => Path::Found,
+            AddressSource::Heard(_) => Path::Heard,
+        }
     }
 
     pub fn allows_at(&self, address: &str, entry: &AddressEntry, is_stale: bool) -> Duration {
@@ -63,6 +91,10 @@ impl Budget {
         let account = entry.account().filter(|_| can_wait);
         if let Some(account) = account {
             self.routine.charge(account, now);
+        }
+        if matches!(account, Some(Account::Admitted)) {
+            let path = self.path_to(address, entry);
+            self.paths.sort_by_key(|other| *other == path);
         }
         let meter = self.meter.as_mut().filter(|_| self.metered.contains(address));
         Payment { account, ration: meter.map(|meter| meter.ration(can_wait, entry.has_backlog, now)) }

@@ -414,8 +414,11 @@ impl Schedule {
 
     fn dial(&mut self, now: Duration) -> Option<Next> {
         let due = self.waiting(now).filter(|(due, ..)| *due <= now);
-        // Of those that have waited for the budget, the one that has been due longest goes first.
-        let address = due.min_by_key(|(at, _, entry)| (*at + entry.yields_for(), entry.due))?.1.clone();
+        // Of those that have waited for the budget, the paths take turns, each with the one that has been due longest.
+        let first = due.min_by_key(|(at, address, entry)| {
+            (*at + entry.yields_for(), self.budget.paths_ahead(address, entry), entry.due)
+        });
+        let address = first?.1.clone();
         let entry = self.entries.get_mut(&address).expect("a waiting address has an entry");
         let under_way = Try {
             queue: entry.queue(),

@@ -227,6 +227,68 @@ fn peers_that_are_absent_or_refuse_take_no_turn_from_one_that_answers() {
 }
 
 #[test]
+fn a_depot_that_cannot_call_is_asked_in_every_pause_however_many_neighbours_there_are() {
+    for is_metered in [false, true] {
+        let mut phone = if is_metered { Phone::metered(CAP) } else { Phone::with_peers(1) };
+        for address in (1..=200).map(|number| number.to_string()) {
+            if is_metered {
+                phone.schedule.listed(address);
+            } else {
+                phone.schedule.found(address.clone(), address);
+            }
+        }
+        phone.live(10 * MINUTE, SECOND, |_| {});
+        let mut dialed = Vec::new();
+        for _ in 0..3600 {
+            phone.clock.pass(SECOND);
+            for address in start_all(&mut phone.schedule) {
+                end(&mut phone.schedule, &address, Attempt::NothingNew, KEY);
+                dialed.push(address);
+            }
+        }
+        let asked = dialed.iter().filter(|address| *address == "0").count();
+        assert!((35..=55).contains(&asked) && dialed.len() <= 109, "{asked} of {}", dialed.len());
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits for routine tries")] // Known issue: bug 1542.
+fn each_of_a_regions_sixty_honest_revocations_in_ten_hours_goes_to_all_at_once() {
+    let mut phone = Phone::busy();
+    for team in 100..160 {
+        phone.live(10 * MINUTE, 10 * SECOND, Phone::get_fact);
+        phone.get_revocation_below(&[1, 2, team]);
+        assert_eq!(phone.meet_due(), 12, "in team {team} it waits for routine tries");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the flood has put off the next call")] // Known issue: bug 1543.
+fn a_metered_peer_is_asked_as_often_under_a_flood() {
+    let mut phone = Phone { wanted_bytes: u64::MAX, ..Phone::metered(CAP) };
+    phone.live(60 * MINUTE, 10 * SECOND, |_| {});
+    let longest = phone.moved.iter().tuple_windows().map(|(a, b)| b.0 - a.0).max().unwrap();
+    assert!(longest <= 5 * MINUTE, "the flood has put off the next call for {longest:?}");
+}
+
+#[test]
+#[should_panic(expected = "beyond the quota")] // Known issue: bug 1541.
+fn a_thiefs_revocations_do_not_make_a_team_meet_at_every_new_beacon() {
+    let (mut phone, mut met) = (Phone::with_peers(0), 0);
+    for epoch in 0..288 {
+        // Each neighbour has sealed its beacon just before the next revocation.
+        let beacon = beacon_of(phone.held.clone());
+        phone.get_revocation_below(&[1, 2, 66]);
+        phone.held.marks.digest.insert(&FactId::of(&phone.new_number().to_le_bytes()));
+        met += phone.live(5 * MINUTE, 10 * SECOND, |phone| {
+            (0..12).for_each(|number| _ = phone.schedule.heard(&format!("{number}/{epoch}"), Some(&beacon)));
+        });
+    }
+    // It is called as often as it dials.
+    assert!(2 * met <= 3000, "it dials {met} times, far beyond the quota");
+}
+
+#[test]
 fn a_device_that_has_gone_stale_borrows_some_tries() {
     let mut phone = Phone::busy();
     phone.held.is_stale = true;
