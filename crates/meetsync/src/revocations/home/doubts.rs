@@ -101,7 +101,9 @@ impl Places {
             {
                 revoked += view.enrollments_with_prefix(&name_of(&key))?.count();
             }
-            if record.fact.as_enrollment().is_some_and(|enrollment| doubts.is_on(&[enrollment.key]))
+            if let Some(key) = record.fact.as_enrollment().map(|enrollment| enrollment.key)
+                && doubts.is_on(&[key])
+                && !view.is_revoked(&key)?
                 && view.missing(&record.fact)?.is_none()
                 && let Some(link) = view.link_from(record)?
                 && view.first_revoked(&link.subtree())?.is_none()

@@ -1,6 +1,5 @@
 //! Brings revocations home: those of a commit, and those that a commit has failed to take.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
@@ -74,9 +73,7 @@ impl Home {
     pub(crate) fn keep_names_of_stored(&self, stored: &[(HomeRecord, Stake)]) {
         let state = &mut *self.state.lock();
         let names = stored.iter().filter_map(|(record, _)| revoked_name(&record.revocation()?));
-        let mut names = BTreeSet::from_iter(names);
-        state.contents.records().iter().flat_map(HomeRecord::names).for_each(|it| _ = names.remove(it));
-        let names = Vec::from_iter(names);
+        let names = names.filter(|name| !self.is_doubted(name)).unique().collect_vec();
         self.mend_soon();
         state.copies.label.loss.is_uncopied |= self.insert_names(state, &names, &Stake::CutOff) < names.len();
         self.save(state);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::{CopyEntry, CopyFile, CopyOwner, HomeRecord, Origin, SecondCopy, Stake};
-use crate::fact::Fact;
+use crate::fact::{Fact, Key};
 use crate::ingest::Ledger;
 use crate::store::{Record, Result, View};
 
@@ -43,6 +43,10 @@ impl CopyOwner for Ledger {
         }
         self.home.stand_in_for_copy(&uncopied);
         Ok(())
+    }
+
+    fn keeps_name_of(&self, key: &Key) -> bool {
+        self.home.doubts().is_on(&[*key])
     }
 
     fn note_checked(&self) {

@@ -65,6 +65,9 @@ pub(crate) trait CopyOwner {
     /// Keeps elsewhere the revocations in these records of the log, which the copy lacks and cannot take.
     fn keep_uncopied(&self, view: &View, records: Vec<Record>) -> Result<()>;
 
+    /// Whether it keeps at least the name of this revoked key already, so that a start need not read the revocation.
+    fn keeps_name_of(&self, key: &Key) -> bool;
+
     /// A search for damage has ended.
     fn note_checked(&self);
 }

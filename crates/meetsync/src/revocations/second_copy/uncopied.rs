@@ -19,9 +19,11 @@ impl CopyState {
         for key in keys_in(self.file_to_read(store)).into_iter().flatten().map_while(Result::ok) {
             copied.insert(&view, &key)?;
         }
-        let lacking = view.revocation_positions()?.filter_ok(|at| !copied.has_record(*at));
+        let lacking = view
+            .revocation_positions()?
+            .filter_ok(|(key, at)| !copied.has_record(*at) && !owner.keeps_name_of(key));
         for batch in &lacking.chunks(KEYS_PER_BATCH) {
-            owner.keep_uncopied(&view, batch.map(|at| view.read(at?)).try_collect()?)?;
+            owner.keep_uncopied(&view, batch.map(|it| view.read(it?.1)).try_collect()?)?;
         }
         self.is_handed_over = true;
         Ok(())

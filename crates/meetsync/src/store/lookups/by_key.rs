@@ -33,9 +33,15 @@ impl View {
     }
 
     /// The same for every revoked key, in the order of the keys.
-    pub(crate) fn revocation_positions(&self) -> Result<impl Iterator<Item = Result<Position>> + use<'_>> {
+    pub(crate) fn revocation_positions(
+        &self,
+    ) -> Result<impl Iterator<Item = Result<(Key, Position)>> + use<'_>> {
         let mut scan = self.index.scan(&schema::revocations())?;
-        Ok(std::iter::from_fn(move || scan.next_position().transpose()))
+        Ok(std::iter::from_fn(move || {
+            let (key, at) = scan.rest()?;
+            let key = Key(*key.first_chunk()?);
+            Some(scan.advance().map(|()| (key, at)))
+        }))
     }
 
     /// The first valid revocation of `key`. Any other would say the same.

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 use meetsync::fact::Fact;
 use meetsync::platform::Disk;
 use meetsync::{Platform, Provenance, provision};
-use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::network::{is_revoked, maintain};
+use meetsync_testkit::{FaultyDisk, Member};
 
 use crate::bulk::device;
 use crate::tablet::{ANY_ROOM, Room, Tablet};
@@ -19,16 +19,26 @@ fn provision_store_alone(scene: &Tablet, history: &[Fact]) {
     provision(&platform, snapshot, Provenance::ThisMachine, &scene.settings(), &mut |_, _| ()).unwrap();
 }
 
+fn spoil_revocation_of(scene: &Tablet, member: &Member) {
+    let logs = scene.store.image().into_iter().filter(|(name, _)| name.starts_with("facts"));
+    for (name, bytes) in logs {
+        let place = bytes.windows(32).rposition(|window| window == member.key().0);
+        place.into_iter().for_each(|place| scene.store.spoil(&name, place));
+    }
+}
+
+fn lose_copy_on_a_full_disk(scene: &Tablet) {
+    let copy = scene.copy.list().unwrap().into_iter().find(|name| name.starts_with("revocations"));
+    scene.copy.remove(&copy.unwrap()).and_then(|()| scene.copy.sync_names()).unwrap();
+    scene.copy.leave_free(0);
+}
+
 #[test]
 fn a_bad_sector_at_the_first_start_leaves_no_shown_revocation_in_the_log_alone() {
     let scene = Tablet::new();
     let (keys, enrollments, junk) = scene.junk();
     provision_store_alone(&scene, &[&enrollments[..], &junk, &scene.revocation()].concat());
-    let logs = scene.store.image().into_iter().filter(|(name, _)| name.starts_with("facts"));
-    for (name, bytes) in logs {
-        let place = bytes.windows(32).rposition(|window| window == keys[100].key().0);
-        place.into_iter().for_each(|place| scene.store.spoil(&name, place));
-    }
+    spoil_revocation_of(&scene, &keys[100]);
     let tablet = scene.start();
     assert!(scene.store.failed_reads() > 0);
     let assert_kept_if_shown = || {
@@ -51,9 +61,7 @@ fn a_copy_that_is_lost_on_a_full_disk_and_a_later_wipe_give_no_yes() {
         provision_store_alone(&scene, &[&enrollments[..], &revocations].concat());
         let mut tablet = scene.start();
         maintain(&tablet);
-        let copy = scene.copy.list().unwrap().into_iter().find(|name| name.starts_with("revocations"));
-        scene.copy.remove(&copy.unwrap()).and_then(|()| scene.copy.sync_names()).unwrap();
-        scene.copy.leave_free(0);
+        lose_copy_on_a_full_disk(&scene);
         if is_restarted {
             drop(tablet);
             tablet = scene.start();
@@ -63,6 +71,22 @@ fn a_copy_that_is_lost_on_a_full_disk_and_a_later_wipe_give_no_yes() {
         let wiped = scene.start_on(Arc::new(FaultyDisk::default()), scene.copy.durable());
         scene.assert_no_yes_after_meetings(&wiped, &enrollments, &keys);
     }
+}
+
+#[test]
+fn a_later_start_does_not_read_again_what_the_home_stands_in_for() {
+    let scene = Tablet::with(Room::Small);
+    let (keys, enrollments, revocations) = scene.junk();
+    provision_store_alone(&scene, &[&enrollments[..], &revocations, &scene.net.filler(1000)].concat());
+    maintain(&scene.start());
+    lose_copy_on_a_full_disk(&scene);
+    drop(scene.start());
+
+    spoil_revocation_of(&scene, &keys[100]);
+    let tablet = scene.start();
+    assert!(is_revoked(&tablet, &keys[299]));
+    let wiped = scene.start_on(Arc::new(FaultyDisk::default()), scene.copy.durable());
+    scene.assert_no_yes_after_meetings(&wiped, &enrollments, &keys);
 }
 
 #[test]
