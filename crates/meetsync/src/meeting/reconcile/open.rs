@@ -24,6 +24,7 @@ pub struct OpenSpan {
     /// How much is still expected to cross for it.
     pub expected_bytes: u64,
     pub state: SpanState,
+    pub may_be_deferred: bool,
     /// What the follower will send unless it is told otherwise.
     hints: Vec<ShortId>,
     /// Those of them that are no items here, until the difference is known.
@@ -98,6 +99,7 @@ impl OpenSpan {
             expected_bytes: task.expected_bytes(),
             task,
             state: SpanState::Asked,
+            may_be_deferred: false,
             hints: Vec::new(),
             hinted: Difference::default(),
             concurrent_changes: None,

@@ -23,8 +23,6 @@ pub struct Task {
     /// It is one of many spans with the marks of one sponsor's keys. Probes find those that matter, so it is
     /// not urgent.
     pub is_probed: bool,
-    /// It is one of the first questions, asked for the second time.
-    pub is_repeated: bool,
     /// The level at which it, or the span that it was part of, was taken over from an earlier meeting.
     pub resumed_at: Option<u8>,
     /// Once slices have grown to this, it may be joined to its neighbours again.
@@ -58,7 +56,6 @@ impl Task {
             failures: 0,
             stands_out: false,
             is_probed: false,
-            is_repeated: false,
             resumed_at: None,
             joins_from: u64::MAX,
         }

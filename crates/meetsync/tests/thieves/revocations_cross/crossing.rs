@@ -1,9 +1,9 @@
 //! Revocations that cross while the first questions are on their way: `AskAgain` and `Revoked`.
 
-use meetsync::Side;
 use meetsync::fact::{Fact, Role};
 use meetsync::meeting::wire::{Announcement, Ask, Estimator, List, Message};
 use meetsync::store::sums::Sketch;
+use meetsync::{Settings, Side};
 use meetsync_testkit::network::{count_held, settings};
 use meetsync_testkit::{Member, Network};
 
@@ -136,6 +136,19 @@ fn a_leader_repeats_a_first_question_once_and_no_other() {
         call.say([Message::AskAgain(REST)]).listen();
         assert_ended_because(call.session.finish(), "out of turn");
     }
+}
+
+/// Release 0.1.0 puts off any three, although a partial leader begins with only one.
+#[test]
+fn a_partial_leader_repeats_three_questions_too() {
+    let net = Network::new();
+    let mut call = following(&net, &[], Settings { keep: vec!["r1".parse().unwrap()], ..settings() });
+    for number in 0..4 {
+        assert!(!call.session.is_over());
+        let id = asks(&call).nth(number).unwrap().id;
+        call.say([Message::AskAgain(id)]).listen();
+    }
+    assert_ended_because(call.session.finish(), "out of turn");
 }
 
 #[test]

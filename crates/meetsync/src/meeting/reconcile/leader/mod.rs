@@ -20,8 +20,8 @@ use super::{Action, ExchangeContext, PeerState};
 use crate::Caps;
 use crate::meeting::codec::WireSpan;
 use crate::meeting::limits::{
-    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, MAX_OPEN_SPANS, NEGLIGIBLE_DIFFERENCE,
-    URGENT_ASKS,
+    AHEAD_OF_CROWDS_BYTES, BYTES_PER_ITEM, DIVIDED_ALONE_AHEAD, FIRST_ASKS, MAX_OPEN_SPANS,
+    NEGLIGIBLE_DIFFERENCE, URGENT_ASKS,
 };
 use crate::meeting::message::{Ask, Contents, Message, SpanId, Step};
 use crate::meeting::schedule::{FairQueue, Schedulable};
@@ -42,6 +42,7 @@ pub struct Leader {
     crowds: Spans,
     /// What this side held at the start, if it has told the follower.
     summary: Option<Summary>,
+    asks: usize,
     urgent_asks: usize,
     lookahead: Lookahead,
     divided_alone: usize,
@@ -69,6 +70,7 @@ impl Leader {
             own_teams: OwnTeams::default(),
             crowds: Spans::default(),
             summary: None,
+            asks: 0,
             urgent_asks: 0,
             lookahead: Lookahead::default(),
             divided_alone: 0,
@@ -135,7 +137,7 @@ impl Leader {
             Message::Parts { id, cuts, parts, vouches } => {
                 self.on_parts(context, id, &cuts.0, &parts.0, vouches)?
             }
-            Message::AskAgain(id) if self.asked(id)?.task.level == 0 && !self.asked(id)?.task.is_repeated => {
+            Message::AskAgain(id) if self.asked(id)?.may_be_deferred => {
                 self.asked(id)?.state = SpanState::Deferred;
             }
             Message::Served(id) => _ = self.open.get_mut(&id).map(OpenSpan::on_served),
@@ -190,8 +192,7 @@ impl Leader {
         let is_due = |_: &SpanId, open: &mut OpenSpan| {
             matches!(open.state, SpanState::Deferred) && !context.has_revocations_to_send
         };
-        for (_, open) in self.open.extract_if(.., is_due).collect_vec() {
-            let task = Task { is_repeated: true, ..open.task };
+        for (_, OpenSpan { task, .. }) in self.open.extract_if(.., is_due).collect_vec() {
             if self.crowds.overlaps(&task.span) {
                 let parts = self.crowds.gaps(&task.span).chain(self.crowds.overlapping(&task.span).cloned());
                 parts.collect_vec().into_iter().for_each(|span| self.push(task.anew(span)));
@@ -402,6 +403,8 @@ impl Leader {
         self.urgent_asks += usize::from(task.is_urgent() && task.size.difference > 0);
         let mut open = OpenSpan::new(task);
         open.concurrent_changes = concurrent_changes;
+        open.may_be_deferred = self.asks < FIRST_ASKS;
+        self.asks += 1;
         self.open.insert(id, open);
         Ok(())
     }

@@ -1,0 +1,45 @@
+"""A partial device meets release 0.1.0, and each has hundreds of revocations that the other lacks."""
+
+import json
+import unittest
+
+from test_kept_in_repair import enroll
+from test_partial_devices import OLD_PROGRAM, OldDevice, WithPhone
+
+
+@unittest.skipUnless(OLD_PROGRAM, "MEETSYNC_OLD is not set")
+class WithTheEarlierRelease(WithPhone):
+    def setUp(self):
+        super().setUp()
+        self.begin(OldDevice(self, "root"))
+        self.phone.serve()
+        admins = []
+        for name in "ab":
+            admin, request = self.root.request(name)
+            terms = ["--even-if-stale", "--yes", "--role", "admin", "--scope", f"west/{name}"]
+            admin.ok("accept", self.root.ok("enroll", request, *terms)["welcome"])
+            admins.append(admin.serve())
+            admin.meet(self.root)
+        self.root.run("meet", self.phone.address)
+        self.revoked = []
+        for admin, holder in zip(admins, [self.phone, self.root], strict=True):
+            keys = enroll(admin, 600)
+            facts = [admin.api("POST", "/v1/revocations-for-later", {"key": key})[1]["facts"][-1] for key in keys]
+            admin.api("POST", "/v1/facts", {"facts": facts})
+            holder.run("meet", admin.address)
+            self.revoked += keys[::100]
+
+    def assert_all_cross(self, dialer, listener):
+        report = json.loads(dialer.run("--json", "meet", listener.address).stdout)
+        self.assertEqual({it.standing(key) for it in (dialer, listener) for key in self.revoked}, {"revoked"}, report)
+        return report
+
+    def test_one_that_dials(self):
+        self.assert_all_cross(self.root, self.phone)
+
+    def test_one_that_is_dialed_does_not_leave_the_phone_waiting(self):
+        self.assertIn("have the peer dial", self.assert_all_cross(self.phone, self.root)["reason"])
+
+
+if __name__ == "__main__":
+    unittest.main()
