@@ -127,6 +127,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [cost-of-looking](cost-of-looking.md) | What each request and command costs at 3 million facts, and how lists are paged |
 | [addresses](addresses.md) | One reader for addresses; what resolvers, collectors and BlueZ expect |
 | [peers-and-console](peers-and-console.md) | When to dial a peer; how the console keeps its secret |
+| [check-of-the-radio](check-of-the-radio.md) | An independent check of the radio's budget, of crowds, and of the home standing in for the second copy |
 | [radio-budget](radio-budget.md) | A day on one battery: gossip at a bounded rate, quotas for revocations, and metered links |
 | [console-for-the-bad-day](console-for-the-bad-day.md) | Letting a phone in; showing whom a revocation has reached |
 | [console-says-what-is-so](console-says-what-is-so.md) | The console asks the device, where it had guessed |
@@ -642,6 +643,12 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1290](bugs/bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
 | [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
 | [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
+| [1540](bugs/bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
+| [1541](bugs/bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open |
+| [1542](bugs/bug-1542-an-honest-region-uses-up-its-quota.md) | An honest region's bad day uses up its quota of rounds | open |
+| [1543](bugs/bug-1543-a-backlog-on-a-metered-link.md) | A backlog on a metered link passes the cap, and slows the asking for revocations | open |
+| [1544](bugs/bug-1544-slow-starts-while-the-home-stands-in.md) | Every start takes seconds while the home stands in for the second copy | open |
+| [1545](bugs/bug-1545-a-partial-device-and-0.1.0-beside-a-flood.md) | A partial device's meeting with release 0.1.0 breaks if many revocations differ | fixed |
 | [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
 | [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | limit H |
 | [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |

@@ -1,0 +1,20 @@
+# Bug 1541: on Bluetooth, a distant thief's revocations pass the quota
+
+**Found by** [an independent check](../check-of-the-radio.md). **Open.**
+
+A beacon is sealed anew every few minutes, with the marks of that moment, and each neighbour whose marks differ dials it outside any budget. Past its quota a thief's revocations spread slowly, so the marks nearly always differ. The thief need not be in range.
+
+Thirteen devices had real meetings on a virtual clock, and the last two of four hours were counted. For each device and day:
+
+| | meetings | MB |
+| --- | --- | --- |
+| no thief | 1,728 | 4 |
+| one of them gets a thief's revocation every 5 minutes | 8,706 | 21 |
+| every 10 s | 9,851 | 32 |
+| no thief, and no beacon is heard with the addresses | 9,592 | 23 |
+
+So it is bounded, at about three times the target of 3,000.
+
+A beacon does not say whose revocation differs. A budget for such tries would thus let a thief hold up an honest carrier who passes by, which is worse. Beacons with the marks of the last round would stay apart, since devices have their rounds at different times.
+
+Test, expected to fail: `a_thiefs_revocations_do_not_make_a_team_meet_at_every_new_beacon`.

@@ -1,0 +1,17 @@
+# Bug 1543: a backlog on a metered link passes the cap, and slows the asking for revocations
+
+**Found by** [an independent check](../check-of-the-radio.md). **Open.**
+
+A phone dialed a depot that had 30,000 enrollments of a thief, through a relay that counted all that either side sent. What is in flight at the cut is paid for, and is neither counted nor kept.
+
+| link | counted, of two meetings | sent |
+| --- | --- | --- |
+| 20 Mbit/s, a round trip of 40 ms | 127 KB | 213 KB |
+| 1 Mbit/s, 600 ms | 144 KB | 253 KB |
+| 128 kbit/s, 600 ms | 126 KB | 171 KB |
+
+The next try also waits until 64 KiB are earned: 13 minutes at the default cap instead of 5, and ten times that at a tenth of the cap. The phone did answer about keys outside the thief's subtree.
+
+The two pull against each other. Charging an estimate of what was in flight would double the wait, and smaller tries would waste more at each cut. To end both, the peer must be told the limit and stop there, which takes a new message.
+
+Test of the wait, expected to fail: `a_metered_peer_is_asked_as_often_under_a_flood`.
