@@ -53,3 +53,6 @@ The history checker and the strict check now leave `bulletin_every` at its defau
 | `judge/ending` | A bulletin that is dated in the ending may be missing from some. Equal sets must still have equal digests | The last meeting may confirm its signer |
 | the strict check's B15 | A device's own bulletin is not owed if the recorder destroyed its only copy | In `one-branch` it was signed 0.2 s after its signer's last meeting, and before the wipe |
 | the strict check's ending | One more round of meetings, with no questions, if a bulletin was signed in the last | The same race |
+
+At `d73ee2c6`, after the four fixes, nothing was violated: the history checker on ten devices with disks that fill (90 s) and beside 0.1.0 (75 s), and the strict check with every scene and a fleet (60 s).
+Those were development builds. A run has one bulletin for each coordinator, and neither judge can tell which keys it lists.
