@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use meetsync::fact::{Fact, Key, Role, Scope};
 use meetsync::{Caps, Staleness, Standing};
 use meetsync_testkit::Model;
@@ -79,16 +80,17 @@ impl Observer {
             && self.model.live_grants(self.key).any(|grant| !grant.chain_to(self.key).contains(branch))
     }
 
-    /// Whether it cannot list the rosters that decide, and has taken too many facts since some meeting to read them instead.
+    /// Whether it cannot list the rosters that decide, and has taken too many facts to read since its last complete meeting.
     pub(super) fn has_too_much_to_read(&self, why: &Staleness, question: &Question) -> bool {
         let is_crowded =
             |team| self.has_many_admins(team) && self.model.conflicts(team).len() > self.caps.team_admins;
         let taken_since = |held: &Model| {
             self.model.valid.values().filter(|fact| !held.holds(fact)).count() + self.model.pending.len()
         };
+        let mut since_complete = self.contacts.iter().rev().take_while_inclusive(|it| !it.is_whole.get());
         matches!(why, Staleness::NotAgreed { subtree: None })
             && question.team().is_some_and(is_crowded)
-            && self.contacts.iter().any(|contact| taken_since(&contact.held) > self.caps.status_records)
+            && since_complete.any(|contact| taken_since(&contact.held) > self.caps.status_records)
     }
 
     /// Whether `why` names a key for which a witness had spoken by another enrollment, in a subtree that has been full since.
@@ -96,7 +98,7 @@ impl Observer {
         let Staleness::EnrolledSince { key } = why else { return false };
         let has_slot =
             |full: &Vec<Key>| self.model.grants_of(*key).any(|grant| grant.above.starts_with(full));
-        self.declined_since(given.calls).iter().any(has_slot)
+        self.model.grants_of(*key).count() > 1 && self.declined_since(given.calls).iter().any(has_slot)
     }
 
     /// The subtrees in which it may have declined a fact, since it had made so many calls.

@@ -68,11 +68,8 @@ impl Node {
     }
 
     pub(super) fn may_lack_room_for_names(&self) -> bool {
-        self.may_lack_room_for(self.observer.maybe_doubted.len())
-    }
-
-    pub(super) fn may_lack_room_for(&self, names: usize) -> bool {
-        names > 0 && names * NAME_BYTES_AT_MOST + SPARE_BYTES > self.settings.caps.name_bytes
+        let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
+        names > 0 && names * NAME_BYTES_AT_MOST + SPARE_BYTES > room
     }
 
     pub(super) fn has_small_home(&self) -> bool {

@@ -111,8 +111,7 @@ fn nor_in_300_seeds_whose_faults_aim_at_the_home() {
 fn nor_in_100_seeds_with_bulletins() {
     let runs: Vec<_> =
         (1..=100).into_par_iter().map(|seed| run_with(seed, Damage::WithBulletins, false)).collect();
-    // The next test has seed 58.
-    for (seed, run) in (1..).zip(&runs).filter(|(seed, _)| *seed != 58) {
+    for (seed, run) in (1..).zip(&runs) {
         assert_eq!(
             run.verdict,
             Ok(()),
