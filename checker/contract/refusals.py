@@ -75,7 +75,7 @@ def may_need_more(history: History, call: Call, before: Trust, after: Trust) -> 
 
 def was_cut_before(history: History, meeting: Call, subtree: str) -> bool:
     """A partial meeting that ran to its end gives a reason. Release 0.1.0 gives none for one that did not, and no fault."""
-    is_cut = meeting.body.get("fault") == "link" or not meeting.body.get("reason")
+    is_cut = meeting.body.get("fault") == "link" or meeting.run.is_old and not meeting.body.get("reason")
     return is_cut and not {subtree}.union(*history.catalog.lineages(subtree)).isdisjoint(meeting.body.get("unsettled", ()))
 
 

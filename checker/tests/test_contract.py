@@ -97,7 +97,8 @@ class Contract(unittest.TestCase):
 
     def test_a_link_that_went_down_explains_only_the_subtrees_that_it_left(self):
         cut = {"outcome": "partial", "unsettled": ["A"], "reason": "the link went down", "fault": "link"}
-        for meeting, subtree, is_explained in (cut, "A", True), ({**cut, "fault": None}, "A", False), ({**cut, "unsettled": ["C"]}, "A", False), (cut, None, False):
+        silent = {**cut, "reason": None, "fault": None}
+        for meeting, subtree, is_explained in (cut, "A", True), ({**cut, "fault": None}, "A", False), ({**cut, "unsettled": ["C"]}, "A", False), (cut, None, False), (silent, "A", False):
             found = violations(Refuser, {"the meeting": meeting, "each question": stale("not_agreed", subtree=subtree)})
             self.assertEqual(LOCAL not in found, is_explained, meeting)
 
