@@ -16,10 +16,14 @@ def listing(device, run, *ids, anew=True):
 
 
 def fault(kind):
-    return {"e": "fault", "dev": "a", "kind": kind}
+    return {"e": "fault", "dev": "a", "run": 1, "kind": kind}
 
 
-def is_reported(last, between=(), loss="wipe", outcome="complete", peer_had_it=False):
+def meeting(report, run=1):
+    return {"e": "meeting", "dev": "a", "run": run, "peer": "r", "peer_run": 1, "number": 1, "cut": False, "report": report}
+
+
+def is_reported(last, between=(), loss="wipe", outcome="complete", peer_had_it=False, met_in_run=1):
     """The admin `a` has two chains. After a meeting it lists the fact `last`, loses its disk, and nobody ends with that."""
     held = "e1", "e2", "et", "v1"
     events = [
@@ -30,7 +34,7 @@ def is_reported(last, between=(), loss="wipe", outcome="complete", peer_had_it=F
         fact("et", "A", "e1", {"kind": "enrollment", "key": "T", "role": "device"}),
         fact("v1", "A", "e1", ROSTER), fact("last", "A", "e2", last),
         listing("a", 1, *held), listing("r", 1, *held),
-        {"e": "meeting", "dev": "a", "run": 1, "peer": "r", "peer_run": 1, "number": 1, "cut": False, "report": {"outcome": outcome}},
+        meeting({"outcome": outcome}, met_in_run),
         listing("a", 1, "last", anew=False), *between, fault(loss),
         *[listing("r", 1, "last", anew=False)] * peer_had_it,
         listing("a", 2, *held), listing("r", 2, *held), *({"e": "final", "dev": name, "run": 2} for name in "ar"),
@@ -65,3 +69,17 @@ class LastCopies(unittest.TestCase):
 
     def test_nor_one_on_a_device_that_had_not_passed_its_facts_on(self):
         self.assertTrue(is_reported(ROSTER, outcome="cut"))
+
+    def test_nor_on_one_that_had_done_so_only_before_a_restart(self):
+        self.assertTrue(is_reported(ROSTER, met_in_run=0))
+
+    def test_nor_one_that_a_later_complete_meeting_left_behind(self):
+        self.assertTrue(is_reported(ROSTER, [meeting({"outcome": "complete"})]))
+
+    def test_a_meeting_that_the_kill_ends_owes_nothing(self):
+        self.assertFalse(is_reported(ROSTER, [meeting({"error": {"code": "no reply"}})]))
+
+    def test_a_bulletin_is_excused_only_as_a_copy_is(self):
+        bulletin = {"kind": "unknown", "number": 12}
+        self.assertFalse(is_reported(bulletin))
+        self.assertTrue(is_reported(bulletin, [meeting({"outcome": "complete"})]))
