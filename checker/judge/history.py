@@ -109,6 +109,7 @@ class Run:
         self.is_sealed = False  # at its start, the store's seal named a mount in which it had had its second word
         self.contacts, self.visits = [], []  # its meetings, and those of them that may have been with a witness
         self.hearings = []  # from when until when a peer that it refused may have named revoked keys to it
+        self.refused_meetings = []  # the peer, the start and the end of each in which either side had shut the other out
         self.readiness = None
         self.may_wait = frozenset()  # the notices that may be pending at some time in it
         self.may_be_quiet = set()  # the same for quiet revocations

@@ -148,10 +148,17 @@ def check_taken(history, findings, run, earlier, later, from_peers):
             # One that a full disk passed over with its key's enrollment, or declined, is stored once there is room.
             # One that was handed to a damaged store is stored after the repair, if its key has any enrollment by then.
             may_have_waited = items.enrollments[key] and any(each.tight_since <= later.time or each.on_damage for each in this_and_previous(history, run))
-            if not (items.enrollments[key] & enrolled or may_have_waited):
+            if not (items.enrollments[key] & enrolled or may_have_waited or may_be_announced(history, run, id, earlier, later)):
                 findings.require(not before.revoked(key), TAKEN, run, f"took {id} from a peer, though it held that in a notice")
                 orphans.append(id)
         check_orphans(history, findings, run, earlier, later, orphans)
+
+
+def may_be_announced(history, run, id, earlier, later):
+    """A refused meeting, too, brings the peer's latest revocations of keys that were trusted when it began."""
+    enrollments = history.items.enrollments[history.catalog.revoked_by[id]] & later.mask
+    return any(start <= later.time and earlier.time <= end and id in peer.place and enrollments & ~history.items.before(run, start).cut_off
+               for peer, start, end in run.refused_meetings)
 
 
 def check_orphans(history, findings, run, earlier, later, orphans):

@@ -34,6 +34,8 @@ def work_out(history):
                 if refuses != is_refused:
                     (run if refuses else peer).hearings.append((meeting.start - history.skew, meeting.end if refuses else end))
                 if refuses or is_refused:
+                    run.refused_meetings.append((peer, meeting.start, meeting.end))
+                    peer.refused_meetings.append((run, meeting.start - history.skew, end))
                     continue
                 # A report can only count against the device that gives it.
                 outcome = meeting.body and not was_refused_midway(history, run, peer, meeting) and meeting.body["outcome"]
