@@ -166,6 +166,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [home-tests](home-tests.md) | The tests of the spare keep their sizes and shrink the home. They found twelve faults in it |
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
 | [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
+| [changed-judges-checked](changed-judges-checked.md) | An independent check of the later changes to judges and fault tests: what stood, what was narrowed, and what was taken back |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
 | [met-and-missed](met-and-missed.md) | Each requirement of the home, the tools and plain use: the test that shows it, or why it is missed |
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
@@ -698,4 +699,5 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
 | [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
 | [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
+| [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

@@ -24,6 +24,7 @@ Each cause was read from the trace, with prints added to the library. Each new r
 | 58 `--bulletins` | [Bug 1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md): a search gives up at `status_records` | That cap excuses nothing | It excuses `not_agreed` for a team with more admins and conflicts than `team_admins`, after more new facts than that |
 
 That alarm with 5 bytes for names is needless, and we left it: with the usual caps it takes 6 MiB of names first.
+[An independent check](changed-judges-checked.md) took that rule back, so its three seeds fail again as [bug 1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md). It narrowed four others.
 
 **One seed is traced, and still fails:** 277 with `--resuming`. The first disk took no write, so its home had a revocation only as unjudged, which counts once the key's enrollment is held. The log lost that enrollment, and then the second home was removed.
 That is two lost files (limit C), and the contract's judge passes it. The other takes an unjudged record for a copy, since it does not read the records' kinds.

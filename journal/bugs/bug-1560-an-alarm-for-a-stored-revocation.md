@@ -1,0 +1,12 @@
+# Bug 1560: an alarm for a revocation that was stored
+
+**Found by** the simulator: 914000663, 1270000980 and 1340001421, with `--at-home`. **Open.** It is a refusal, and no wrong yes.
+
+A revocation comes to a full or failing disk whose home has no room for another name. The name is dropped, which raises the alarm. A second try in the same call then stores the revocation, but the alarm stays.
+The device answers nothing until its operator runs `declare-current --handed-in-again`, although it has lost nothing. That breaks lines 10 and 12 of [the contract](../../docs/promises.md).
+
+The seeds have 5 or 10 bytes for names. With the usual caps it takes 6 MiB of names first, and the next revocation that is not stored would raise the alarm rightly.
+So it is left: a fix would add a way to lower the alarm, and a mistake there is a wrong yes.
+
+For a while [the judge excused it](../failing-seeds.md#where-the-judge-was-wrong). [An independent check](../changed-judges-checked.md) took that back.
+`no_alarm_stays_for_a_revocation_that_was_stored` is expected to fail.
