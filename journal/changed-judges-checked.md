@@ -29,7 +29,7 @@ The new caps have streams of their own, so the old seeds keep their draws. Seed 
 | A cut meeting explains `not_agreed` ([bug 1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md)) | Limit A. **Narrowed:** a report with no reason counted as cut on any release, so the judge would have passed that very bug again. It now does only on 0.1.0 |
 | The checkers turn bulletins off | **It broke `mixed`:** 0.1.0 does not start with that setting. Both checkers now run with bulletins |
 | A bulletin may be lost with its signer's disk | Limit C. **Narrowed** to one that was first listed after the last complete meeting began, as for a handover's copies |
-| The other harnesses turn bulletins off | Stands: their tests get the facts that they had. But none of them runs the default, and no test noticed that a coordinator's daemon signed no bulletin |
+| The other harnesses turn bulletins off | Stands: their tests get the facts that they had. But their fault tests do not run the default, so only the checkers and the simulator sign bulletins under faults |
 
 ## The restated tests
 

@@ -131,7 +131,8 @@ impl FleetSurvey {
         Ok(Fleet {
             now,
             since: tally.since(),
-            stale: status.stale.or(status.partly_stale),
+            // A partial device always has that reason, and lists only what it keeps.
+            stale: status.stale.or(status.partly_stale).filter(|why| *why != Staleness::NotKept),
             dated_ahead: tally.dated_ahead(),
             regions: regions(&trust, tally, &trusted, now)?,
             growing: growing(tally, &trusted),

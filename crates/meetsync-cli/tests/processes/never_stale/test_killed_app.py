@@ -38,6 +38,12 @@ class KilledApp(ProcessTest):
         self.assertTrue(comes_to_hold(lambda: self.check().returncode == STALE))
         self.assertEqual(json.loads(self.check().stdout)["error"]["stale"]["reason"], "expired")
 
+    def test_a_refusal_is_not_blamed_on_the_start(self):
+        refusal = self.depot.run("check", self.ana, "--news-within", "1h")
+        self.assertEqual(refusal.returncode, STALE)
+        self.assertIn("bulletin", refusal.stderr)
+        self.assertNotIn("every start", refusal.stderr)
+
     def test_a_mistyped_period_does_not_give_a_command_the_default(self):
         self.configure('stale_after = "1 sek"')
         self.assertEqual(self.check().returncode, STALE)

@@ -47,6 +47,7 @@ class WithPhone(ProcessTest):
         refused = device.run("--json", "check", self.tablet.key, "--team", "south/c")
         self.assertEqual(refused.returncode, STALE)
         self.assertIn("not_kept", refused.stdout)
+        self.assertNotEqual(device.ok("fleet")["stale"], {"reason": "not_kept"})
 
 
 class PartialDevices(WithPhone):
