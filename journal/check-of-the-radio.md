@@ -7,6 +7,8 @@ It found no wrong yes and no loss. Of bugs 1540 to 1545, two are fixed and four 
 | tried | came of it |
 | --- | --- |
 | 13 daemons and a root's rosters, for 780 s | 1,966 meetings and 25 MB a day. A revocation was at all within 2 s |
+| the same with an admin's rosters, for 400 s after 300 s of the same traffic | 1,717 meetings and 8 MB |
+| ten of the 13 keep one of three scopes, for 500 s | 1,721 meetings and 9 MB. A first run gave 3,575 and 16 MB. Its window also held three teams' first rosters, which go to all at once, and so counted as 432 such changes a day |
 | a depot that cannot call | [bug 1540](bugs/bug-1540-a-depot-waits-for-every-neighbour.md), fixed |
 | a thief who keeps the beacons apart, on a virtual clock | [bug 1541](bugs/bug-1541-beacons-pass-the-quota.md) |
 | many honest revocations in a region, on the schedule alone | [bug 1542](bugs/bug-1542-an-honest-region-uses-up-its-quota.md) |
