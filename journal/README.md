@@ -654,7 +654,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | limit H |
 | [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
 | [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
-| [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed, up to 512 spans |
+| [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed |
 | [1503](bugs/bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | open |
 | [1504](bugs/bug-1504-own-scope-not-kept.md) | A partial device whose own scope is not kept cannot catch up from its team | open |
 | [1505](bugs/bug-1505-no-word-below-a-new-admin.md) | A partial caller gives no word below an admin that is new to it | fixed |

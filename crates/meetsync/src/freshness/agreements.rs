@@ -36,13 +36,14 @@ impl Agreements {
         Self { caps, period, ..Self::default() }
     }
 
-    /// For a partial store, whose agreements have two spans for each kept subtree. It has the same room in fewer places.
-    pub fn of_partial_store(mut caps: Caps, period: Duration) -> Self {
-        const TIMES: usize = 4;
-        caps.agreements = (caps.agreements / TIMES).max(caps.agreements.min(TIMES));
-        caps.kept_spans *= TIMES;
-        caps.kept_span_bytes *= TIMES;
-        Self::new(caps, period)
+    /// For a partial store, each of whose agreements must hold the `kept` spans. It gets the same room in fewer places.
+    pub fn make_room_for(&mut self, kept: &Spans, usual: &Caps) {
+        // No meeting agrees on more.
+        let most = usual.agreed_spans.div_ceil(usual.kept_spans);
+        let times = (2 * kept.len() / usual.kept_spans + 1).min(most);
+        self.caps.agreements = usual.agreements.div_ceil(times);
+        self.caps.kept_spans = usual.kept_spans * times;
+        self.caps.kept_span_bytes = usual.kept_span_bytes * times;
     }
 
     /// How long ago anything was agreed. A store that was repaired since may have lost what it had agreed on.
@@ -68,7 +69,7 @@ impl Agreements {
         kept.retain(|old| !is_superseded(old));
         let place = kept.partition_point(|old| old.as_of > agreement.as_of);
         kept.insert(place, Arc::new(agreement));
-        if kept.len() > self.caps.agreements {
+        while kept.len() > self.caps.agreements {
             kept.remove(least_needed(kept, self.period));
         }
     }

@@ -57,7 +57,9 @@ impl Device {
     /// To be called once the store has been given all that the second copy and the home hold.
     pub(in crate::device) fn resume(&self, left: LeftNote) {
         let Ok(view) = self.store().view() else { return };
-        if self.stamp(&left.seals).ok().flatten() == Some(left.stamp) {
+        if self.stamp(&left.seals).ok().flatten() == Some(left.stamp)
+            && self.make_room_for_agreements().is_ok()
+        {
             let mut agreements = self.0.agreements.lock();
             for agreement in left.agreements {
                 agreements.record(Agreement { generation: view.generation(), ..agreement });

@@ -60,10 +60,19 @@ impl Device {
                 return Ok(false);
             }
         }
+        self.make_room_for_agreements()?;
         self.0.agreements.lock().record(agreement);
         self.review_awaited();
         self.store().notify();
         Ok(true)
+    }
+
+    pub(in crate::device) fn make_room_for_agreements(&self) -> Result<(), Error> {
+        if let Some(keep) = self.store().keep() {
+            let kept = self.trust()?.kept_spans(keep, Some(&self.key()))?;
+            self.0.agreements.lock().make_room_for(&kept, &self.0.settings.caps);
+        }
+        Ok(())
     }
 
     /// Maintenance calls it too, or the time between the last meeting and a shutdown would never count.
