@@ -12,4 +12,6 @@ The old key's subtree is then no longer kept. The revocation is a mark there, an
 | Count a mark outside the kept spans as an orphan | It would end the kind, but the list of orphans knows neither spans nor the device's key. Not tried |
 | Have `keep` hold the device's own scope, and delete the rule for its own subtree | It would also end [bug 1504](bug-1504-own-scope-not-kept.md), and is the simplest. But a device's scope is its sponsor's by default, so `enroll` would have to change |
 
+For the same reason `provision` leaves that subtree out, even of the device's own snapshot: it does not know the key.
+
 The test is `test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move`.

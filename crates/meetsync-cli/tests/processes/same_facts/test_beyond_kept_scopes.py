@@ -1,5 +1,6 @@
 """A partial device at the edge of what it keeps: what it says there, and what it passes on."""
 
+import shutil
 import unittest
 
 from known_issues import known_issue
@@ -118,6 +119,17 @@ class BeyondKeptScopes(ProcessTest):
         phone.ok("add", "--hex", app.ok("revoke", app.key, "--yes")["revocation"]["bytes"])
         self.reconcile(phone, self.root)
         self.assertEqual(self.root.standing(app.key), "revoked")
+
+    def test_one_that_is_restored_from_its_own_snapshot_has_every_revocation_again(self):
+        app, _ = self.enroll(self.tablet, "app", "--role", "subkey")
+        phone = self.phone("phone")
+        phone.ok("add", "--hex", self.tablet.ok("revoke", app.key, "--yes")["revocation"]["bytes"])
+        phone.ok("snapshot", self.home / "backup")
+        phone.stop()
+        for folder in "store", "store.revocations":
+            shutil.rmtree(phone.dir / folder)
+        phone.ok("provision", self.home / "backup")
+        self.assertEqual(phone.standing(app.key), "revoked")
 
     @known_issue(1503, "'trusted' != 'revoked'")
     def test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move(self):
