@@ -91,7 +91,13 @@ impl AnswerContext<'_> {
                 return Ok(Ok(index));
             }
         }
-        Ok(Err(self.not_agreed(grant.chain.last().copied())))
+        // A sponsor that is in a kept scope too has its subtree kept for that, and not just for its size.
+        for above in grant.chain.iter() {
+            if self.trust.live_grants(above)?.iter().any(|other| self.answers_for(&other.scope)) {
+                return Ok(Err(self.not_agreed(Some(*above))));
+            }
+        }
+        Ok(Err(Staleness::NotKept))
     }
 
     fn is_own(&self, subtree: &Subtree) -> bool {

@@ -61,6 +61,7 @@ class BeyondKeptScopes(ProcessTest):
         self.reconcile(one, other)
         asked = (self.tablet.key, "--team", "south/c"), (app.key,), (other.key,)
         self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, STALE, YES])
+        self.assertIn("not_kept", one.run("--json", "check", app.key).stdout)
         self.reconcile(one, self.root)
         self.assertEqual([one.run("check", *it).returncode for it in asked], [STALE, NO, YES])
 
