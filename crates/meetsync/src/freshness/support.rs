@@ -114,8 +114,8 @@ impl AnswerContext<'_> {
         let (Ok(oldest), Some(roster), true) = (&support, roster, self.holds_only_part()) else {
             return Ok(support);
         };
-        // A member may have a further enrollment anywhere.
-        let mut needed = vec![Tier::Members.span()];
+        // A member may have a further enrollment anywhere, and only a device that has caught up is sure to have heard.
+        let mut needed = Vec::from_iter(self.is_only_briefed.then(|| Tier::Members.span()));
         for member in &roster.members {
             for grant in self.trust.live_grants(member)? {
                 if !self.answers_below(&grant) {
@@ -123,6 +123,9 @@ impl AnswerContext<'_> {
                 }
                 needed.push(Tier::Rest.slot(&grant.subtree(), Role::Subkey, key));
             }
+        }
+        if needed.is_empty() {
+            return Ok(support);
         }
         Ok(self.support_for_spans(needed)?.map(|index| index.max(*oldest)))
     }

@@ -100,6 +100,18 @@ class BeyondKeptScopes(ProcessTest):
         self.reconcile(caller, called.serve())
         self.assertEqual(called.run("check", caller.key, "--team", "north/a").returncode, NO)
 
+    def test_a_full_subtree_stops_no_denial_for_another_team(self):
+        self.root.stop()
+        (self.root.dir / "config.toml").write_text("team_allowance_bytes = 1\n")
+        self.root.serve()
+        phone, thief = self.phone("phone"), self.enroll(self.root, "thief", "--role", "admin", "--scope", "north/b")[0].serve()
+        self.root.ok("roster", "sign", "north/a", phone.key, "--even-if-stale")
+        self.reconcile(phone, self.root)
+        phone.ok("add", "--hex", *self.enroll_many(thief, "north/b", 1))
+        phone.stop()
+        self.assertEqual(phone.serve().ok("meet", self.root.address)["unsettled"], [thief.key])
+        self.assertEqual(phone.run("check", self.tablet.key, "--team", "north/a").returncode, NO)
+
     def test_a_provision_that_fails_leaves_it_partial(self):
         phone, _ = self.root.request("phone", "--keep", "north")
         self.assertEqual(phone.run("provision", self.home / "misspelt").returncode, ERROR)
