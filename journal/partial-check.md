@@ -38,7 +38,7 @@ A phone has the least room and the largest allowances, and no setting lowers the
 
 ## The history checker
 
-Each run had two machines and 30 to 100 s of faults, on a development build. Thirteen were started. Three never settled: one for a mistake of the new recorder, and two for reasons that have nothing to do with `keep`.
+Each run had two machines and 30 to 100 s of faults, on a development build. Fifteen were started. Three never settled: one for a mistake of the new recorder, and two for reasons that have nothing to do with `keep`.
 They found bugs 1505 to 1507, that the first fix of 1502 was too small, and that the fix of 1500 gave `not_agreed` where `not_kept` was true.
 
 | before the last fix | answers | held against a whole peer | against a sponsor | violations |
@@ -46,7 +46,7 @@ They found bugs 1505 to 1507, that the first fix of 1502 was too small, and that
 | with full disks | 8,089 | 3,169 | 71 | 0 |
 | mixed with 0.1.0 | 8,511 | 2,637 | 120 | 1 |
 
-Bulletins were off in those two. A partial device's demand for a recent one was not tried.
+After it, a shorter run of each had no violation, in 6,114 and 6,476 answers. Bulletins were off in those four. A partial device's demand for a recent one was not tried.
 
 **Bug 1507** is that violation. A partial device's denial needed all members to be agreed, so one thief's full subtree stopped the denials of every team. Only a briefed device now needs that: one that has caught up holds the members as a whole one would.
 The test is `test_a_full_subtree_stops_no_denial_for_another_team`. The first guess, that the roster listed a member from that subtree, was wrong.
