@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meetsync::fact::Scope;
 use meetsync::{Allowances, Settings};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer, de};
 
 use crate::duration::or_off;
 use crate::{Address, Callsign, USUAL_PORT};
@@ -38,6 +38,7 @@ pub struct Config {
     #[serde(deserialize_with = "crate::duration::deserialize", alias = "meeting_patience")]
     pub idle_timeout: Duration,
     /// Empty if there is no such place. [`meetsync::Platform::is_never_restored`] says why that is the default.
+    #[serde(deserialize_with = "path_without_tilde")]
     pub never_restored: String,
     /// [`Settings::keep`] says why it is empty by default.
     pub keep: Vec<Scope>,
@@ -242,6 +243,15 @@ kiss_max_bytes = {kiss_max_bytes}
 "#
         )
     }
+}
+
+/// Taken as it is, `~/kept` would lie in the device's own folder, which is just what a backup brings back.
+fn path_without_tilde<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let path = String::deserialize(deserializer)?;
+    if path.starts_with('~') {
+        return Err(de::Error::custom("`~` is not expanded here; write the whole path"));
+    }
+    Ok(path)
 }
 
 fn list_of(scopes: &[Scope]) -> toml::Value {
