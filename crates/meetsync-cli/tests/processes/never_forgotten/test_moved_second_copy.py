@@ -1,0 +1,58 @@
+"""`never_restored` says where the second copy of the revocations is kept."""
+
+import shutil
+import unittest
+
+from known_issues import known_issue
+from support import ERROR, NO, ProcessTest
+
+
+class MovedSecondCopy(ProcessTest):
+    def keep_it_in(self, device, place):
+        (device.dir / "config.toml").write_text(f'never_restored = "{place}"\n')
+
+    def assert_the_thief_stays_out(self, place, loses_store):
+        root = self.founder().serve()
+        depot, uninformed, thief = map(root.sponsor, ["depot", "uninformed", "thief"])
+        self.keep_it_in(depot, "../first")
+        uninformed.serve().meet(root)
+        root.ok("revoke", thief.key, "--yes")
+        depot.meet(root)
+        root.stop()
+        self.assertEqual([each.standing(thief.key) for each in (depot, uninformed)], ["revoked", "trusted"])
+
+        self.keep_it_in(depot, place)
+        if loses_store:
+            shutil.rmtree(depot.dir / "store")
+        depot.serve().meet(uninformed)
+        check = depot.run("check", thief.key)
+        self.assertEqual(check.returncode, NO, f"the thief gets the exit code {check.returncode}")
+
+    @known_issue(1580, "the thief gets the exit code 0")
+    def test_a_changed_place_and_a_lost_store(self):
+        self.assert_the_thief_stays_out("../second", loses_store=True)
+
+    @known_issue(1580, "the thief gets the exit code 0")
+    def test_a_removed_place_and_a_lost_store(self):
+        self.assert_the_thief_stays_out("", loses_store=True)
+
+    def test_a_changed_place_alone(self):
+        self.assert_the_thief_stays_out("../second", loses_store=False)
+
+    def test_a_lost_store_alone(self):
+        self.assert_the_thief_stays_out("../first", loses_store=True)
+
+    def test_a_tilde_stops_the_daemon_but_no_revocation(self):
+        root = self.founder()
+        thief = root.sponsor("thief")
+        self.keep_it_in(root, "~/kept")
+        self.assertIn("`~` is not expanded", root.run("revoke", thief.key, "--yes").stderr)
+        self.assertEqual(root.standing(thief.key), "revoked")
+        refusal = root.run("serve", "--listen", "127.0.0.1:0")
+        self.assertEqual(refusal.returncode, ERROR)
+        self.assertIn("`~` is not expanded", refusal.stderr)
+        self.assertFalse((root.dir / "~").exists())
+
+
+if __name__ == "__main__":
+    unittest.main()

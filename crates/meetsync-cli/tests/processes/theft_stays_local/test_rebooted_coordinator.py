@@ -1,0 +1,49 @@
+"""A coordinator's first bulletin after a boot lists the witnesses that have no second word."""
+
+import subprocess
+import unittest
+
+from known_issues import known_issue
+from support import ProcessTest, comes_to_hold
+
+# A disk that is mounted anew counts as a boot.
+BOOT = ["unshare", "--map-root-user", "--mount"]
+
+
+class RebootedCoordinator(ProcessTest):
+    def assert_the_first_witnesss_team_gets_a_date(self, second_witnesss_config):
+        if subprocess.run([*BOOT, "true"]).returncode:
+            self.skipTest("this machine allows no namespace")
+        root = self.founder().serve()
+        cora = root.sponsor("cora", "--role", "admin", "--scope", "north")
+        southerner = root.sponsor("southerner", "--scope", "south")
+        for device in cora, southerner:
+            device.meet(root)
+        admin = cora.sponsor("admin", "--role", "admin", "--scope", "north/a")
+        ana, ben = map(admin.sponsor, ["ana", "ben"])
+        for device in admin, ana, cora:
+            device.meet(root)
+        (southerner.dir / "config.toml").write_text(second_witnesss_config)
+        (cora.dir / "config.toml").write_text('bulletin_every = "1h"\n')
+        command = cora.command
+        cora.command = lambda *arguments: [*BOOT, *command(*arguments)]
+        cora.serve()
+        cora.command = command
+
+        cora.meet(ana.serve())
+        self.assertIn("unconfirmed", cora.run("--json", "check", ben.key).stdout)
+        cora.run("meet", southerner.serve().address)
+        self.assertTrue(comes_to_hold(lambda: "unrevoked_as_of" in cora.ok("check", cora.key)))
+        cora.meet(root)
+        self.assertIn("unrevoked_as_of", cora.ok("check", ben.key), "an honest team is listed")
+
+    @known_issue(1581, "an honest team is listed")
+    def test_a_thief_elsewhere_calls_the_region_full(self):
+        self.assert_the_first_witnesss_team_gets_a_date("region_allowance_bytes = 1\n")
+
+    def test_control_an_honest_second_witness(self):
+        self.assert_the_first_witnesss_team_gets_a_date("")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,16 @@
+# Bug 1581: a thief elsewhere has an honest team listed in a bulletin
+
+**Found by:** an independent check, on real daemons. It came with the fix of [bug 1521](bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md), and is open.
+
+After a boot, the north's coordinator met a tablet of one of its teams. That tablet and its admin were then suspects. Its second witness was a device of the south, which lacked their enrollments and called the north full.
+That meeting ran to its end with no word on them, so the bulletin listed both, and the whole team had no date. A complete meeting with the root did not help, since the next bulletin is due only after `bulletin_every`.
+
+It gives no wrong yes, and by default no refusal. Where `news_within` is set it breaks promise 11, unless a root's bulletin clears the team: only a signer's newest counts. A coordinator with `never_restored` has no suspects after a boot.
+
+| option, none of them built | why not |
+| --- | --- |
+| Wait for a complete meeting again | That is bug 1521: any thief silences every rebooted coordinator, without meeting it |
+| Do not count a meeting in which only the peer called the suspect's subtree full | A stolen admin whose team is full everywhere but at the coordinator could then keep the region waiting |
+| Sign again as soon as a listed suspect has its second word | The likeliest cure. It is a new rule, and needs a bound on the bulletins that puppets can cause |
+
+The test is `test_a_thief_elsewhere_calls_the_region_full`.
