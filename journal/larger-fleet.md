@@ -58,6 +58,16 @@ One device takes the last days' facts in order, and leaves a snapshot wherever t
 
 The check of 4 round trips over all meetings stays, beside the new one of 3. So `each_target_can_be_missed_and_only_a_refusal_excuses_a_cut_off_device` expects one more missed target. No other test was restated.
 
+## The run of 3,000
+
+[It missed three checks](../results/fleet/README.md), and was not repeated. The devices were ready in 424 s on 8 cores, and ended with 7.3 GB of unshared disk and 30 GiB of memory.
+
+From 530 to 598 s they spent 687 s of processor time, where 200 is usual, and links came up as much as 60 s late. All 449 that were over a second late fell between 539 and 636 s.
+That began ten minutes after the first device had started, which is when each first scrubs a 24th of its store. So scrubbing is the likely cause, by the timing; we took no profile. No rehearsal had lasted ten minutes.
+Real phones share no processor, so the stall is the lab's doing. It stays in the figures. Outside 525 to 660 s the slowest 1% of revocations took 2.8 round trips. The other checks were not worked out again without it.
+
+**Not mended.** The lab could spread the starts over several minutes, or a device could scrub in smaller pieces. A machine of 267 devices should stall for about 20 s.
+
 ## The question for 40,000
 
 **Do 40,000 real processes of 3 million facts keep every promise and the five targets, while machines lose power at the peak of the surge and in the middle of upgrades, one is destroyed, and the network splits and heals?**
