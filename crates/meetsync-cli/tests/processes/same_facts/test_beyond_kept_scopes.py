@@ -112,6 +112,24 @@ class BeyondKeptScopes(ProcessTest):
         self.assertEqual(phone.serve().ok("meet", self.root.address)["unsettled"], [thief.key])
         self.assertEqual(phone.run("check", self.tablet.key, "--team", "north/a").returncode, NO)
 
+    def assert_a_phone_is_no_witness_for_the_south(self, keys_in_the_north):
+        depot, phone = self.root.sponsor("depot", "--scope", "south/c"), self.phone("phone")
+        self.roster(1, self.tablet)
+        depot.meet(self.root)
+        self.roster(2, depot)
+        self.reconcile(phone, self.root)
+        depot.serve().api("POST", "/v1/facts", {"facts": self.enroll_many(self.root, "north/a", keys_in_the_north)})
+        self.reconcile(phone, depot)
+        code = depot.run("check", self.tablet.key, "--team", "south/c").returncode
+        self.assertEqual(code, STALE, f"the removed member gets the exit code {code}")
+
+    def test_it_is_no_witness_for_another_scope(self):
+        self.assert_a_phone_is_no_witness_for_the_south(2)
+
+    @known_issue(1582, "the removed member gets the exit code 0")
+    def test_it_is_no_witness_for_a_scope_that_its_spans_have_just_grown_to_hold(self):
+        self.assert_a_phone_is_no_witness_for_the_south(KEPT_SUBTREES + 1)
+
     def test_a_provision_that_fails_leaves_it_partial(self):
         phone, _ = self.root.request("phone", "--keep", "north")
         self.assertEqual(phone.run("provision", self.home / "misspelt").returncode, ERROR)
@@ -143,6 +161,18 @@ class BeyondKeptScopes(ProcessTest):
             shutil.rmtree(phone.dir / folder)
         phone.ok("provision", self.home / "backup")
         self.assertEqual(phone.standing(app.key), "revoked")
+
+    @known_issue(1503, "its own fact is lost")
+    def test_its_own_snapshot_gives_back_what_it_signed(self):
+        phone = self.phone("phone", "north/a", "south/c")
+        self.reconcile(phone, self.root)
+        app, _ = self.enroll(phone, "app", "--role", "subkey")
+        self.assertEqual(phone.standing(app.key), "trusted")
+        phone.ok("snapshot", self.home / "backup")
+        phone.stop()
+        shutil.rmtree(phone.dir / "store")
+        phone.ok("provision", self.home / "backup")
+        self.assertEqual(phone.standing(app.key), "trusted", "its own fact is lost")
 
     @known_issue(1503, "'trusted' != 'revoked'")
     def test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move(self):
