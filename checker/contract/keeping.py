@@ -37,7 +37,8 @@ def check_facts(history: History, findings: Findings, timeline: Timeline) -> Non
             held |= acknowledged(history, item.all_calls)
             owed |= acknowledged(history, (call for call in item.all_calls if harms in ([], ["flip"]) or call.start > mended))
             for call in item.answers("snapshots"):
-                copies[call.args["path"].rsplit("/", 1)[1]] = within_scopes(history, item.device, item.acknowledged_before(call.start).mask)
+                # A partial device takes from a snapshot only what it is bound to keep.
+                copies[call.args["path"].rsplit("/", 1)[1]] = item.acknowledged_before(call.start).mask & ~history.items.unkept(item)
         elif item["event"] in ("emptied", "provisioned"):
             is_behind = item["event"] == "emptied"
         elif item.get("kind") in ("wipe", "new disk"):
@@ -50,15 +51,6 @@ def check_facts(history: History, findings: Findings, timeline: Timeline) -> Non
         elif item.get("kind") in DAMAGE:
             harms.append(item["kind"])
             owed, since_harm = owed if harms == ["flip"] else 0, []
-
-
-def within_scopes(history: History, device: str, facts: int) -> int:
-    """A partial device takes only its scopes of a snapshot. That leaves out its own subtree, if its own scope is not kept."""
-    if not history.keeps.get(device):
-        return facts
-    key, catalog = history.keys[device], history.catalog
-    is_within = all(history.keeps_scope(device, catalog.body(id)["scope"]) for id in catalog.enrollments[key])
-    return facts & ~history.items.unkept_by[device] & ~(0 if is_within else history.items.below.get(key, 0))
 
 
 def mended_at(run: Run) -> float:
