@@ -22,7 +22,7 @@ pub use work::WorkBudget;
 
 use crate::contract::{Breach, Promise};
 
-/// `docs/testing.md` has the list.
+/// `crates/meetsync-sim/README.md` has the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Check {
     /// An acknowledged fact is held, unless its record was destroyed, or all copies of what that rests on.
