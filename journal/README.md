@@ -49,6 +49,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [agreement](agreement.md) | A yes needs a recent comparison with a trusted peer |
 | [resuming](resuming.md) | A killed app goes on answering, a boot costs one meeting, and how many questions are refused |
 | [news-checked](news-checked.md) | An independent check of resuming, later enrollments, bulletins and the fleet view |
+| [checks-checked](checks-checked.md) | An independent check of the fixes and the judges that the last checks changed |
 | [later-enrollments](later-enrollments.md) | Equal revoked keys let a meeting speak for keys that are enrolled after it |
 | [honest-teams](honest-teams.md) | Only a device that has lost its past must doubt its first peer |
 

@@ -26,7 +26,7 @@ It used real daemons, with strace for failing disks and a preload for wrong cloc
 | A root's key is in an agent that asks, and nobody answers | One prompt. The daemon meets, answers and stops. The changelog now warns of it |
 
 Left as they are: if the setting is changed or removed *and* the store is lost, the former folder is not read, and its revocations are forgotten. To find it would take one more file, so the manual says when to change it.
-A `~` in the path is not expanded. A clock before 1970, which Linux does not allow, makes the HTTP library panic.
+That is now [bug 1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md). A `~` in the path was not expanded, and has [since](checks-checked.md) become an error. A clock before 1970, which Linux does not allow, makes the HTTP library panic.
 
 ## The note that no disk lets go
 
