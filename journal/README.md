@@ -653,7 +653,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1545](bugs/bug-1545-a-partial-device-and-0.1.0-beside-a-flood.md) | A partial device's meeting with release 0.1.0 breaks if many revocations differ | fixed |
 | [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
 | [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | limit H |
-| [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed, but for its word to others, which is bug 1582 |
+| [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
 | [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
 | [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed |
 | [1503](bugs/bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | open |
@@ -668,7 +668,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1523](bugs/bug-1523-the-fleet-view-makes-up-damage.md) | After a repair, each look at the fleet declared a sound store damaged | fixed |
 | [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | open |
 | [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | open |
-| [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | open |
+| [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
 | [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
 | [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
 | [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |

@@ -210,7 +210,7 @@ mod tests {
             shown: Default::default(),
             log_end: 0,
             is_exhaustive: false,
-            is_witness_partial: false,
+            witness_keep: None,
             skipped: Vec::new(),
             only_unvouched: Vec::new(),
         }

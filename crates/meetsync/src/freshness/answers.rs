@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
+use crate::meeting::Agreement;
 use crate::store::address;
 use crate::trust::{Clearance, Grant, InForce, Standing};
 
@@ -86,7 +87,13 @@ impl AnswerContext<'_> {
             return Ok(Some(Staleness::NotKept));
         }
         let spans: Vec<_> = grants.iter().flat_map(|grant| address::below(&grant.subtree())).collect();
-        Ok(if spans.is_empty() { None } else { self.support_for_basis(|| Ok(spans.clone()))?.err() })
+        let has_say =
+            |it: &Agreement| grants.iter().all(|grant| it.speaks_below(&grant.subtree(), &grant.scope));
+        Ok(if spans.is_empty() {
+            None
+        } else {
+            self.support_for_basis(|| Ok(spans.clone()), &has_say)?.err()
+        })
     }
 
     /// Why some questions would be refused. `None` if all are answered.

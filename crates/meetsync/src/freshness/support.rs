@@ -12,7 +12,19 @@ use crate::store::Subtree;
 use crate::store::address::{self, Span, Spans, Tier};
 use crate::trust::{Grant, InForce};
 
+/// Whether an agreement's witness has a say in a question.
+type HasSay<'a> = &'a dyn Fn(&Agreement) -> bool;
+
 impl Agreement {
+    fn speaks_for(&self, scope: &Scope) -> bool {
+        self.witness_keep.as_ref().is_none_or(|keep| keep.holds(scope))
+    }
+
+    /// For the subkeys of the last key of `sponsor`, which has that `scope`.
+    pub(super) fn speaks_below(&self, sponsor: &Subtree, scope: &Scope) -> bool {
+        self.speaks_for(scope) || self.witness.last().is_some_and(|witness| sponsor.contains(witness))
+    }
+
     pub(super) fn covers(&self, spans: &Spans) -> bool {
         spans.iter().all(|span| self.spans.gaps(span).next().is_none())
     }
@@ -35,8 +47,12 @@ impl AnswerContext<'_> {
         if let Some(key) = self.declined.first_on(&grant.subtree()) {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
-        let support = match self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?))? {
-            Ok(_) if self.is_other_scopes_subkey(grant)? => self.support_by_whole_witness(grant)?,
+        let scope = self.scope_to_be_kept(grant)?;
+        let has_say =
+            |it: &Agreement| scope.as_ref().is_none_or(|scope| it.speaks_below(&grant.chain, scope));
+        let is_unkept = scope.as_ref().is_some_and(|it| !self.answers_for(it) && !self.is_own(&grant.chain));
+        let support = match self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?), &has_say)? {
+            Ok(_) | Err(Staleness::NotAgreed { .. }) if is_unkept => self.support_by_whole_witness(grant)?,
             support => support,
         };
         let support = self.with_second_word(grant, self.with_chain_shown(&grant.id, support)?)?;
@@ -74,20 +90,23 @@ impl AnswerContext<'_> {
         self.trust.view().keep().is_none_or(|keep| keep.holds(scope))
     }
 
-    fn is_other_scopes_subkey(&self, grant: &Grant) -> crate::store::Result<bool> {
+    /// The scope of a subkey's sponsor. `None` for other keys, which all devices keep, and if no partial device is involved.
+    fn scope_to_be_kept(&self, grant: &Grant) -> crate::store::Result<Option<Scope>> {
         let view = self.trust.view();
-        if grant.role != Role::Subkey || view.keep().is_none() || self.is_own(&grant.chain) {
-            return Ok(false);
+        let are_all_whole =
+            || view.keep().is_none() && self.agreements.iter().all(|it| it.witness_keep.is_none());
+        if grant.role != Role::Subkey || are_all_whole() {
+            return Ok(None);
         }
         let sponsor = view.named_link(&grant.id)?.map(|link| view.link_above(&link.fact)).transpose()?;
-        Ok(!sponsor.flatten().is_some_and(|sponsor| self.answers_for(&sponsor.enrollment().scope)))
+        Ok(Some(sponsor.flatten().map_or(Scope::ALL, |sponsor| sponsor.enrollment().scope.clone())))
     }
 
     /// A partial one may know as little of that subtree as this device.
     fn support_by_whole_witness(&self, grant: &Grant) -> crate::store::Result<Support> {
         let basis = Spans::from_iter(self.trust.basis_of_grant(grant)?);
         for (index, agreement) in self.agreements.iter().enumerate() {
-            if !agreement.is_witness_partial && agreement.covers(&basis) && self.is_valid(agreement)? {
+            if agreement.witness_keep.is_none() && agreement.covers(&basis) && self.is_valid(agreement)? {
                 return Ok(Ok(index));
             }
         }
@@ -116,18 +135,22 @@ impl AnswerContext<'_> {
         };
         // A member may have a further enrollment anywhere, and only a device that has caught up is sure to have heard.
         let mut needed = Vec::from_iter(self.is_only_briefed.then(|| Tier::Members.span()));
+        let mut sponsors = Vec::new();
         for member in &roster.members {
             for grant in self.trust.live_grants(member)? {
                 if !self.answers_below(&grant) {
                     return Ok(Err(Staleness::NotKept));
                 }
                 needed.push(Tier::Rest.slot(&grant.subtree(), Role::Subkey, key));
+                sponsors.push((grant.subtree(), grant.scope));
             }
         }
         if needed.is_empty() {
             return Ok(support);
         }
-        Ok(self.support_for_spans(needed)?.map(|index| index.max(*oldest)))
+        let has_say =
+            |it: &Agreement| sponsors.iter().all(|(sponsor, scope)| it.speaks_below(sponsor, scope));
+        Ok(self.support_for_spans(needed, &has_say)?.map(|index| index.max(*oldest)))
     }
 
     /// Takes `support` away if an awaited revocation could cut off a roster that decides.
@@ -206,25 +229,27 @@ impl AnswerContext<'_> {
     }
 
     fn support_for_versions(&self, team: &Scope, lowest: u64) -> Result<Support, NoAnswer> {
-        self.support_for_basis(|| {
+        let has_say = |agreement: &Agreement| agreement.speaks_for(team);
+        let basis = || {
             // Cached, since it is asked for each of a thief's admins, about the same few subtrees above them.
             let mut known = HashMap::new();
             let is_settled = |subtree: &Subtree| match known.entry(subtree.clone()) {
                 Entry::Occupied(known) => Ok(*known.get()),
                 Entry::Vacant(new) => {
-                    Ok(*new.insert(self.support_for_spans(address::below(subtree).into())?.is_ok()))
+                    Ok(*new.insert(self.support_for_spans(address::below(subtree).into(), &has_say)?.is_ok()))
                 }
             };
-            Ok(self.trust.basis_of_team(team, lowest, is_settled, || self.unsettled())?)
-        })
+            Ok(self.trust.basis_of_team(team, lowest, is_settled, || self.unsettled(&has_say))?)
+        };
+        self.support_for_basis(basis, &has_say)
     }
 
     /// The subtrees around the spans that no valid agreement covers, an enrollment together with its mark.
-    fn unsettled(&self) -> crate::store::Result<Vec<Subtree>> {
+    fn unsettled(&self, has_say: HasSay) -> crate::store::Result<Vec<Subtree>> {
         let all = Spans::from_iter([address::everything()]);
         let mut gaps = all.clone();
         for agreement in self.agreements.iter() {
-            if self.is_valid(agreement)? {
+            if has_say(agreement) && self.is_valid(agreement)? {
                 gaps = gaps.iter().flat_map(|gap| agreement.leaves_open(gap, &all)).collect();
             }
         }
@@ -286,14 +311,15 @@ impl AnswerContext<'_> {
     pub(super) fn support_for_basis(
         &self,
         basis: impl Fn() -> Result<Vec<Span>, NoAnswer>,
+        has_say: HasSay,
     ) -> Result<Support, NoAnswer> {
         match self.agreements.first() {
-            Some(last) if last.is_complete() && self.is_valid(last)? => Ok(Ok(0)),
-            _ => Ok(self.support_for_spans(basis()?)?),
+            Some(last) if last.is_complete() && has_say(last) && self.is_valid(last)? => Ok(Ok(0)),
+            _ => Ok(self.support_for_spans(basis()?, has_say)?),
         }
     }
 
-    fn support_for_spans(&self, needed: Vec<Span>) -> crate::store::Result<Support> {
+    fn support_for_spans(&self, needed: Vec<Span>, has_say: HasSay) -> crate::store::Result<Support> {
         let needed: Spans = needed.into_iter().collect();
         let mut missing = needed.clone();
         for (index, agreement) in self.agreements.iter().enumerate() {
@@ -302,7 +328,7 @@ impl AnswerContext<'_> {
                 agreement.spans.overlaps(span)
                     && agreement.leaves_open(span, &needed) != std::slice::from_ref(span)
             };
-            if missing.iter().any(helps) && self.is_valid(agreement)? {
+            if has_say(agreement) && missing.iter().any(helps) && self.is_valid(agreement)? {
                 missing = missing.iter().flat_map(|span| agreement.leaves_open(span, &needed)).collect();
                 if missing.is_empty() {
                     return Ok(Ok(index));

@@ -72,7 +72,7 @@ impl Conclusions {
                 },
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
-                is_witness_partial: exchange.is_peer_partial(),
+                witness_keep: exchange.peers_keep().cloned(),
                 skipped: exchange.full_only_at_peer(),
                 only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },
             });

@@ -27,6 +27,10 @@ impl Keeps {
         own.or(is_expected.then(Vec::new)).map(|scopes| Message::Keeps(List(scopes)))
     }
 
+    pub fn peers(&self) -> Option<&Keep> {
+        self.peers.as_ref()
+    }
+
     pub fn has_heard(&self) -> bool {
         self.has_heard
     }

@@ -126,7 +126,6 @@ class BeyondKeptScopes(ProcessTest):
     def test_it_is_no_witness_for_another_scope(self):
         self.assert_a_phone_is_no_witness_for_the_south(2)
 
-    @known_issue(1582, "the removed member gets the exit code 0")
     def test_it_is_no_witness_for_a_scope_that_its_spans_have_just_grown_to_hold(self):
         self.assert_a_phone_is_no_witness_for_the_south(KEPT_SUBTREES + 1)
 
