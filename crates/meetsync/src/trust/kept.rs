@@ -32,11 +32,17 @@ impl Trust<'_> {
         Ok(spans)
     }
 
-    /// Whether a valid fact of the tree lies in those spans.
+    /// Whether a valid fact of the tree lies in those spans, or can be the `via` of one that does.
     pub(crate) fn is_kept(&self, keep: &Keep, own: Option<&Key>, fact: &Fact) -> Result<bool> {
         let chain = self.view.chain_of(fact)?;
-        Ok(own.is_some_and(|own| chain.contains(own))
-            || self.spans_of_scopes(keep)?.contains(&address::of_fact(&chain, fact)))
+        if own.is_some_and(|own| chain.contains(own)) {
+            return Ok(true);
+        }
+        let spans = self.spans_of_scopes(keep)?;
+        // A sponsor may enroll a kept member as a subkey too, and what that signs has one address in both roles.
+        let signs_there = |key| spans.contains(&address::notices_and_unknown(&chain.child(key)).start);
+        Ok(spans.contains(&address::of_fact(&chain, fact))
+            || fact.as_enrollment().is_some_and(|it| signs_there(it.key)))
     }
 
     fn spans_of_scopes(&self, keep: &Keep) -> Result<Arc<Spans>> {

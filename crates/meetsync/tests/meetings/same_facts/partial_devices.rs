@@ -302,3 +302,23 @@ fn a_coordinator_with_too_many_keys_in_the_scope_is_kept_whole_and_nobody_else()
         assert_eq!([&region, &foreign].map(|facts| count_held(&phone, facts)), [region.len(), 0]);
     });
 }
+
+#[test]
+fn it_keeps_what_a_member_has_signed_as_a_subkey_of_its_sponsor() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (team, sponsor) = (&net.teams[0], &net.coordinators[0]);
+        let (twin, other) =
+            (net.enroll_again(sponsor, &team[0], Role::Subkey), net.enroll(sponsor, Role::Subkey));
+        let kept = [twin.enrollment(), twin.notice(&net.revoke(&team[0], &team[2]))];
+        let depot = net.device(&net.root, &[&kept[..], &[other.enrollment()]].concat());
+        let phone = join(&net, &team[1], &["r0/t0"]);
+        let [dialer, listener] = order([&phone, &depot]);
+        meet(dialer, listener);
+
+        assert_eq!((count_held(&phone, &kept), phone.status().unwrap().confirmed), (2, true));
+        assert_eq!([0, 2].map(|place| phone.is_trusted(&team[place].key()).unwrap()), [true, false]);
+        assert_eq!(count_held(&phone, &[other.enrollment()]), 0);
+        assert_eq!(why(phone.is_trusted(&other.key())), Staleness::NotKept);
+    });
+}
