@@ -31,6 +31,27 @@ That is two lost files (limit C), and the contract's judge passes it. The other 
 
 After all these changes, 2,500 fresh seeds from 1344000000 passed, and of 2,000 from 1343000000 with `--at-home` one failed. In 1343000626 a device refuses a roster while it awaits a whole subtree's revocations, with `team_admins` and `named_keys` at 1. It is not traced further.
 
+## Four later seeds
+
+An independent check traced these, with prints added to the library. It changed no judge, so they still fail. In none do `never_restored`, the note at rest or a briefing cause a wrong yes.
+A fifth was [bug 1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md).
+
+**1602000200, `--resuming`: the judge is wrong.** A phone joins with a fresh key, and is never killed, booted or harmed. In mid-meeting its coordinator has agreed on all revoked members and on its team, which is a [briefing](early-answers.md).
+It then says yes for its own key, on that coordinator's word. The trace has no revocation on its chain. `Record::replied` demands that every empty store has caught up, but line 6 of the contract asks that only of one that has lost its past. Only the judge of `--partial` knows of briefings.
+A replacement should allow an early answer only to a fresh key that has lost nothing, after a meeting with a key above it, and only about members and its own team.
+
+**1602000498, `--resuming`: the judge is wrong.** While its reads fail, a coordinator hears a replayed announcement. Its home of 322 bytes has no room for that, so it must catch up again, and rightly vouches for nothing in its next meeting. Its peer has just started, and so still refuses.
+`check_agreed` takes the coordinator for confirmed. By the code, that is because the observer does not read a confirmed device's status again until its facts change or `has_new_status` is set. `may_keep_revocations` foresees this very loss, but does not set that.
+
+**1602000002, `--resuming`: a real refusal, which needs a home with no room.** It has 1 byte for records and 3 for names. A coordinator is killed as it takes a revocation, and drops the name, which raises the alarm.
+Under the alarm it has no room for announcements either, so it must catch up again. After the operator's word, all its peers are one admin or repeat her, so it stays unconfirmed about her, as in bug 17.
+`refused_at_rest` excuses that after disk trouble (limit A), but does not count `has_dropped_names`, as the judge of meetings does. With the usual caps the home would first have to fill.
+The trace says `resumed` at this device's starts, but it answered nothing: `has_agreements` takes the alarm's refusal for a sign of agreements.
+
+**1604012068, `--partial`: a real refusal, and no small cap is needed.** A device with one folder has a disk error and then a power cut. Its home's label needs six records, and the next start finds four.
+By the code, a label is written ahead of its records only when their sync has failed, so that the loss shows. The alarm follows as designed, much as in bug 992. This fleet has no operator to end it, and its judge allows for none.
+Ending the alarm by itself could be a wrong yes, so it was left.
+
 ## The six planted bugs
 
 No seed caught these, because a second defence covers for each. So `found/last_defences.rs` has scenes in which one stands alone. They take a second.
