@@ -5,7 +5,7 @@
 //! A meeting in which both had the same digest of their revoked keys rules that out, and shows every enrollment.
 
 use super::{AnswerContext, NoAnswer, Staleness, Support};
-use crate::fact::{FactId, Scope};
+use crate::fact::{FactId, Role, Scope};
 use crate::meeting::Agreement;
 use crate::store::address::{self, Tier};
 use crate::store::{EnrollmentLink, Record, Result as StoreResult};
@@ -143,6 +143,10 @@ impl AnswerContext<'_> {
         link: &EnrollmentLink,
         is_shown: bool,
     ) -> StoreResult<bool> {
+        let sponsors_scope = || link.above.as_ref().map_or(Scope::ALL, |it| it.enrollment().scope.clone());
+        if link.enrollment().role == Role::Subkey && !agreement.speaks_below(&link.chain, &sponsors_scope()) {
+            return Ok(false);
+        }
         if is_shown && agreement.covers_slot(link) {
             return Ok(true);
         }

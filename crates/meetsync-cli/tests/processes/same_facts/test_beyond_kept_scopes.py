@@ -129,6 +129,26 @@ class BeyondKeptScopes(ProcessTest):
     def test_it_is_no_witness_for_a_scope_that_its_spans_have_just_grown_to_hold(self):
         self.assert_a_phone_is_no_witness_for_the_south(KEPT_SUBTREES + 1)
 
+    def test_it_does_not_speak_for_a_late_enrollment_in_another_scope(self):
+        eastern = self.enroll(self.root, "eastern", "--scope", "east")[0]
+        app, first = self.enroll(eastern, "app", "--role", "subkey")
+        self.root.ok("add", "--hex", first, "--hex", eastern.ok("revoke", app.key, "--yes")["revocation"]["bytes"])
+        admin, of_admin = self.enroll(self.root, "admin", "--role", "admin", "--scope", "south")
+        app.ok("add", "--hex", of_admin)
+        request = app.ok("join", admin.ok("invite")["invitation"], "--yes", "--keep-key", "--even-if-stale")["request"]
+        enrolled = admin.ok("enroll", request, "--even-if-stale", "--even-if-known", "--yes", "--role", "subkey")
+        enrollment = enrolled["enrollment"]["bytes"]
+        northern, southern = self.phone("northern"), self.phone("southern", "south", "south/c")
+        for phone in northern, southern:
+            self.reconcile(phone, self.root)
+        southern.ok("add", "--hex", enrollment)
+        self.assertIn("enrolled_since", southern.run("--json", "check", app.key).stdout)
+        self.outgrow(northern)
+        self.reconcile(southern, northern)
+        self.assertEqual(southern.run("check", app.key).returncode, STALE)
+        self.reconcile(southern, self.root)
+        self.assertEqual(southern.run("check", app.key).returncode, NO)
+
     def test_a_provision_that_fails_leaves_it_partial(self):
         phone, _ = self.root.request("phone", "--keep", "north")
         self.assertEqual(phone.run("provision", self.home / "misspelt").returncode, ERROR)
