@@ -53,3 +53,22 @@ That is one run each. The slowest 1% of the second was 2.6, since one round's sy
 The limit of 0.54 counts one revocation on an empty link, but the frozen opening puts a handshake ahead of it, and the peer's opening beside it. On the weak link the same five packets take 0.83 round trips, against a target of 0.9.
 
 Taking each packet's revocations at once would gain 4 ms where the news is in the first. It was not built: a tenth of these meetings carry four or more, which would then need two commits, so the slowest 1% would get worse.
+
+## Measured on an idle server
+
+`2ba068df` has the change, and ran [in turn with 0.1.0](speed-against-0.1.0.md#again-at-2ba068df). `c36e6ad0` lacks it, and is from the earlier benchmark on that page.
+
+| round trips: median; slowest 1% | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| `meetings`, 0.1.0 | 1.01; 1.33 | 1.03; 1.38 | 1.04; 1.38 |
+| `2ba068df` | 0.85; **1.06** | 0.85; **1.03** | 0.83; **1.01** |
+| earlier, `c36e6ad0` | 0.86; 1.32 | 0.87; 1.38 | 0.86; 1.24 |
+| with 10 ms for each fsync, 0.1.0 | 2.14; 2.49 | 2.14; 2.35 | 2.14; 2.37 |
+| `2ba068df` | 1.01; **1.22** | 1.00; **1.22** | 0.98; **1.22** |
+| earlier, `c36e6ad0` | 1.01; 1.36 | 1.01; 1.45 | 1.01; 1.44 |
+
+**The runs bear out the gain, and every one misses its target,** of 0.8, or 1.1 with the flash.
+The slowest 1% fell from 1.32 to 1.03, and with the flash from 1.44 to 1.22, while the medians hardly moved. 0.1.0 gave 1.38 in both benchmarks, and with the flash 2.47 and then 2.37, so the machines were much alike.
+
+They do not show that this change alone did it, since 105 commits lie between the two.
+Nor do they show that only the wire and the disk are left. The air and a slow sync add up to about 0.8, and the slowest 1% is 11 ms above that. With the flash it is 11 ms above the median. That rest was not traced.

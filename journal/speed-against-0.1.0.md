@@ -1,7 +1,7 @@
 # Speed against 0.1.0
 
 `867e3b94` (0.1.0) and `c36e6ad0` in turn, with 3 million facts and no warm-up, on a virtual machine of 32 cores (AMD EPYC, ext4) that ran nothing else.
-Most rows gained, and **most targets are missed**. Later commits are not measured here.
+Most rows gained, and **most targets are missed**. The everyday rows were measured [again at `2ba068df`](#again-at-2ba068df).
 
 **`harder-floods` failed on `c36e6ad0`,** in its only run, and passed on 0.1.0. The report was cut short:
 "harder-floods-2, line 9: expected partial, but got cut: d6485 lacks 500051 fact". That is the second meeting of 2 s beside 500,000 sybil facts, in which all honest facts must cross. Its history was not kept, and the cause is not known. Every other group that ended passed its checks.
@@ -104,3 +104,53 @@ Preparing both at once takes 7 minutes. On 0.1.0 the three lines take about 4, 4
 - A first attempt, against `5d4a93fc`, allowed `--only everyday` and `--only quiet` 130 s each. That was a guess, and stopped all six runs before they printed a table. The script now also prints each figure as it comes.
 - A limit of 240 s twice stopped 0.1.0 during 300 revocations.
 - A second run of the depot, both floods and `week-behind`, on `c36e6ad0` alone, ran out of time after about a minute.
+
+## Again at `2ba068df`
+
+The same kind of machine, three times in turn with 0.1.0, with no warm-up. Every run passed its checks, and none is left out. Cells and units are as above.
+The slowest 1% of revocations [gained](slowest-percent.md#measured-on-an-idle-server), but **every target here that `c36e6ad0` missed is still missed.**
+
+| | 0.1.0 | `2ba068df` | ratio | target | met |
+| --- | --- | --- | --- | --- | --- |
+| `meetings` | 1.01/1.33; 1.03/1.38; 1.04/1.38 | 0.85/1.06; 0.85/1.03; 0.83/1.01 | 0.75 | 0.8 | **no** |
+| `meetings`, 10 ms fsync | 2.14/2.49; 2.14/2.35; 2.14/2.37 | 1.01/1.22; 1.00/1.22; 0.98/1.22 | 0.51 | 1.1 | **no** |
+| `meetings-weak` | 1.11/1.28; 1.11/1.31; 1.11/1.30 | 0.87/0.99; 0.87/1.03; 0.87/1.02 | 0.78 | 0.9 | **no** |
+| sync over its floor, median: `meetings` | 1.30; 1.30; 1.31 | 1.29; 1.28; 1.28 | 0.98 | 1.3 | yes |
+| the same, 10 ms fsync | 2.01; 2.02; 2.01 | 1.43; 1.42; 1.41 | 0.71 | 1.4 | **no** |
+| the same, `meetings-weak` | 1.27; 1.27; 1.27 | 1.27; 1.27; 1.27 | 1.00 | 1.3 | yes |
+| an idle meeting, bytes, in all three | 2496; 2496; 2496 | 2496; 2496; 2496 | 1.00 | 2500 | yes |
+
+| | 0.1.0 | `2ba068df` | ratio | target | met |
+| --- | --- | --- | --- | --- | --- |
+| a week, 4 cores, s | 19.16; 18.57; 16.83 | 6.93; 6.19; 7.11 | 0.37 | 3 | **no** |
+| a week, 10 ms fsync, s | 45.64; 46.34; 54.38 | 8.54; 8.00; 7.82 | 0.17 | 4 | **no** |
+| a week, 1 core, s | 24.16; 24.02; 23.86 | 14.54; 13.61; 14.09 | 0.59 | 8 | **no** |
+| a week, peak MiB | 21.79; 21.69; 21.27 | 37.45; 38.51; 38.64 | 1.78 | 64 | yes |
+| idle MiB | 12.19; 12.50; 12.32 | 11.89; 12.66; 12.01 | 0.97 | 16 | yes |
+| a meeting of 0 facts, CPU ms | 2.56; 3.03; 3.02 | 3.09; 2.62; 2.90 | 0.96 | 2 | **no** |
+| of 30 | 13.36; 12.66; 13.23 | 11.34; 11.89; 12.22 | 0.90 | 6 | **no** |
+| of 300 | 69.03; 69.86; 70.60 | 49.89; 48.35; 49.85 | 0.71 | 28 | **no** |
+| fsyncs for 300 | 42; 42; 42 | 6; 6; 6 | 0.14 | 6 | yes |
+| depot, meetings a second | 20.7 | 35.7 | 1.72 | 100 | **no** |
+| depot, CPU ms a meeting | 47.8 | 27.9 | 0.58 |  |  |
+| a start and a meeting, warm, ms | 433; 608; 614 | 74.22; 70.38; 71.66 | 0.12 | 60 | **no** |
+| its CPU until idle, ms | 564; 603; 635 | 138; 121; 131 | 0.22 |  |  |
+| cold, ms | 999; 1567; 992 | 444; 468; 449 | 0.45 |  |  |
+| cold, MiB read by then | 98.43; 108; 99.43 | 17.59; 17.58; 17.58 | 0.18 | 16 | **no** |
+| cold, MiB read until idle | 183; 183; 183 | 88.89; 88.88; 88.88 | 0.49 | 16 | **no** |
+| bytes a fact, whole folder | 314; 314; 314 | 313; 313; 313 | 1.00 | 260 | **no** |
+| `status` after new facts, ms | 78.66; 91.52; 80.15 | 5.73; 5.92; 5.91 | 0.07 |  |  |
+| a question, library, CPU µs | 40.3; 52.0; 55.0 | 5.03; 4.44; 4.63 | 0.09 | 20 | yes |
+| a question, local API, CPU µs | 232; 238; 252 | 177; 158; 166 | 0.70 | 60 | **no** |
+
+A backlog still takes more memory than in 0.1.0. An idle meeting's CPU, idle memory, the folder's size, and a sync without the flash are much the same.
+The depot ran only in the first pair, for lack of time. Its ratio is rough: 0.1.0 gave 20.7 here on 12 cores, and 27.0 above on 6.
+The other rows above, such as the floods and the jobs on a whole store, were not run again.
+
+The checkouts were prepared as above, which took 9 minutes. A run was these lines, one after the other. A line's groups ran side by side on cores of their own, with nothing else beside them.
+
+    python3 ../new/scripts/speed revocations . --only meetings flash weak
+    python3 ../new/scripts/speed costs . --only week meetings questions start
+    python3 ../new/scripts/speed costs . --only depot
+
+They take about 235, 80 and 170 s, and on 0.1.0 235, 140 and 180 s. Over a whole run, the machine's cores waited for its host's for 1.7, 11.9 and 0.7 s on 0.1.0, and for 7.7, 1.1 and 0.5 s on `2ba068df`.
