@@ -667,6 +667,35 @@ Release builds, with 180 s of faults in each run, on a machine whose load was 40
 
 No device refused for good in the four `full` runs that settled, as one of `867e3b94` once did with the same options. `test_real_run` passed 12 of 12 times, 8 of them with a test build.
 
+## `ae546e76`
+
+It was a release build of `ae546e76`, with `867e3b94` as the earlier release. [Each part](../checker/README.md#the-frozen-promises) ran once, side by side on one machine, and each fleet had 180 s of faults.
+
+| part | result |
+| --- | --- |
+| `plain` | no violation in 200,768 requests and 571 faults |
+| `full` | no violation in 203,730 requests and 577 faults, of which 20 filled a disk |
+| `mixed` | **1 violation** in 194,772 requests, 548 faults and 42 upgrades: a refusal, [bug 1291](../journal/bugs/bug-1291-an-admins-subtree-stays-unsettled.md), since traced to a link that went down |
+| `strict` | no violation in 160,526 requests. Under limit B: 2 alarms. Under C: 16. Under E: 7 |
+| `spot` | all 27 held |
+| `compaction`, `conversion` | no violation, in 20 kills each |
+| `requests` | **no result.** It was stopped at over 20 GB: it keeps about a thousand devices, and each now has a home of 21 MB |
+
+| promise | in `plain`, `full` and `mixed` together |
+| --- | --- |
+| 1, nothing is lost | held, in 1,534 starts that owed facts |
+| 2 and 9, no difference is left | held |
+| 3, no revocation is forgotten | held, for 1,086,397 owed at a start. Limit C excused 32,369 |
+| 4, no witness knew better | held, for 11,755 yeses. Limits A and B excused 308 |
+| 5 and 7, the rules' answer | held. The fleets answered 62,617 questions |
+| 6, no stale trust | held, with 441 starts without a past |
+| 8, nothing unasked | held |
+| 10, devices converge | held. Of 45,204 questions soon after a finished meeting, 3,008 were refused |
+| 11, a theft stays local | **broken once**, by that refusal. Limit E excused 386 |
+| 12, honest refusals | held. The fleets refused 59,028 questions |
+
+Before the last fixes, at `44a90496`, the first four parts ran once with no violation.
+
 ## Fresh seeds and the fuzzers
 
 Each range ran once, by `meetsync-sim --from N --seeds K`, and none was repeated. The planned 100,000 on the last library were not reached.

@@ -1,6 +1,6 @@
 # An independent check of the whole-store jobs, and of the tests that the work on speed changed
 
-The checker wrote none of that code. [Its run against the promises](../results/promise-checks.md) has its own page.
+The checker wrote none of that code. [Its run against the promises](earlier-promise-checks.md#ae546e76) has its own page.
 
 ## The tests
 
