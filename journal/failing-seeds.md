@@ -50,7 +50,29 @@ The trace says `resumed` at this device's starts, but it answered nothing: `has_
 
 **1604012068, `--partial`: a real refusal, and no small cap is needed.** A device with one folder has a disk error and then a power cut. Its home's label needs six records, and the next start finds four.
 By the code, a label is written ahead of its records only when their sync has failed, so that the loss shows. The alarm follows as designed, much as in bug 992. This fleet has no operator to end it, and its judge allows for none.
-Ending the alarm by itself could be a wrong yes, so it was left.
+Ending the alarm by itself could be a wrong yes, so it was left. It later proved to be bug 1620.
+
+## The last 40,000 seeds
+
+| run | code | failed |
+| --- | --- | --- |
+| 20,000 from 1604000000, `--partial` | `e72632dc` | 2: 1604004660 (bug 1600, fixed since) and 1604012068 |
+| 20,000 from 1605000000 | `6f9ce921` | 9, below |
+
+An independent check traced the nine, and changed no judge. No judge saw a wrong yes or a loss, but a run stops at its first failure. Caps were changed only in a scratch build, to find the causes.
+
+**1605002796, 1605004062, 1605004536, 1605006881, 1605015120, 1605019554: the system, and a regression.** They are [bug 1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md).
+
+**1605008927: the system, with very small caps.** It is no deadlock, and no `Apart` is sent. It fails in the same way at `a4971332`. Both sides remember one agreed span, and the leader queues two.
+It asks about 1,150 questions, most of them after the last fact has crossed, and gets one span's answer 60 times. Only facts extend a meeting, so the idle timeout cuts it. It passes with either cap at its usual size (2,048 and 1,024), and the contract's judge passes it.
+Whether those sweeps would have ended is not known.
+
+**1605010528: bug 13, which the judge of the design does not see.** It fails in the same way at `a4971332`. The giver has two orphans, and may name one. A third device enrolls both keys at the taker just before that name comes, and at the giver just after.
+The judge excuses the other only if neither side had its enrollment at the naming. The contract's judge passes it as limit D. The taker does end with the enrollment and without the revocation, so a yes on the third device's word can follow. It passes with the usual caps on an offer.
+
+**1605015100: the system, a cost.** With `orphans_per_offer` at 1 the peer's offer is not whole, so the device makes an inquiry, for which it lists its dead keys. That takes 19,141 reads for 1,818 facts: all 38 samples of the stack were there.
+The list is made again after a start or a fact that may change it, and the judge allows 20 reads for a stored fact in all. It passes with that cap at its usual 4,096, which a larger flood could pass too.
+The seed passes at `a4971332`, but has other meetings there. The code of the list and of the inquiry has not changed since, so it is probably no regression.
 
 ## The six planted bugs
 
