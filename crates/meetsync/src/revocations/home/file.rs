@@ -312,9 +312,12 @@ impl HomeFile {
             file.write_at(&bytes, self.end)?;
         }
         if has_new_loss || !bytes.is_empty() {
-            // The records may be lost. If the label lands all the same, the next start sees that they are.
-            file.sync()
-                .inspect_err(|_| _ = file.write_at(&label.to_bytes(), 0).and_then(|()| file.sync()))?;
+            // A failed sync may drop the records, so they are written again. If only the label lands even then, the next
+            // start sees that they are lost.
+            file.sync().inspect_err(|_| {
+                _ = file.write_at(&bytes, self.end);
+                _ = file.write_at(&label.to_bytes(), 0).and_then(|()| file.sync());
+            })?;
         }
         let labelled = if before == Some(label) { Ok(()) } else { self.write_label(&*file, label) };
         self.note_saved(labelled.is_ok().then_some(label), all, self.end + bytes.len() as u64);
