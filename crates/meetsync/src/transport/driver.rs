@@ -232,6 +232,7 @@ impl Driver {
         let mut report = self.session.finish();
         if self.bytes_left == 0 {
             report.bytes_sent = report.bytes_sent.saturating_sub(self.unsent.len() as u64);
+            report.bytes_received += self.received.len() as u64;
         }
         // A meeting that has a reason of its own was not cut by the link.
         if matches!(report.outcome, Outcome::Cut | Outcome::Partial) && report.reason.is_none() {
@@ -253,6 +254,10 @@ impl Driver {
 
     /// Writes one piece, or what is left of it. Returns whether there is nothing to write for now.
     fn send(&mut self, stream: &mut impl Write) -> bool {
+        // An empty write would look like a broken link, and the piece would count as sent.
+        if self.bytes_left == 0 {
+            return true;
+        }
         if self.writing && self.unsent.is_empty() {
             self.unsent = self.session.transmit().unwrap_or_default();
         }
