@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::device::Device;
+use crate::fact::Key;
 use crate::store::{Result, StoreError, View};
 
 /// Where the next part begins. A device may never stay up for a whole pass.
@@ -31,8 +32,11 @@ struct Plan {
 }
 
 impl Scrubbing {
-    pub fn starting_at(uptime: Duration) -> Self {
-        Self(Plan { due_at: uptime + FIRST_AFTER, probe_at: uptime + PROBE_EVERY, cursor: None }.into())
+    /// The key brings the first part forward by up to 255 s. Devices that share a processor, and started
+    /// together, would otherwise all read at once and hold up their meetings.
+    pub fn starting_at(uptime: Duration, key: Key) -> Self {
+        let due_at = uptime + FIRST_AFTER - Duration::from_secs(key.0[0].into());
+        Self(Plan { due_at, probe_at: uptime + PROBE_EVERY, cursor: None }.into())
     }
 }
 
