@@ -204,3 +204,8 @@ Its floods have thousands of facts, not millions, and the honest network has onl
   ([`limits.rs`](../crates/meetsync/src/meeting/limits.rs)). Other revocations there cross with the flood, at that subtree's share. In a full subtree every trusted key is asked about after all else, at about 8 bytes a key, and a meeting that is too short for that is cut. The next one with that peer goes on from there, and an older agreement can give a yes until then.
 - **Older keys get that priority only for their revocations.** An honest enrollment or roster under a sponsor with many keys waits among the junk.
 - Shares are by sponsor, so honest work below a stolen admin shares that admin's airtime with the thief, and several thieves in different subtrees get a share each.
+
+## The search at `d196af2`
+
+A flooder's own revocation took at most 4.7 round trips. Shapes with many thieves still miss: another key's revocation takes 24.7, and one below a thief 205.
+Large facts from several thieves can keep honest facts from crossing in four meetings. There was no wrong yes, and no cut-off fact crossed.
