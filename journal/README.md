@@ -172,6 +172,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [met-and-missed](met-and-missed.md) | Each requirement of the home, the tools and plain use: the test that shows it, or why it is missed |
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
 | [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
+| [changes-up-to-0.1.0](changes-up-to-0.1.0.md) | The changelog of the three designs and of release 0.1.0 |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [larger-fleet](larger-fleet.md) | Fitting thousands of devices on one disk, and the question for 40,000 |
