@@ -70,6 +70,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [reconciliation](reconciliation.md) | A cached sketch finds the difference, and a digest proves that none is left (*partly superseded*) |
 | [one-reconciler](one-reconciler.md) | One step finds any difference, and one fair queue says what goes next |
 | [scheduler](scheduler.md) | A backlog is searched only as fast as it moves. What each rule of the queue gains |
+| [meeting-choices](meeting-choices.md) | The order, pace, guesses and timeouts that the protocol leaves free |
 | [sketches](sketches.md) | Guess that the peer lacks the latest facts, and let the sketch correct the guess |
 | [sending a backlog](sending-a-backlog.md) | No stream and no new message: larger slices that rest on the guess, read from the newest tables |
 | [meeting-speed-checked](meeting-speed-checked.md) | An independent check of the pipeline, the early reading, bursts and the larger windows |

@@ -37,6 +37,17 @@ The library counts turns and reads no clock, so one rule serves an advertisement
 So a datagram that names an older enrollment, or the same in fewer bytes, replaces it. A thief can repeat that only once for each enrollment that it has paid for, and only with one that travels better.
 The relay keeps the bytes that it heard: packing them again failed where the thief's enrollments had come first.
 
+## The rules of a relay
+
+The app gives each radio **turns**, and a turn sends at most one datagram.
+
+- It sends the revocations of the 256 roots, admins and devices that were revoked last, from the list in which each subtree can push out only its own, and of up to 256 more that have come since it started and are still being repeated, shared down the tree. It does so only while the key has a live enrollment. A subkey's is taken, but not passed on.
+- Each has a timer after Trickle (RFC 6206). It is due in the next turn, and then after intervals that double, 12 times in all over about 3,000 turns. A repeat is left out if that key's revocation was heard twice since the one before. The first sending never is.
+  After a start they are put in order, the latest first but with subtrees taking turns. The n-th is due in the n-th turn, and goes on from the n-th interval, if there is one.
+- Among those that are due, subtrees take turns at every level, and a key goes before all that lie below it.
+- A key gets a timer once, whatever is replayed. There is one exception, since the stored revocation may be a thief's that is too long or names an enrollment that nobody else holds.
+  If a valid datagram names a better enrollment (a live one before one that is cut off, and then the one that the relay has held longer), or the same one in fewer bytes, the relay passes that on instead, and starts the timer again. Form 0 ranks last.
+
 ## What it gains
 
 [The simulation](../results/datagrams.md): with a quarter of a team in earshot, 99% in 2.7 hours instead of 4.8. We expected more of long-range radios: 25 of them give 4.7, or 3.9 if the revocation is signed beside one.

@@ -13,7 +13,7 @@ Traces of the messages, from 24 devices that met in virtual time, showed where s
 
 ## What changed
 
-Every meeting found the same subtree again, though each device could have told where its latest revocations came from. So the two now swap a second sketch that leaves out such **crowds**, and the leader asks around them first. [The protocol](../docs/protocol.md#what-this-implementation-chooses) has the rule.
+Every meeting found the same subtree again, though each device could have told where its latest revocations came from. So the two now swap a second sketch that leaves out such **crowds**, and the leader asks around them first. [The protocol](meeting-choices.md) has the rule.
 [The first design](floods.md) also set subtrees aside, but remembered them, believed its peers and left them out. A crowd is worked out anew for one meeting, and only waits for 64 KiB.
 
 In virtual time, 24 devices had 400 meetings beside that flood, with one seed and no time for work:

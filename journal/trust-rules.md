@@ -19,6 +19,21 @@ If verdicts are both order-free and final, a revocation cannot depend on its sig
 ever had, and all that can be chosen is how small that is: itself, the keys that consented to be below it, and those of whose guardians it is a quorum.
 The price is that a thief can deny service below the stolen key, for good, and those devices need new keys.
 
+## Why these rules
+
+- **A revoked key's revocations still count.** Suppose that A revokes B, and then A is revoked. A device that saw them in this order
+  must never trust B again, and one that saw them in the other order holds the same set, so it must agree. No device can tell an honest revocation by A from one that A's thief has backdated.
+  So the power to revoke is kept narrow instead, and a thief can deny service below the stolen key but never win trust back. If two admins revoke each other, both are revoked.
+  The way out from under a stolen sponsor or guardian is a fresh key under another sponsor: the tools make that one easy step, and rescue a device in no other way.
+- **A revocation carries its proof**, because if it depended on other facts, a thief could keep it out of a store by keeping those out. A notice is only a second way for it to travel.
+- **An enrollment needs the key's consent**, because otherwise any admin could enroll someone else's key and so gain the right to revoke it.
+- **A key can have guardians**, because the stolen tablet may be the team admin's, days away from anyone above it. Revoking it cuts its team off, so a team should also have a standby
+  admin, enrolled from above, who can rescue the others on the spot. For the same reason coordinators are spread over the roots and have the roots as guardians.
+- **Revoking an admin cuts off its rosters**, and an older one may come back into force. The tools show that before they sign, and a member who must never return is revoked, not just dropped.
+- **Rosters grant no right to sign**, or a roster could remove its own author's right to sign it, and the verdicts would be circular.
+- **No rule reads a label or an allowance.** A sponsor raises an allowance by enrolling the key again, with the same consent. Every member can read a label and a thief can copy one, so the tools show it only beside the key's scope and first digits.
+- **No expiry and no per-author counter.** Expiry would make verdicts depend on clocks. A counter would make an honest device restored from an old disk look like a forger.
+
 ## How to evaluate them
 
 | option | a question | a revocation | start-up and memory |
