@@ -2,7 +2,7 @@
 
 Why meetsync is built as it is. Each entry is one key decision: what the problem was and how we knew, the options with their numbers, why one was chosen, and what we guessed wrong.
 
-An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../results/README.md) have the current figures.
+An entry is written at the time of its decision, so its figures and file names are those of the commit that it names. [The architecture](../docs/architecture.md) describes the system as it is now, and [the results](../results/README.md) have the current figures. [Earlier results](results/README.md) are kept here.
 [The glossary](../docs/glossary.md) explains the terms, and [the older words](older-words.md) that early entries use.
 
 ## Start here
@@ -21,10 +21,10 @@ The facts, the store and the trust rules have changed little. The meeting was de
 
 | | its idea | what became of it |
 | --- | --- | --- |
-| the baseline, `ecab15c` | The first whole version. It sent facts as they are stored | 408 bytes on the link for each fact, and 2.66 round trips to a revocation in the slowest 1%. Early work on speed is [reported against it](../results/first-design.md) |
+| the baseline, `ecab15c` | The first whole version. It sent facts as they are stored | 408 bytes on the link for each fact, and 2.66 round trips to a revocation in the slowest 1%. Early work on speed is [reported against it](results/first-design.md) |
 | **first**, `7e9863d` | Sync every valid fact. Recognise a thief's flood, and step round it | Fast (1.79 round trips), but [a thief could beat the recognition](blind-spots.md), and get a wrong yes |
-| **second**, `eb24927` | Recognise nothing. Give each subtree a fair share, send nothing below a revoked key, and say yes only after agreement | [Slower](../results/second-design.md), and two thieves could still [keep a revocation out](revocations.md), since it depended on other facts |
-| **third**, the present one | The same, but a revocation carries its own proof and goes before the handshake, and no full list changes an answer | [0.95 round trips](../results/README.md). Some floods [still miss the targets of speed](flood-search.md#what-is-still-broken) |
+| **second**, `eb24927` | Recognise nothing. Give each subtree a fair share, send nothing below a revoked key, and say yes only after agreement | [Slower](results/second-design.md), and two thieves could still [keep a revocation out](revocations.md), since it depended on other facts |
+| **third**, the present one | The same, but a revocation carries its own proof and goes before the handshake, and no full list changes an answer | [0.95 round trips](results/README.md). Some floods [still miss the targets of speed](flood-search.md#what-is-still-broken) |
 
 ## What we would tell the next team
 

@@ -36,7 +36,7 @@ Measured with 3 million facts on a busy machine: a key with one sponsor and 100,
 | **Subtract at first, then cancel in the background** | Only subtrees that died lately are subtracted. Maintenance adds an entry that cancels each item, 1,024 in a step |
 
 Again only the last was built. With 10,000 revoked keys in 3 million facts it cost 1.06 times the CPU at start-up, 1.17 times for a meeting, 1.32 for a new fact and 1.12 for a question.
-[The results](../results/second-design.md) have a quiet run.
+[The results](results/second-design.md) have a quiet run.
 
 ## Four tiers
 

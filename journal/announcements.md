@@ -45,7 +45,7 @@ Peeling alone decoded 25 revocations from the 44 cells 83 times in 100. More cel
 | a subkey of an own team, in a backlog | Its team's marks are asked about together with the rosters, not after them | 10.4 to 14.8, now 5.4 to 10.5 |
 
 What is left for 25 is a round trip until the peer is known to be no recording, half a one to cross, 14 ms of airtime and the commit.
-[Real devices](../results/third-design.md) miss all three targets in their slowest meeting: 2.3 round trips for 25, 6.8 for 200 on both sides, and 18 for a subkey of the two busiest teams.
+[Real devices](results/third-design.md) miss all three targets in their slowest meeting: 2.3 round trips for 25, 6.8 for 200 on both sides, and 18 for a subkey of the two busiest teams.
 There the own teams have a hundred other marks to send, and may have only half of the link.
 
 Once [the flood search](flood-search.md) drew up to 100 thieves, it kept a revocation out for 67 round trips, in seven different ways. All lay in the search down the tree, where an honest mark shares a span, a lookahead or the link with junk.

@@ -1,12 +1,12 @@
 # The phone's budget, and the alternatives
 
-> **The figures are of the first design**, but for those of the 64 hostile peers, which are of the second. The shared budget remains. [The results](../results/README.md#what-a-device-costs) have the current figures.
+> **The figures are of the first design**, but for those of the 64 hostile peers, which are of the second. The shared budget remains. [The results](results/README.md#what-a-device-costs) have the current figures.
 
 ## The problem
 
 On a phone the device runs in the background, so its memory, CPU and start-up must be small, and must not grow with the store.
 The design aimed at that, but only real processes on stores of full size could show it. All rows, the commands and the machine are in
-[`results/bench`](../results/bench/README.md). The sizes take turns where they can.
+[`results/bench`](results/bench/README.md). The sizes take turns where they can.
 
 ## Where it stands
 
@@ -36,8 +36,8 @@ At `4bf7b3e`, on a machine that ran nothing else.
 
 ## Does memory level off?
 
-In [a fleet run](../results/fleet/README.md) a device's memory rose from 1.4 to 8.3 MiB and was still rising after four simulated hours, which is a few dozen meetings. A cache that
-is filling and a leak look alike for that long. So [`bench budget --only ageing`](../results/bench/ageing.md) reads it each time that the number of meetings has doubled. The last column
+In [a fleet run](results/fleet/README.md) a device's memory rose from 1.4 to 8.3 MiB and was still rising after four simulated hours, which is a few dozen meetings. A cache that
+is filling and a leak look alike for that long. So [`bench budget --only ageing`](results/bench/ageing.md) reads it each time that the number of meetings has doubled. The last column
 is 120 days and 2.4 million new facts, with questions asked throughout.
 
 | MiB, after so many meetings | 15 | 31 | 62 | 125 | 250 | 500 | 1,000 | 2,000 | 4,000 | 8,000 |
@@ -133,9 +133,9 @@ What it does not do:
 
 ## Against negentropy
 
-![Time to sync, against negentropy](../results/bench/alternatives.svg)
+![Time to sync, against negentropy](results/bench/alternatives.svg)
 
-The plot is of the release, and [its figures](../results/README.md#against-negentropy) measure the share of packing. What follows is of the first design.
+The plot is of the release, and [its figures](results/README.md#against-negentropy) measure the share of packing. What follows is of the first design.
 
 At 300 differing facts meetsync takes 0.5 s. That is 3.5 times as fast on recent facts and 6.9 times on scattered ones; the aims were 2.2 and 4.
 It is ahead at every size from 0 to 20,000. Two earlier runs gave 3.3 and 3.4, and 6.7 and 6.8.

@@ -50,7 +50,7 @@ The app gives each radio **turns**, and a turn sends at most one datagram.
 
 ## What it gains
 
-[The simulation](../results/datagrams.md): with a quarter of a team in earshot, 99% in 2.7 hours instead of 4.8. We expected more of long-range radios: 25 of them give 4.7, or 3.9 if the revocation is signed beside one.
+[The simulation](results/datagrams.md): with a quarter of a team in earshot, 99% in 2.7 hours instead of 4.8. We expected more of long-range radios: 25 of them give 4.7, or 3.9 if the revocation is signed beside one.
 Through two direwolf modems at 1,200 baud, with turns of 2 s, a revocation was in force about 4 s after it was signed. Nothing has been on the air.
 
 Six bugs were planted by hand in the rules above. The tests missed one, that a key goes before those below it, and have a case for it now.

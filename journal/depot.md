@@ -29,7 +29,7 @@ One cause was left. A visitor that lacks more revocations than an announcement h
 | and guessing what has changed | 27 | 37 | some meetings failed |
 | and waiting for revocations | 36.5 | 27 | 2.6 |
 
-[results/costs.md](../results/costs.md) has the runs in turn with the first design: 42 meetings a second against its 34, and 22 at `bafd728`. The aim of twice the first design is missed, and at 10 million facts there is no gain. In `tests/meetings/same_facts/busy.rs`, a meeting that is disturbed in this way takes 14.5 round trips without the guess, and at most 9.7 with it.
+[results/costs.md](results/costs.md) has the runs in turn with the first design: 42 meetings a second against its 34, and 22 at `bafd728`. The aim of twice the first design is missed, and at 10 million facts there is no gain. In `tests/meetings/same_facts/busy.rs`, a meeting that is disturbed in this way takes 14.5 round trips without the guess, and at most 9.7 with it.
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 > **The runs were of the first design.** [docs/fleet.md](../docs/fleet.md) says how a fleet is run now.
 
-The figures are in [results/fleet](../results/fleet/README.md). Those below are of the first runs, at `499a6a3`, unless said otherwise.
+The figures are in [results/fleet](results/fleet/README.md). Those below are of the first runs, at `499a6a3`, unless said otherwise.
 
 ## The problem
 

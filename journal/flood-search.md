@@ -139,7 +139,7 @@ It still fails where it should. With cut-off keys planted in `Revoked`, it count
 
 ## What is still broken
 
-**A search ten times as long has since found worse cases: see [the release check](../results/release-check.md#the-flood-search).** The kept cases are now that search's. [Bug 54](bugs/bug-54-floods-hold-up-honest-facts.md) says which have been mended since.
+**A search ten times as long has since found worse cases: see [the release check](results/release-check.md#the-flood-search).** The kept cases are now that search's. [Bug 54](bugs/bug-54-floods-hold-up-honest-facts.md) says which have been mended since.
 
 These are from about 8,800 trials (80 CPU-minutes): 3,600 before the three rules, 4,900 at `0595522` with the first two, and 360 below a thief at `e8edfb1` with all three. The two revocations that miss were replayed at `e8edfb1`.
 The table has the worst from `0595522` on.
@@ -159,7 +159,7 @@ Both late revocations have left the list of the latest 256, and wait for the sea
 
 - **Beside thieves.** Thieves under the other roots leave the target's root a third of the list, and later honest revocations fill that. This network has four regions and begins with an empty list. In a larger one [fewer suffice](announcements.md#many-at-once-and-floods).
 - **Below a thief.** The junk is spread over so many sponsors that none has two slices of marks, so nobody probed, and one case took 107 round trips. Probing wherever over 128 marks differ brought that to 7.5 (its honest facts still take 5.8 s, with 48 questions refused), and an honest backlog of 700 revocations takes no longer.
-  But 300 more trials climbed to 63.6 again. [The cases that still miss](../results/floods) are kept.
+  But 300 more trials climbed to 63.6 again. [The cases that still miss](../crates/meetsync-sim/worst-floods) are kept.
 
 Of the saved cases, `huge-facts-overdue` and `own-revocation` miss the time for honest facts (5.1 and 2.6 s), and the first and `huge-facts` leave questions refused. The test fails if one gets worse or another joins them.
 

@@ -60,7 +60,7 @@ The check of 4 round trips over all meetings stays, beside the new one of 3. So 
 
 ## The run of 3,000
 
-[It missed three checks](../results/fleet/README.md), and was not repeated. The devices were ready in 424 s on 8 cores, and ended with 7.3 GB of unshared disk and 30 GiB of memory.
+[It missed three checks](results/fleet/README.md), and was not repeated. The devices were ready in 424 s on 8 cores, and ended with 7.3 GB of unshared disk and 30 GiB of memory.
 
 From 530 to 598 s they spent 687 s of processor time, where 200 is usual, and links came up as much as 60 s late. All 449 that were over a second late fell between 539 and 636 s.
 That began ten minutes after the first device had started, which is when each first scrubs a 24th of its store. So scrubbing is the likely cause, by the timing; we took no profile. No rehearsal had lasted ten minutes.

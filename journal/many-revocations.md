@@ -39,8 +39,8 @@ In virtual time, with no time for work, the worse of the two directions (`revoca
 
 | flood | before | now | by |
 | --- | --- | --- | --- |
-| `results/floods/other-revocation.json` | 24.3 | 1.9 | the oldest keys |
-| `results/floods/revocation-below-thief.json` | 26.8 | 3.6 | the same |
+| `crates/meetsync-sim/worst-floods/other-revocation.json` | 24.3 | 1.9 | the oldest keys |
+| `crates/meetsync-sim/worst-floods/revocation-below-thief.json` | 26.8 | 3.6 | the same |
 | the flood of revocations in `floods`, cut to 100,000 facts: the slowest of 14 real meetings, on a busy machine | 11.2 | 2.5 | the same |
 
 A fresh search for `other-revocation`, of 600 trials from the saved cases and a random start, reached 4.6. That is a short search, and weak evidence.

@@ -14,14 +14,14 @@ A miss has its reason, and says where that is only argued.
 | A meeting that could not store something is not complete | Met: `test_complete_means_stored.py` |
 | A revoked thief's revocations cost others no more than before | Met: [16,249 bytes before and after](home.md), `test_cut_off_room.py`, `test_quiet_revocations.py` |
 | A restore shows without times of birth | Met: `a_restore_in_place_is_noticed_without_times_of_birth` |
-| No refusal for good once there is room and the peers hold what is lacking | Met in [the checker's runs](../results/promise-checks.md). **Missed** after the alarm of [992](bugs/bug-992-an-alarm-for-a-stored-record.md) and [993](bugs/bug-993-the-upgrade-widens-a-mark.md) |
+| No refusal for good once there is room and the peers hold what is lacking | Met in [the checker's runs](results/promise-checks.md). **Missed** after the alarm of [992](bugs/bug-992-an-alarm-for-a-stored-record.md) and [993](bugs/bug-993-the-upgrade-widens-a-mark.md) |
 | A bad sector of the log is repaired from peers | Met: `faults/bad_sectors.rs` |
 | The spare, the shelf and the unpaid list are gone | Met. Only the migration reads their files |
 | Formats 12 to 14 open whole, under faults, and validity is checked again | Met: `frozen/migration.rs`, `old_stores.rs`, `test_upgrading.py`, `test_invalid_pending.py` |
 | Each known bug of this kind is ended or a limit, and [807](bugs/bug-807-two-seeds-that-stay-open.md) and [809](bugs/bug-809-two-more-seeds.md) are traced | Met, with the rests of [481](bugs/bug-481-a-revoked-thief-plants-revocations.md), [496](bugs/bug-496-a-refusal-without-proof.md) and [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) as limits. **Missed** for [371](bugs/bug-371-an-answer-before-the-remnants.md): the rule that ends it refused about all 24 teams of its test, where none is refused now |
 | The old tests are restated, and that is checked | Met: [the list](home-tests.md), [the check](restated-tests-checked.md) |
 | 30,000 fresh seeds pass | **Missed.** Of the last 20,000, two still fail, by [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md). [The others are traced](failing-seeds.md). Only 4,500 were run since, and one failed on a refusal |
-| The strict check and the history checker find nothing, with disks that fill | **Missed** in [the last run](../results/promise-checks.md). The strict check found nothing. The history checker found bugs 1503 and 1561 on partial devices, and raised two alarms that seem to be its own mistakes |
+| The strict check and the history checker find nothing, with disks that fill | **Missed** in [the last run](results/promise-checks.md). The strict check found nothing. The history checker found bugs 1503 and 1561 on partial devices, and raised two alarms that seem to be its own mistakes |
 | An independent attack, with two faults in a row | Met: [home-check](home-check.md), `test_two_faults.py`. The fixes of [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md), [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md) and [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) came later |
 | The slowest 1% of `meetings` against 0.1.0 | Met: [1.15 round trips, from 1.21](home.md) |
 

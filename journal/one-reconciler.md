@@ -40,7 +40,7 @@ We built the variants and ran them in virtual time: 2,500 teams, six cut meeting
 
 We kept the fourth, since devices come back from a week away far more often than six are stolen together. Only the first and the fourth were committed.
 
-**That choice probably cost more than the table shows.** The scenario `floods` passed before it, and fails after it beside a million junk revocations ([results](../results/second-design.md#scenarios-as-written)).
+**That choice probably cost more than the table shows.** The scenario `floods` passed before it, and fails after it beside a million junk revocations ([results](results/second-design.md#scenarios-as-written)).
 The saved floods have only thousands of facts. Letting the heaviest part of a span be divided at once saved up to 0.2 s at 60,000, but broke two saved cases, so it was not kept.
 
 ## What went wrong

@@ -52,7 +52,7 @@ with a store of 700 MB nearly every step misses the processor's caches, and find
 
 A week's backlog on a fast link became slower, 14.0 s against 12.0: running totals are further apart, and a large table now takes a search where it took one line of a filter. So `2a1797f` shared the lookups by name among the threads that check signatures,
 which had gained nothing [when they were cheaper](processor.md#a-weeks-backlog-again). In turn with the same code without that, it reached 12.8, 10.0 and 12.9% of the rate of signatures, against 10.2, 10.5 and 10.2.
-We expected that to win the loss back, and **it did not**. Timed on an idle machine, the backlog takes 13.8 s with it, against 11.5 s before the store was packed: a fifth slower, and the ranges do not overlap ([every run](../results/costs.md#with-a-backlogs-lookups-shared-among-threads)).
+We expected that to win the loss back, and **it did not**. Timed on an idle machine, the backlog takes 13.8 s with it, against 11.5 s before the store was packed: a fifth slower, and the ranges do not overlap ([every run](results/costs.md#with-a-backlogs-lookups-shared-among-threads)).
 Without the threads the loss was a sixth, on another machine. So this scenario shows no gain from them, and the earlier gain was within its noise. They were removed again.
 
 Catching up is bound by one thread on each side, at 50 to 60 µs a fact, where half the rate of signatures on four cores leaves 14. A path that streams the log would free the sender. We did not build it: the receiver's unpacking and filing alone take 27 µs,
@@ -60,7 +60,7 @@ and a stream in the order of arrival breaks the contracts on order and fair shar
 
 ## Packed against whole
 
-Both have the new index. Medians of three runs in turn, at 3 million facts ([every run](../results/costs.md)):
+Both have the new index. Medians of three runs in turn, at 3 million facts ([every run](results/costs.md)):
 
 | | whole (`db50def`) | packed (`c14ba37`) |
 | --- | --- | --- |

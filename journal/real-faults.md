@@ -53,7 +53,7 @@ Each had 50 daemons on 10 machines of one core, and was made once. The power los
 | **violations** | **2, of one bug** | **0** | **0** | **0** | **8, of two bugs** | **0** | **0** |
 
 A run on `d146f04` had no violation either (60 power losses, 594,305 requests). Two more were recorded on later commits, but their records were lost before they had been judged, so they count for nothing.
-The runs of the packed store, of two releases together and of the drills are in [the release check](../results/release-check.md#real-faults).
+The runs of the packed store, of two releases together and of the drills are in [the release check](results/release-check.md#real-faults).
 
 Between these, about 30 longer runs were made on one machine, without real power losses. They found most of the bugs below.
 The short run in the tests is random, so it was made 227 times. Six failed, for three mistakes of the judge's ([replaced-tests](replaced-tests.md#the-history-checker)). The last 71 came after those were mended, and none failed. Nor did 47 with denser faults.
@@ -116,7 +116,7 @@ It also found what the documents had wrong or left out. All of this is now in th
 - **"The runs cover devices that answer for some teams only."** Clients never asked about the one team that thieves fill. Now they ask about it and then about another, and the judge counts how often only the second is answered.
 - **"One machine's disks fail like the others'."** A disk in memory gives back all of a failed allocation, and needs no block for a folder. The first misled the recorder, and the second a check of an error's words.
 - **"Ten machines find more than one."** The compaction's race showed in one of eight short runs on one machine, whose daemons have many cores, and in none of nine on machines of one core.
-- **"Clean seeds mean that the code is clean."** Each of three long runs of fresh seeds found [one real bug](../results/release-check.md#the-simulator), the last after the code was thought final. A further run would probably find another.
+- **"Clean seeds mean that the code is clean."** Each of three long runs of fresh seeds found [one real bug](results/release-check.md#the-simulator), the last after the code was thought final. A further run would probably find another.
 - A power loss after `--until` spoils a run's ending, since a restarted recorder signs its markers again. We lost two endings that way.
 - At first any fact in the next list of arrivals could excuse an answer, even one signed after it.
 - **About half of the excuses that we added after a failure were wider than their cases.** [replaced-tests](replaced-tests.md) has each, and what the independent check made of it.

@@ -73,7 +73,7 @@ The full minutes of each check are in the history: `git show af4eb1e:journal/NAM
 | Tests that the second design changed | Flood detection was gone | **Six were looser than they had to be.** Tightened. Three limits rose for good: an idle meeting from 2.0 round trips to 2.3, a revocation from 1.75 to 1.76, answers beside a small flood from 0.65 s to 1.5 |
 | Tests that the third design changed | Revocations and announcements were new | **Eight were looser, three of them unable to fail.** Tightened. Putting two strict tests back **showed two bugs**: 30 bytes cost 25,583 reads, and a stranger had 15 facts verified where 3 are allowed |
 | Tests that changed with hints and streamed sketches | The protocol changed | Two were too wide. Narrowed |
-| A full queue, and a revoked admin's last words | [Mutation testing](../results/mutants.md) showed that three tests no longer reached their cases | Stricter: they catch seven planted bugs, of which the old ones caught none |
+| A full queue, and a revoked admin's last words | [Mutation testing](results/mutants.md) showed that three tests no longer reached their cases | Stricter: they catch seven planted bugs, of which the old ones caught none |
 | After a handover nobody is locked out when the leaver is revoked | A revocation [overtakes the copies](handover.md#what-failed), as it must | Not as strict alone, but a test of the library has the dropped case |
 | Four tests read a record from the disk (`f9a164c`, `9feaea2`) | The new cache of records had it, so they now empty that first | As strict, but for a bound on the log's bytes, which packing had made half as loose again. It is a tenth of the log once more. A second check agreed |
 | Over 50 facts are kept when a Bluetooth link drops after 25 KB | Both directions count, and 25 KB carries 38 to 50. The cut was moved to 45 KB | **Weaker:** keeping 51 of about 120 passed. Both cuts are now made, and what is kept must match the bytes received, to within one group. A second check found that stricter than both |

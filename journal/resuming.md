@@ -78,7 +78,7 @@ That is 8 MB a day at the usual 180 meetings, and 32 MB at most for idle ones.
 ## The share of refusals
 
 `meetsync-lab bench refusals` runs the library's devices on a virtual radio. Each is killed twelve times a day, also in mid-meeting, and rebooted each night.
-Recorded contacts are cut to 3 s. The workplace is [SocioPatterns'](../results/fleet/README.md); neither recording is in this repository. Every question is about a member whom the verifier should allow.
+Recorded contacts are cut to 3 s. The workplace is [SocioPatterns'](results/fleet/README.md); neither recording is in this repository. Every question is about a member whom the verifier should allow.
 
 | refused, in % | | just after a contact with the asker | within the hour after | a subkey that it has just handed in | just before a contact |
 | --- | --- | --- | --- | --- | --- |

@@ -33,7 +33,7 @@ What one side lacks is mostly what came last to the other, and the index's newes
 | a week behind: facts in a meeting of 3 s, mean | 2,231 | 2,382 |
 | a day behind on the weak link: meetings to catch up | 48 | 45 or 46 |
 
-[Real devices](../results/third-design.md) agree.
+[Real devices](results/third-design.md) agree.
 
 | 1,300 to 4,000 facts on both sides | floors, median |
 | --- | --- |

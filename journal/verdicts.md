@@ -38,7 +38,7 @@ One piece of the loser survives. A thief can make the search for a team's roster
 
 ## What on demand costs
 
-`meetsync-lab bench trust` at `07a55c0`; a later run, with ratios up to 1.81, is in [`results/bench/trust.md`](../results/bench/trust.md). Medians of CPU time, since the
+`meetsync-lab bench trust` at `07a55c0`; a later run, with ratios up to 1.81, is in [`results/bench/trust.md`](results/bench/trust.md). Medians of CPU time, since the
 disk's sync (0.4 to 7 ms here) is the same for all and would hide any difference. Stores that are compared take turns, because
 the machine's other work moved the absolute times by a factor of two. Each question follows a new fact in the same team.
 

@@ -22,7 +22,7 @@ Declining a fact ended only the agreements of that moment. A friend that held th
 4. **No key is denied whose enrollment a full subtree has declined.** Those enrollments are awaited too, in 64 places of their own, and a no for that key is refused as `fact_awaited`: also for a cut-off or unlisted key, but not for a revoked one. No other answer changes.
 5. **A peer holds back no roster and no admin's enrollment, up to eight in a meeting** (since [bug 105](bug-105-a-thief-uses-up-the-samples.md) for each subtree, in `samples.rs`). The full device then stores it, or awaits it on its own evidence. Rosters go highest first.
    Awaiting on the peer's word was rejected: a liar could prolong any refusal, and after a raise a device would wait for peers that have nothing it lacks, which `search.rs` forbids.
-6. **What is cut off is measured once in a commit**, and again only if a revocation in that commit cuts more off. It was measured for each fact that did not fit, so a million facts beyond an allowance [took 524 s](../../results/cost-of-the-fixes.md#the-two-that-did-not-finish).
+6. **What is cut off is measured once in a commit**, and again only if a revocation in that commit cuts more off. It was measured for each fact that did not fit, so a million facts beyond an allowance [took 524 s](../results/cost-of-the-fixes.md#the-two-that-did-not-finish).
 
 ## Test
 

@@ -6,7 +6,7 @@
 Three statements were not true: that the tests replay the worst floods, that one damaged file is not enough to forget a revocation, and that a compacted device has always caught up.
 
 ## Cause
-The tests replayed only `crates/meetsync-sim/floods`. The last long search found worse floods, which were kept in `results/floods`, and no test played them as they are.
+The tests replayed only `crates/meetsync-sim/floods`. The last long search found worse floods, which were kept in `crates/meetsync-sim/worst-floods`, and no test played them as they are.
 
 ## Fix
 The tests now replay all five, each against the limit that it was found for. In none may a cut-off fact cross, a yes be wrong or an allowance be exceeded.

@@ -46,7 +46,7 @@ def many(stage: Stage) -> Rows:
 
 def worst_flood(stage: Stage) -> Rows:
     """It replays the worst case of the last search in the simulator, and makes no new search."""
-    command = [stage.program("meetsync-sim"), "floods", "--replay", HOME / "results/floods/other-revocation.json"]
+    command = [stage.program("meetsync-sim"), "floods", "--replay", HOME / "crates/meetsync-sim/worst-floods/other-revocation.json"]
     text = subprocess.run([*map(str, command)], capture_output=True, text=True).stdout
     require(re.search(r"wrong-yes +0 ", text), "the replay failed, or had a wrong yes")
     found = re.search(r"other-revocation +(?:BROKEN)? *([\d.]+) round trips", text)

@@ -1,6 +1,6 @@
 //! How much sooner revocations go round if devices also broadcast them. Every case plays the same contacts.
 //!
-//! The timers are those of the library's `Broadcast`. Who hears whom is invented: `results/datagrams.md` says how.
+//! The timers are those of the library's `Broadcast`. Who hears whom is invented: `journal/results/datagrams.md` says how.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

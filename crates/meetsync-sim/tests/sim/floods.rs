@@ -126,9 +126,9 @@ fn a_revocation_below_thieves_crosses_although_their_junk_is_spread_thin() {
 const KNOWN_MISSES: &[(&str, Objective, f64)] =
     &[("huge-facts", Objective::Unanswered, 5.0), ("huge-facts-overdue", Objective::Unanswered, 22.0)];
 
-/// The worst case that the last long search found for one objective, as it is kept in `results/floods`.
+/// The worst case that the last long search found for one objective, as it is kept in `worst-floods`.
 fn replay_worst(name: &str, objective: Objective) -> Finding {
-    let file = format!("{}/../../results/floods/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    let file = format!("{}/worst-floods/{name}.json", env!("CARGO_MANIFEST_DIR"));
     let case = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
     let findings = TrialRunner::new().unwrap().play(&case).unwrap().findings;
     let about_time = [Objective::OtherRevocation, Objective::RevocationBelowThief, Objective::HonestFacts];
@@ -171,7 +171,7 @@ fn the_worst_flood_does_not_hold_up_a_revocation_below_it() {
 /// The salt decides in which order the thieves' subtrees are probed. With these two it took a second meeting.
 #[test]
 fn nor_does_it_with_other_salts() {
-    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../results/floods/revocation-below-thief.json");
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/worst-floods/revocation-below-thief.json");
     ["18", "19"].par_iter().for_each(|salt| {
         let mut replay = std::process::Command::new(env!("CARGO_BIN_EXE_meetsync-sim"));
         let said =

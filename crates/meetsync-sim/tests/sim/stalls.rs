@@ -1,10 +1,10 @@
-//! The floods of `results/floods/` that once held honest work up for over ten meetings of 3 s on the standard link.
+//! The floods of `worst-floods/` that once held honest work up for over ten meetings of 3 s on the standard link.
 
 use meetsync_sim::search::{Objective, TrialRunner};
 use serde_json::{Value, json};
 
-const HUGE_FACTS: &str = include_str!("../../../../results/floods/honest-facts.json");
-const BELOW_THIEF: &str = include_str!("../../../../results/floods/revocation-below-thief.json");
+const HUGE_FACTS: &str = include_str!("../../worst-floods/honest-facts.json");
+const BELOW_THIEF: &str = include_str!("../../worst-floods/revocation-below-thief.json");
 
 /// Plays the first hop of a saved case, after `change` has been made to its thieves.
 #[track_caller]

@@ -2,7 +2,7 @@
 
 "Before" is `d65c0dc`, and "after" is `fe23e1f`. Later commits, such as the fix of bug 9, are not in these figures, except where `a0d5887` is named.
 The two ran in turn, three times each, on an otherwise idle virtual machine of 32 cores, with 3 million facts in each store. No run was left out.
-[docs/costs.md](../docs/costs.md) and [docs/scenarios.md](../docs/scenarios.md) define the figures.
+[docs/costs.md](../../docs/costs.md) and [docs/scenarios.md](../../docs/scenarios.md) define the figures.
 
     git worktree add ../before d65c0dc && git worktree add ../after fe23e1f
     # In each checkout:
@@ -59,7 +59,7 @@ A pair is the median and the slowest 1%, which with fewer than 100 meetings is t
 ### The two that did not finish
 
 **`docked-admin` is slow, and not stuck.** Played as written at `62da296`, once and on a busy machine, it ended after 577 s, and every promise and expectation held.
-Its first event, which hands a node a million junk facts, took 524 s. Three samples of that node's stack were all in `cut_off_cost_of_subtree`: since [the fix of bug 16](../journal/bugs/bug-16-no-room.md), that is measured again for each fact that does not fit an admin's allowance.
+Its first event, which hands a node a million junk facts, took 524 s. Three samples of that node's stack were all in `cut_off_cost_of_subtree`: since [the fix of bug 16](../bugs/bug-16-no-room.md), that is measured again for each fact that does not fit an admin's allowance.
 Its later meetings beside the full subtree, of 131,704 facts, each took 9.2 MB and 11 to 12 s on the fast link, and brought nothing.
 **`floods` was not played to its end**, and may or may not have the same cause.
 
@@ -114,7 +114,7 @@ It was measured as `7c17ffca` was: in turn with `d65c0dc`, three times each, wit
 | a warm start and first meeting, ms | | 65 (57 to 69) | 763 (606 to 781) | |
 
 The twelve scenarios were then played once, shortened and side by side, on `64cc276a` alone (`scripts/compare play . --quick --twelve --limit 340`). All ran to their ends, in 262 s.
-**Four had violations:** `buried` 1, `docked-device` 1, `dead-floods` 2 and `floods` 2. That is [bug 299](../journal/bugs/bug-299-a-meeting-waits-while-orphans-are-listed.md). Only the first of each was printed, and that of `buried` only in part: none of those is a wrong answer.
+**Four had violations:** `buried` 1, `docked-device` 1, `dead-floods` 2 and `floods` 2. That is [bug 299](../bugs/bug-299-a-meeting-waits-while-orphans-are-listed.md). Only the first of each was printed, and that of `buried` only in part: none of those is a wrong answer.
 In `floods` the slowest of 56 revocations took 14.5 round trips, against a target of 8, and the honest facts of one meeting of 52 did not all cross.
 
 ## Again, at `ad497ca0`

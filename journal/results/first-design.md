@@ -31,7 +31,7 @@ taken junk revocations since, so that its rumours are junk. That of `harder-floo
 
 ## Every run
 
-A cell gives **the median**, then runs 1, 2 and 3 where they differ. [docs/scenarios.md](../docs/scenarios.md) defines the figures.
+A cell gives **the median**, then runs 1, 2 and 3 where they differ. [docs/scenarios.md](../../docs/scenarios.md) defines the figures.
 Times are over the meetings on the scenario's own link. With fewer than 100 meetings, the slowest 1% is the slowest one.
 The 20 misses of `week-behind` are its meetings that the script cuts. The baseline's violations begin at line 19, with five flooders at once.
 
@@ -161,7 +161,7 @@ The baseline's second run of `harder-floods` stopped after 75 of 88 events, when
 ## Our other scenarios
 
 At `4bf7b3e`, three runs each on an idle machine, by `meetsync-lab run scenarios/NAME.jsonl --out DIR`. None had a violation.
-In `small-floods` no device was stale after its meeting. In `uneven-revocations` ([each case](../journal/revocation-first.md#uneven-cases)) the worst run took:
+In `small-floods` no device was stale after its meeting. In `uneven-revocations` ([each case](../revocation-first.md#uneven-cases)) the worst run took:
 
 | carried | round trips |
 | --- | --- |

@@ -1,8 +1,8 @@
 # The last check against the promises
 
-An independent check recorded what clients sent and got back while devices failed under load, and held that against [the promises](../docs/promises.md). [The journal](../journal/earlier-promise-checks.md) has the earlier runs.
+An independent check recorded what clients sent and got back while devices failed under load, and held that against [the promises](../../docs/promises.md). [The journal](../earlier-promise-checks.md) has the earlier runs.
 
-It was a release build of `6f9ce921`, with `867e3b94` as the earlier release. [Each part](../checker/README.md#the-frozen-promises) ran once, side by side on one busy machine, and each fleet had 180 s of faults.
+It was a release build of `6f9ce921`, with `867e3b94` as the earlier release. [Each part](../../checker/README.md#the-frozen-promises) ran once, side by side on one busy machine, and each fleet had 180 s of faults.
 **Four of the nine parts failed.** No judge found a wrong yes or a forgotten revocation outside the limits.
 
 | part | requests | result |
@@ -22,8 +22,8 @@ The drills `compaction`, `conversion` and `requests` were not run. No fleet sets
 
 ## The findings
 
-1. **A partial device lost three facts that it had signed,** when it was put back from its own snapshot. Its own scope was not in `keep`. That is the open [bug 1503](../journal/bugs/bug-1503-stranded-by-a-move.md). Its peers had all three.
-2. **Partial devices refused as `not_kept` about a team that they keep,** once a thief had given it over 256 admins. That is the new [bug 1561](../journal/bugs/bug-1561-not-kept-for-a-kept-team.md).
+1. **A partial device lost three facts that it had signed,** when it was put back from its own snapshot. Its own scope was not in `keep`. That is the open [bug 1503](../bugs/bug-1503-stranded-by-a-move.md). Its peers had all three.
+2. **Partial devices refused as `not_kept` about a team that they keep,** once a thief had given it over 256 admins. That is the new [bug 1561](../bugs/bug-1561-not-kept-for-a-kept-team.md).
 3. **One device refused as `fact_awaited` for 1.3 s, with no thief to explain it.** Its disk had been full until about 2.5 s before, and it had been restarted twice since. It answered again 2 s later.
    A declined fact is awaited until the device has run with room for one period, here 3 s, and the last refusal came 3.2 s after its first start with room. The contract's judge forgets a full disk after any run with room, here one of 1.1 s. The documents' judge passed these refusals. We think that the first judge is wrong.
 4. **One notice was called invalid and unasked,** so the audits counted one fact more than the judge. Its signer had been asked for a revocation in that second, and was killed before the reply. A restore took the bare revocation before the recorder had read it.
@@ -50,8 +50,8 @@ These were shorter. The first two ran with the checkers as they were being mende
 
 | build | part | result |
 | --- | --- | --- |
-| `24e165eb` | `mixed`, 60 s | **1 alarm** in 86,661 requests, [which was the judge's](../journal/changed-judges-checked.md#two-alarms-that-were-the-judges). None in the same record since |
+| `24e165eb` | `mixed`, 60 s | **1 alarm** in 86,661 requests, [which was the judge's](../changed-judges-checked.md#two-alarms-that-were-the-judges). None in the same record since |
 | | the strict fleet with `never_restored` and a bulletin every 2 s, 120 s | **3 alarms** of B15 in 70,479 requests: bulletins that were first listed under 0.3 s before their only disk was destroyed. None in the same record since the judge knows bulletins |
 | `49d2753d` | `mixed`, `full` and `strict`, 60 s each; `spot` | no violation in 105,438, 93,144 and 112,240 requests; all held |
 
-One other strict fleet, on an earlier build, [broke B15 by the judge's mistake](../journal/changed-judges-checked.md#two-alarms-that-were-the-judges).
+One other strict fleet, on an earlier build, [broke B15 by the judge's mistake](../changed-judges-checked.md#two-alarms-that-were-the-judges).

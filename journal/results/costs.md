@@ -1,6 +1,6 @@
 # What a device costs, measured
 
-"Old" is the first design, `7e9863d`. "New" is `c14ba37`, with the packed store. `bafd728` is the last commit before that work. [docs/costs.md](../docs/costs.md) defines the figures.
+"Old" is the first design, `7e9863d`. "New" is `c14ba37`, with the packed store. `bafd728` is the last commit before that work. [docs/costs.md](../../docs/costs.md) defines the figures.
 They were taken on virtual machines of 8 cores, whose speed drifts by 30% over minutes. So the versions ran in turn on one machine, three times each, and no run was left out.
 Disk and the month were run once, and so was the empty device at 10 million. Different rows and sizes ran on different machines. The disk's readahead was set in `/sys/block/DISK/queue/read_ahead_kb`.
 

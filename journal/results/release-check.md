@@ -2,7 +2,7 @@
 
 ## Real faults
 
-[The history checker](../checker/README.md#on-several-machines) ran 50 daemons on 10 virtual machines of one core, with the README's command, through power losses, partitions, pauses and full disks.
+[The history checker](../../checker/README.md#on-several-machines) ran 50 daemons on 10 virtual machines of one core, with the README's command, through power losses, partitions, pauses and full disks.
 "Mixed" fleets started on the last release, `bafd728`, and were upgraded device by device (`--old-program`). Every run that was made is listed.
 
 The last two had 330 s of load, at `391a7c8`. **The library changed twice more, in `5414d45` and `4d48b56`.** Since then only the test command and 30,000 seeds have run.
@@ -42,7 +42,7 @@ In the last two we cut the power by mistake after the load had ended. The restar
 | `d196af2` | 0 | **A sound store was called damaged** after a compaction, and the run never ended. Mended. One false alarm: a conversion that had been put off ended the cursors at a later start |
 | `391a7c8` | **0**, in 227,243 requests | **3**, in 238,236: a revoked device was not told why it was refused. See [what is open](#what-is-open) |
 
-**[The drills](../checker/README.md#drills)** had no violation:
+**[The drills](../../checker/README.md#drills)** had no violation:
 
 | power losses | `af4eb1e` | `d196af2` | `391a7c8` |
 | --- | --- | --- | --- |
@@ -81,7 +81,7 @@ At `d196af2`, 258 searches made 90,600 trials in 27.6 CPU-hours, about equally f
 
     meetsync-sim floods --objective NAME --seed N --starts 2 --budget 400 --max-facts 10000 [--from TWO SAVED CASES]
 
-A quarter had 200 trials of up to 30,000 facts instead. The four worst misses that have a number replay the same at `391a7c8`. [Three of them, and the case of bytes, are kept](floods).
+A quarter had 200 trials of up to 30,000 facts instead. The four worst misses that have a number replay the same at `391a7c8`. [Three of them, and the case of bytes, are kept](../../crates/meetsync-sim/worst-floods).
 
 | objective | worst | the worst known before | limit | |
 | --- | --- | --- | --- | --- |
@@ -94,11 +94,11 @@ A quarter had 200 trials of up to 30,000 facts instead. The four worst misses th
 | `unanswered` | 411 questions | 180 | 0 | **missed** |
 | `bytes-taken` | 350% in one search, and 99.96% otherwise | 99.2% | 100% | see below |
 
-In that one case a stolen coordinator enrolls its stolen admin again, in its own scope. That gives the admin a region's allowance, which is four times a team's, and the search's judge does not count it. [The judge has since been mended](../journal/bugs/bug-68-five-doubtful-checks.md), and gives 88%.
+In that one case a stolen coordinator enrolls its stolen admin again, in its own scope. That gives the admin a region's allowance, which is four times a team's, and the search's judge does not count it. [The judge has since been mended](../bugs/bug-68-five-doubtful-checks.md), and gives 88%.
 
 ## Fuzzing
 
-At `391a7c8`, `scripts/fuzz 300` gave each of the [19 targets](../docs/testing.md#fuzz-targets) five minutes of one core, and found nothing. Nor did the same at `082ff27` and `68581b7`.
+At `391a7c8`, `scripts/fuzz 300` gave each of the [19 targets](../../docs/testing.md#fuzz-targets) five minutes of one core, and found nothing. Nor did the same at `082ff27` and `68581b7`.
 The counts are libFuzzer's last report. Those that open a store and hold a meeting try only 45 to 70 inputs a second, so for them this is a short search.
 
 | target | inputs | edges covered |
@@ -133,7 +133,7 @@ The fuzzer's own search had missed it. The four saved inputs for the store no lo
 
 ## Attacks
 
-Five independent checks attacked the finished code in turn, as thieves and as strangers. [The journal](../journal/attacks.md#the-packed-store-the-index-and-the-schedule) has each attack. Every mended fault has a test.
+Five independent checks attacked the finished code in turn, as thieves and as strangers. [The journal](../attacks.md#the-packed-store-the-index-and-the-schedule) has each attack. Every mended fault has a test.
 
 | round | aimed at | mended | left as limits | fixes |
 | --- | --- | --- | --- | --- |
@@ -144,10 +144,10 @@ Five independent checks attacked the finished code in turn, as thieves and as st
 | 5, on the library of `391a7c8` | two later fixes: `6312337`, `3e15ba9` | 2: a wrong yes after a store is put back twice, and facts listed twice | 1 | `5414d45` |
 
 The third also held 16,200 random meetings to the model, with no wrong yes, no split verdict and no revocation kept out. It ran the tests of the second's fixes to the store, but did not attack those again.
-**Each of the first three rounds found a wrong yes that the one before had missed.** [The fourth](../journal/attacks.md#the-last-three-fixes) found none, and no revocation kept out, in 150,175 calls to wiped devices and over 10,000 meetings. It was narrow: one process, and a sound disk.
-**[The fifth](../journal/attacks.md#the-second-copys-checkpoint-and-meetings-beside-a-compaction) found another wrong yes**, which needs the store to be put back twice. It found nothing that a thief can do to a sound disk. Its two fixes came after every other run on this page, and nobody has attacked them.
+**Each of the first three rounds found a wrong yes that the one before had missed.** [The fourth](../attacks.md#the-last-three-fixes) found none, and no revocation kept out, in 150,175 calls to wiped devices and over 10,000 meetings. It was narrow: one process, and a sound disk.
+**[The fifth](../attacks.md#the-second-copys-checkpoint-and-meetings-beside-a-compaction) found another wrong yes**, which needs the store to be put back twice. It found nothing that a thief can do to a sound disk. Its two fixes came after every other run on this page, and nobody has attacked them.
 
-The third also matched the 38 findings against the first two designs to tests that still pass: [thirteen](../journal/blind-spots.md#what-broke-the-first-design) are listed with the promises, and most others are in `tests/thieves/`. It did not run the old scripts, which speak earlier protocols. Three have no such test:
+The third also matched the 38 findings against the first two designs to tests that still pass: [thirteen](../blind-spots.md#what-broke-the-first-design) are listed with the promises, and most others are in `tests/thieves/`. It did not run the old scripts, which speak earlier protocols. Three have no such test:
 two rosters that shared 160 bits of a hash (all 256 are now compared), a network with few regions that fills up (a limit, in the field guide), and an unchecked call with the name of the checked one (it is renamed).
 
 ## A new user
@@ -159,14 +159,14 @@ At `4d94faa`, someone who had never seen the project followed its documents from
   One of 1,120 Rust tests failed, that of the store's forger. The wheel lacked `packaging/licences`, and the lab's documentation had three bad links for `cargo doc`.
   All three are mended. That test, `scripts/test-wheel` and `cargo doc` then passed, each alone. The whole was not run again.
 - **The README's lines by hand, and all 205 of the field guide,** said what they should. So did the console in Chromium, for a stolen tablet and for a stolen admin.
-- **A Rust app**, written from `cargo doc` alone, founded, joined, met over TCP, verified a request, revoked and was refused. It provoked every kind of `Error` but `Disk`. What it had to guess is now in [rust.md](../docs/rust.md), whose code no test compiles.
+- **A Rust app**, written from `cargo doc` alone, founded, joined, met over TCP, verified a request, revoked and was refused. It provoked every kind of `Error` but `Disk`. What it had to guess is now in [rust.md](../../docs/rust.md), whose code no test compiles.
 
 They also found that a full disk was blamed on the caller, and that three headings in the demo's report ran together. Both are mended.
 
 ## Scenarios
 
 The library was mended twice while these ran, so each part names its commit. Times to a revocation are in round trips. A pair such as 0.90/1.02 is the median and the slowest 1%,
-which with fewer than 100 meetings is the slowest one. [docs/scenarios.md](../docs/scenarios.md) defines the figures. Every run at full size is here, and none that failed was repeated.
+which with fewer than 100 meetings is the slowest one. [docs/scenarios.md](../../docs/scenarios.md) defines the figures. Every run at full size is here, and none that failed was repeated.
 
 ### The twelve, as written
 

@@ -29,7 +29,7 @@ All but the first two are invented, and the figures depend on them far more than
 
 - A meeting costs what it did in [the run on 100 machines](fleet/README.md).
 - The timers are those of `Broadcast`, with turns of 10 s: up to 12 sendings over about eight hours, less the repeats that a device has overheard. The simulation has its own copy of that rule, and runs none of the library.
-- Who meets whom is the [fleet's model](../docs/fleet.md): teams of 16, camps of 80, and drivers between them.
+- Who meets whom is the [fleet's model](../../docs/fleet.md): teams of 16, camps of 80, and drivers between them.
 - **Earshot.** Every device but a driver's broadcasts. Each pair of teammates is in earshot with the stated chance, drawn anew every 20 minutes, and then loses nothing. Other teams hear nothing.
   Being in earshot leads to no extra meeting. An app that dialed everyone in earshot might gain as much without datagrams, at the cost of those connections.
 - **Stations** are ordinary devices that are always on, spread evenly over the ring of camps. Each hears the next one on either side, however far that is, and loses 30% of the datagrams.

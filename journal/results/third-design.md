@@ -10,7 +10,7 @@ Scenarios run side by side and share one disk, with shorter gaps between meeting
     scripts/compare prepare ../old ../new
     for run in 1 2 3; do scripts/compare targets ../old ../new --limit 330; done
 
-Cells give runs 1, 2 and 3. A target is met if all three runs of the third design meet it. [docs/scenarios.md](../docs/scenarios.md) defines the figures.
+Cells give runs 1, 2 and 3. A target is met if all three runs of the third design meet it. [docs/scenarios.md](../../docs/scenarios.md) defines the figures.
 With fewer than 100 meetings, the slowest 1% is the slowest one.
 
 | figure | scenario | first design | third design | target | |
