@@ -204,11 +204,20 @@ impl Contents {
             _ => (JUDGED_NAMES, room.saturating_sub(used)),
         };
         // The frames count towards a share only afterwards, so that a small one is of some use.
-        let frames = FRAME_BYTES * names.len().div_ceil(NAMES_IN_RECORD) as u64;
-        let most = left.min(room.saturating_sub(used + frames)) as usize / size_of::<Name>();
+        let most = left.min(self.left_beside_frames(names.len())) as usize / size_of::<Name>();
         let placed = &names[..names.len().min(most)];
         records_of(placed, origin).for_each(|record| self.push(record));
         placed.len()
+    }
+
+    /// For names that are paid for.
+    pub fn has_room_for_names(&self, count: usize) -> bool {
+        count <= self.left_beside_frames(count) as usize / size_of::<Name>()
+    }
+
+    fn left_beside_frames(&self, names: usize) -> u64 {
+        let frames = FRAME_BYTES * names.div_ceil(NAMES_IN_RECORD) as u64;
+        self.room[NAMES].saturating_sub(self.used[NAMES] + frames)
     }
 }
 

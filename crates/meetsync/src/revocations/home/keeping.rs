@@ -1,5 +1,6 @@
 //! Brings revocations home: those of a commit, and those that a commit has failed to take.
 
+use std::collections::HashSet;
 use std::sync::atomic::Ordering;
 
 use itertools::Itertools;
@@ -140,6 +141,12 @@ impl Home {
         }
         let State { copies, contents, .. } = &mut *state;
         copies.note_added(counts, contents);
+        if !dropped.is_empty() {
+            // One revocation of a key is enough.
+            let judged = placed.iter().filter(|record| !record.is_unjudged());
+            let kept: HashSet<Name> = judged.filter_map(|it| revoked_name(&it.revocation()?)).collect();
+            dropped.retain(|(name, _)| !kept.contains(name));
+        }
         let has_named = self.keep_names(&mut state, dropped);
         // Every peer brings the same flood.
         if placed.is_empty() && !has_named && state.copies.label == label {
@@ -157,6 +164,11 @@ impl Home {
         self.mend_soon();
         host.store().notify();
         is_all && copies >= 2 && self.unapplied.lock().is_empty()
+    }
+
+    /// Whether keeping so many more revocations could raise the alarm.
+    pub(crate) fn is_near_alarm(&self, revocations: usize) -> bool {
+        revocations > 0 && !self.state.lock().contents.has_room_for_names(revocations)
     }
 
     /// Returns whether any was new, and had room.
