@@ -112,6 +112,7 @@ impl Link {
             return Ok(Some(result));
         }
         self.ends[index].traffic.offered.retain(|fact| !node.observer.model.holds(fact));
+        self.ends[index].traffic.note_cut_off(&node.observer.model);
         let peer_held = self.is_truthful().then_some(&*self.ends[1 - index].at_start.model);
         if !node.arrived.is_empty() || !node.observer.newly_quiet.is_empty() {
             let named = &self.ends[index].traffic.orphans_named;

@@ -66,6 +66,15 @@ struct SentMessage {
 }
 
 impl Traffic {
+    /// After a call of its session. A key that has been cut off since its revocation was sent has no live enrollment, so
+    /// that revocation is due only as an orphan, even if the key is enrolled again before the acknowledgement.
+    pub fn note_cut_off(&mut self, held: &Model) {
+        let is_due = |key: Key| held.is_trusted(key) || held.revoked.contains(&key);
+        for message in &mut self.unacknowledged {
+            message.revocations.retain(|fact| fact.revoked_key().is_some_and(is_due));
+        }
+    }
+
     pub fn is_asked(&self, key: &Key) -> bool {
         key.0.first_chunk().is_some_and(|short| self.asked.contains(short))
             || self.forgeries.iter().any(|bytes| bytes.array_windows().contains(&key.0))
