@@ -358,7 +358,12 @@ impl Link {
                 // A third device may since have enrolled the key, or others whose orphans took the room.
                 let was_left_out = |[givers, takers]: &[Rc<Model>; 2]| {
                     let taken = givers.revocations().filter(|fact| taker.observer.model.holds(fact));
-                    [givers, takers].iter().all(|model| model.live_grants(key).next().is_none())
+                    let is_dead = |model: &Model| model.live_grants(key).next().is_none();
+                    // The giver cannot know of an enrollment that the taker has got meanwhile, and has not sent.
+                    let is_untold = is_dead(&self.ends[1 - giver].at_start.model)
+                        && !self.ends[giver].traffic.is_asked(&key);
+                    is_dead(givers)
+                        && (is_dead(takers) || is_untold)
                         && is_past_a_bound(caps, [givers, &takers.with(taken)], key)
                 };
                 (is_orphan(key) && is_past_a_bound(caps, observers.map(|it| &*it.model), key))
