@@ -154,11 +154,12 @@ impl Record {
     pub fn refused_at_rest(&self, has_peer_with_whole_past: bool) -> Kept {
         let Some((limit, refusal)) = &self.last_refusal else { return Ok(()) };
         let doubts_its_past = *limit == Some(Limit::C);
+        let has_lacked_room = self.has_had_disk_trouble() || self.has_dropped_names;
         let is_excused = self.excuse(
             Limit::C,
             !has_peer_with_whole_past || (doubts_its_past && self.may_have_lost_past),
             refusal,
-        ) || self.excuse(Limit::A, doubts_its_past && self.has_had_disk_trouble(), refusal);
+        ) || self.excuse(Limit::A, doubts_its_past && has_lacked_room, refusal);
         promise!(self, DevicesConverge, is_excused, "does not answer again: {refusal}");
         Ok(())
     }
