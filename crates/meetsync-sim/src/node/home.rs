@@ -3,12 +3,14 @@
 //! A disk that is merely full is no reason: the home has room ahead. It takes a home that is missing, harmed or made
 //! small, or a disk that fails. The key is then **doubted**.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use itertools::Itertools;
-use meetsync::Device;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::platform::Disk;
+use meetsync::{Device, HomeFile};
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::Image;
 
@@ -16,6 +18,7 @@ use super::Node;
 use crate::checks::{Checked, ensure};
 use crate::machine::Corruption;
 use crate::machine::log::Log;
+use crate::world::genesis::GENESIS;
 
 /// A larger one has room for all but a [flood](Node::note_flood).
 const SMALL_HOME_BYTES: usize = 64 << 10;
@@ -37,6 +40,19 @@ fn without_zeros(bytes: &[u8]) -> &[u8] {
 
 fn has_home(disk: &FaultyDisk) -> bool {
     disk.list().is_ok_and(|names| names.iter().any(|name| is_home(name)))
+}
+
+/// The revocations that count whatever the store holds, with their keys.
+fn judged_at_home(images: &[Image]) -> BTreeMap<FactId, Key> {
+    let read = |image: &Image| {
+        let disk = Arc::new(FaultyDisk::holding(image.clone()));
+        HomeFile::on(disk, GENESIS.charter.id(), 0, false).read().records
+    };
+    let judged = images.iter().flat_map(read).filter(|record| !record.is_unjudged());
+    judged
+        .filter_map(|it| it.revocation())
+        .filter_map(|fact| Some((fact.id(), fact.revoked_key()?)))
+        .collect()
 }
 
 impl Node {
@@ -142,6 +158,16 @@ impl Node {
                 .map(|(image, _)| image.clone()),
         );
         let mut lost = &self.at_home(before) - &self.at_home(&sound);
+        // An unjudged record stands in only beside an enrollment of its key, which earlier harm may have taken.
+        if self.harms > 1 {
+            let [was_judged, is_judged] = [before, &sound].map(judged_at_home);
+            let log = LazyCell::new(|| Log::of(&now[0], Some(registry)).records());
+            let is_enrolled =
+                |key: Key| log.iter().any(|it| it.fact.as_enrollment().is_some_and(|terms| terms.key == key));
+            let bare =
+                was_judged.iter().filter(|(id, key)| !is_judged.contains_key(id) && !is_enrolled(**key));
+            lost.extend(bare.map(|(id, _)| id));
+        }
         if !lost.is_empty() && (self.harms, corruption) != (1, Some(Corruption::FlippedBit)) {
             // After a failed write, a record in the log may be part of a commit that was never made.
             if self.disk.errors() == 0 {
