@@ -31,13 +31,8 @@ impl Record {
                 self.check_team(team, &self.witnesses_of(answer, time)?).map(|()| answer.age_seconds)
             }
         }?;
-        let has_caught_up = self.has_caught_up();
-        promise!(
-            self,
-            NoStaleTrust,
-            has_caught_up,
-            "answers {question:?}, and has not caught up on its past"
-        );
+        let may_answer = self.has_caught_up() || self.may_answer_early(question);
+        promise!(self, NoStaleTrust, may_answer, "answers {question:?}, and has not caught up on its past");
         self.answered(question, time.saturating_sub(Duration::from_secs(age + 1)));
         Ok(())
     }
@@ -152,6 +147,34 @@ impl Record {
             .iter()
             .map(|met| &**met)
             .filter(move |met| met.may_count.get() && time - met.began < age)
+    }
+
+    /// A new device may answer about admins, devices and its own team, once a key above it has told it of all the revoked
+    /// admins and devices (limit H).
+    fn may_answer_early(&self, question: &Question) -> bool {
+        let (held, own) = (&self.held, self.key());
+        let is_own_team = |team: &Scope| held.live_grants(own).any(|grant| grant.scope == *team);
+        let is_covered = |key: Key| {
+            held.revoked.contains(&key)
+                || held.member_chains(key).next().is_some()
+                || held.live_grants(key).any(|grant| is_own_team(&grant.scope))
+        };
+        let has_briefed = |met: &Met| {
+            let (mut marks, holds) = (met.peer_held.revoked.iter(), met.peer_holds.borrow());
+            let is_lacked = |key: &Key| {
+                let is_live = |above: &[Key]| held.none_revoked(above) && holds.none_revoked(above);
+                !held.revoked.contains(key)
+                    && met.peer_held.member_chains(*key).any(|chain| is_live(&chain[..chain.len() - 1]))
+            };
+            met.may_count.get()
+                && held.grants_of(own).any(|grant| grant.above.contains(&met.peer))
+                && (!marks.any(is_lacked) || self.excuse(Limit::B, !met.is_honest, &"a briefing"))
+        };
+        self.is_new
+            && question.key().is_none_or(is_covered)
+            && (question.team().is_none_or(is_own_team)
+                || question.key().is_some_and(|key| held.revoked.contains(&key)))
+            && self.meetings.iter().any(|met| has_briefed(met))
     }
 
     /// Whether it has its past, or has since got all that some peer began a meeting with.

@@ -100,6 +100,8 @@ pub struct Record {
     pub(super) may_be_compacted: bool,
     /// It is empty or has lost facts, and no meeting has yet made up for that.
     pub(super) is_behind: bool,
+    /// Its store was made with its key, and has lost nothing.
+    pub(super) is_new: bool,
     /// Either disk has been empty or harmed.
     pub(super) may_have_lost_past: bool,
     /// It has said that it has not caught up, and that could be true.
@@ -152,6 +154,7 @@ impl Record {
             has_started_since_harm: false,
             may_be_compacted: false,
             is_behind: true,
+            is_new: false,
             may_have_lost_past: true,
             has_doubted_its_past: false,
             has_booted: false,
@@ -199,6 +202,11 @@ impl Record {
     /// It begins with the network, and so has no past to catch up on.
     pub fn founded(&mut self) {
         (self.is_behind, self.may_have_lost_past) = (false, false);
+    }
+
+    /// It begins with a fresh key, and so has no past to lose.
+    pub fn joined(&mut self) {
+        self.is_new = true;
     }
 
     pub fn started(&mut self, terms: Terms) {
@@ -262,7 +270,7 @@ impl Record {
 
     pub(super) fn lose_past(&mut self) {
         (self.is_behind, self.losses) = (true, self.losses + 1);
-        (self.meetings, self.bytes_taken) = Default::default();
+        (self.meetings, self.bytes_taken, self.is_new) = Default::default();
     }
 
     pub fn asked_to_compact(&mut self) {
