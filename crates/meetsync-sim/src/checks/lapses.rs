@@ -9,7 +9,7 @@ use meetsync::fact::{Fact, Key, Role, Scope};
 use meetsync::{Caps, Staleness, Standing};
 use meetsync_testkit::Model;
 
-use super::{Item, Observer, Question, Says, with_crowds};
+use super::{CatchUp, Item, Observer, Question, Says, with_crowds};
 
 /// An answer that was given, and so must be given again while nothing that it rests on changes.
 #[derive(Clone)]
@@ -17,6 +17,8 @@ pub(super) struct Given {
     until: Duration,
     model: Rc<Model>,
     calls: u64,
+    /// It was new, and had not caught up.
+    was_early: bool,
 }
 
 impl Observer {
@@ -25,8 +27,9 @@ impl Observer {
         let binds =
             |given: &Given| Rc::ptr_eq(&given.model, &self.model) && !self.may_have_lapsed(question, given);
         if !self.given.get(question).is_some_and(binds) {
-            self.given
-                .insert(question.clone(), Given { until, model: self.model.clone(), calls: self.calls });
+            let was_early = self.may_be_fresh && self.catch_up == CatchUp::Not;
+            let given = Given { until, model: self.model.clone(), calls: self.calls, was_early };
+            self.given.insert(question.clone(), given);
         }
     }
 
@@ -78,6 +81,21 @@ impl Observer {
         let has_fallen = |own: &[Key]| given.model.none_revoked(own) && !self.model.none_revoked(own);
         given.model.member_chains(self.key).any(|own| own.contains(branch) && has_fallen(&own))
             && self.model.live_grants(self.key).any(|grant| !grant.chain_to(self.key).contains(branch))
+    }
+
+    /// Whether it is new and has not caught up, and has since got a team, or an older roster of its own, on which no key
+    /// above it has briefed it.
+    pub(super) fn has_outgrown_briefing(&self, why: &Staleness, given: &Given) -> bool {
+        let version = |model: &Model, team| model.roster(team).map(|(version, _)| version);
+        let mut teams = self.model.live_grants(self.key).map(|grant| &grant.scope);
+        let is_new_team = |fact: &Fact| {
+            fact.as_enrollment().is_some_and(|terms| terms.key == self.key) && !given.model.holds(fact)
+        };
+        matches!(why, Staleness::NotCaughtUp)
+            && given.was_early
+            && self.catch_up == CatchUp::Not
+            && (self.model.live().any(is_new_team)
+                || teams.any(|team| version(&self.model, team) < version(&given.model, team)))
     }
 
     /// Whether it cannot list the rosters that decide, and has taken too many facts to read since its last complete meeting.
