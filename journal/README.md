@@ -121,6 +121,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [early answers](early-answers.md) | A new device answers for its team once its sponsor has briefed it |
 | [partial devices](partial-devices.md) | A device keeps only some scopes, and only their names cross the link |
 | [their independent check](partial-check.md) | One wrong yes, what a thief can fill of a phone, and new and partial devices in the history checker |
+| [a partial device's own scope](own-scope.md) | `keep` alone says what is kept, and a device signs only in a scope that it keeps |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
@@ -658,8 +659,8 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
 | [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
 | [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed |
-| [1503](bugs/bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | open |
-| [1504](bugs/bug-1504-own-scope-not-kept.md) | A partial device whose own scope is not kept cannot catch up from its team | open |
+| [1503](bugs/bug-1503-stranded-by-a-move.md) | A move strands a partial device's revocation of its own subkey | fixed |
+| [1504](bugs/bug-1504-own-scope-not-kept.md) | A partial device whose own scope is not kept cannot catch up from its team | fixed |
 | [1505](bugs/bug-1505-no-word-below-a-new-admin.md) | A partial caller gives no word below an admin that is new to it | fixed |
 | [1506](bugs/bug-1506-orphans-of-its-own-snapshot.md) | A partial device's own snapshot does not give back its orphans | fixed |
 | [1507](partial-check.md#the-history-checker) | Any full subtree stops a partial device's denials for all teams | fixed |

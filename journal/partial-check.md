@@ -7,11 +7,11 @@ Somebody who wrote none of [briefing](early-answers.md) or [partial devices](par
 | bug | kind | state |
 | --- | --- | --- |
 | [1500](bugs/bug-1500-spans-that-grew.md) | a wrong yes, and a wrong no | fixed |
-| [1503](bugs/bug-1503-stranded-by-a-move.md) | an acknowledged revocation is never passed on | open |
+| [1503](bugs/bug-1503-stranded-by-a-move.md) | an acknowledged revocation is never passed on | fixed |
 | [1506](bugs/bug-1506-orphans-of-its-own-snapshot.md) | a backup loses revocations | fixed |
 | [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | the device does not start | fixed |
 | [1502](bugs/bug-1502-too-many-spans.md), [1505](bugs/bug-1505-no-word-below-a-new-admin.md), [1507](#the-history-checker) | refusals | fixed |
-| [1504](bugs/bug-1504-own-scope-not-kept.md) | refusals | open |
+| [1504](bugs/bug-1504-own-scope-not-kept.md) | refusals | fixed |
 
 None is in briefing. [Limit H](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md#the-independent-check) stands, in wider words.
 

@@ -15,3 +15,5 @@ The old key's subtree is then no longer kept. The revocation is a mark there, an
 For the same reason `provision` leaves that subtree out, even of the device's own snapshot: it does not know the key.
 
 The test is `test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move`.
+
+**Fixed:** [a device's own subtree is no longer kept for being its own](../own-scope.md), and it signs only in a scope that it keeps.

@@ -8,3 +8,5 @@ The refusal advises a meeting with a confirmed device, which it has just had. It
 To overlook the own subtree is safe only for a fresh key. [Bug 1503](bug-1503-stranded-by-a-move.md) has a design that ends both.
 
 The test is `test_it_catches_up_from_a_peer_that_keeps_the_same_whatever_its_own_scope`.
+
+**Fixed:** [a device's own subtree is no longer kept for being its own](../own-scope.md), and it signs only in a scope that it keeps.

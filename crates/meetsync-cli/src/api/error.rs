@@ -94,6 +94,7 @@ impl From<Error> for ApiError {
                 | CallerError::TooHighToTakeOver(_)
                 | CallerError::KnownKey(_)
                 | CallerError::RevokedRequester(_)
+                | CallerError::OwnScopeNotKept(_)
                 | CallerError::ScopeNeeded,
             ) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {

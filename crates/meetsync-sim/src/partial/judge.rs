@@ -245,7 +245,7 @@ impl Phone {
     fn keeps_below(&self, model: &Model, chain: &[Key]) -> bool {
         (1..=chain.len()).any(|depth| {
             let mut grants = model.grants_at(&chain[..depth]).filter(|grant| grant.role != Role::Subkey);
-            grants.any(|grant| chain[depth - 1] == self.member.key() || self.keeps(&grant.scope))
+            grants.any(|grant| self.keeps(&grant.scope))
         })
     }
 

@@ -49,6 +49,12 @@ pub enum CallerError {
         .0.iter().map(Scope::as_str).collect::<Vec<_>>()
     )]
     KeepsMore(Vec<Scope>),
+    /// The device would sign under an enrollment with this scope, which it does not [keep](crate::Settings::keep).
+    #[error(
+        "this device does not keep its own scope, so it signs no enrollment, roster or handover; add {:?} to `keep`, restart it and finish a meeting, or have it enrolled in a scope that it keeps",
+        .0.as_str()
+    )]
+    OwnScopeNotKept(Scope),
     /// [`Settings::keep`](crate::Settings::keep) is too long.
     #[error(
         "`keep` can name {} scopes at most; name a scope above some of them",

@@ -83,12 +83,11 @@ impl AnswerContext<'_> {
     /// Why a peer may hold more below `key` than the verdicts show.
     pub fn staleness_below(&self, key: &Key) -> Result<Option<Staleness>, NoAnswer> {
         let grants = self.trust.live_grants(key)?;
-        if !grants.iter().all(|grant| self.answers_below(grant)) {
+        if !grants.iter().all(|grant| self.answers_for(&grant.scope)) {
             return Ok(Some(Staleness::NotKept));
         }
         let spans: Vec<_> = grants.iter().flat_map(|grant| address::below(&grant.subtree())).collect();
-        let has_say =
-            |it: &Agreement| grants.iter().all(|grant| it.speaks_below(&grant.subtree(), &grant.scope));
+        let has_say = |it: &Agreement| grants.iter().all(|grant| it.speaks_for(&grant.scope));
         Ok(if spans.is_empty() {
             None
         } else {

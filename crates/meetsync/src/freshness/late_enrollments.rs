@@ -144,7 +144,7 @@ impl AnswerContext<'_> {
         is_shown: bool,
     ) -> StoreResult<bool> {
         let sponsors_scope = || link.above.as_ref().map_or(Scope::ALL, |it| it.enrollment().scope.clone());
-        if link.enrollment().role == Role::Subkey && !agreement.speaks_below(&link.chain, &sponsors_scope()) {
+        if link.enrollment().role == Role::Subkey && !agreement.speaks_for(&sponsors_scope()) {
             return Ok(false);
         }
         if is_shown && agreement.covers_slot(link) {

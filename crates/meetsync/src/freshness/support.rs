@@ -1,6 +1,7 @@
 //! Finds the agreements that an answer rests on. The device must have agreed with a witness on every span of its basis.
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::sync::Arc;
 
 use itertools::Itertools;
 
@@ -16,13 +17,8 @@ use crate::trust::{Grant, InForce};
 type HasSay<'a> = &'a dyn Fn(&Agreement) -> bool;
 
 impl Agreement {
-    fn speaks_for(&self, scope: &Scope) -> bool {
+    pub(super) fn speaks_for(&self, scope: &Scope) -> bool {
         self.witness_keep.as_ref().is_none_or(|keep| keep.holds(scope))
-    }
-
-    /// For the subkeys of the last key of `sponsor`, which has that `scope`.
-    pub(super) fn speaks_below(&self, sponsor: &Subtree, scope: &Scope) -> bool {
-        self.speaks_for(scope) || self.witness.last().is_some_and(|witness| sponsor.contains(witness))
     }
 
     pub(super) fn covers(&self, spans: &Spans) -> bool {
@@ -48,9 +44,8 @@ impl AnswerContext<'_> {
             return Ok(Err(Staleness::RevocationDeclined { key }));
         }
         let scope = self.scope_to_be_kept(grant)?;
-        let has_say =
-            |it: &Agreement| scope.as_ref().is_none_or(|scope| it.speaks_below(&grant.chain, scope));
-        let is_unkept = scope.as_ref().is_some_and(|it| !self.answers_for(it) && !self.is_own(&grant.chain));
+        let has_say = |it: &Agreement| scope.as_ref().is_none_or(|scope| it.speaks_for(scope));
+        let is_unkept = scope.as_ref().is_some_and(|it| !self.answers_for(it));
         let support = match self.support_for_basis(|| Ok(self.trust.basis_of_grant(grant)?), &has_say)? {
             Ok(_) | Err(Staleness::NotAgreed { .. }) if is_unkept => self.support_by_whole_witness(grant)?,
             support => support,
@@ -76,17 +71,13 @@ impl AnswerContext<'_> {
 
     /// All that the device reconciles.
     pub(super) fn kept(&self) -> crate::store::Result<Spans> {
-        let kept = |keep| self.trust.kept_spans(keep, self.ledger.options.own_key.as_ref());
+        let kept = |keep| self.trust.kept_spans(keep).map(Arc::unwrap_or_clone);
         self.trust.view().keep().map_or_else(|| Ok(Spans::from_iter([address::everything()])), kept)
     }
 
-    /// Whether it answers about what is signed under `grant`. That goes by scopes, and not by [spans](Self::kept): those can
+    /// Whether it answers about what is signed in `scope`. That goes by scopes, and not by [spans](Self::kept): those can
     /// grow at any time, by subtrees on which the device has never caught up.
-    pub(super) fn answers_below(&self, grant: &Grant) -> bool {
-        self.answers_for(&grant.scope) || self.is_own(&grant.subtree())
-    }
-
-    fn answers_for(&self, scope: &Scope) -> bool {
+    pub(super) fn answers_for(&self, scope: &Scope) -> bool {
         self.trust.view().keep().is_none_or(|keep| keep.holds(scope))
     }
 
@@ -119,10 +110,6 @@ impl AnswerContext<'_> {
         Ok(Err(Staleness::NotKept))
     }
 
-    fn is_own(&self, subtree: &Subtree) -> bool {
-        self.ledger.options.own_key.is_some_and(|own| subtree.contains(&own))
-    }
-
     /// Takes away the `support` for a denial if `key` may be a subkey of a listed member whose subkeys are not held.
     pub(super) fn with_no_subkey_of_members(
         &self,
@@ -135,21 +122,20 @@ impl AnswerContext<'_> {
         };
         // A member may have a further enrollment anywhere, and only a device that has caught up is sure to have heard.
         let mut needed = Vec::from_iter(self.is_only_briefed.then(|| Tier::Members.span()));
-        let mut sponsors = Vec::new();
+        let mut scopes = Vec::new();
         for member in &roster.members {
             for grant in self.trust.live_grants(member)? {
-                if !self.answers_below(&grant) {
+                if !self.answers_for(&grant.scope) {
                     return Ok(Err(Staleness::NotKept));
                 }
                 needed.push(Tier::Rest.slot(&grant.subtree(), Role::Subkey, key));
-                sponsors.push((grant.subtree(), grant.scope));
+                scopes.push(grant.scope);
             }
         }
         if needed.is_empty() {
             return Ok(support);
         }
-        let has_say =
-            |it: &Agreement| sponsors.iter().all(|(sponsor, scope)| it.speaks_below(sponsor, scope));
+        let has_say = |it: &Agreement| scopes.iter().all(|scope| it.speaks_for(scope));
         Ok(self.support_for_spans(needed, &has_say)?.map(|index| index.max(*oldest)))
     }
 

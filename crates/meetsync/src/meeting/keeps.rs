@@ -3,6 +3,8 @@
 //! Only the scopes cross the link, and each side works out the spans from the admins and devices that it holds. It does so
 //! again once those are reconciled. Both then have the same spans, and a new admin costs no further meeting.
 
+use std::sync::Arc;
+
 use super::codec::List;
 use super::message::Message;
 use super::parameters::Parameters;
@@ -44,28 +46,21 @@ impl Keeps {
     }
 
     /// Tells `progress` what either side keeps.
-    pub fn limit(&self, host: &Host, parameters: &Parameters, progress: &mut MeetingProgress) -> Result<()> {
-        let spans = |keep: Option<&Keep>, key| {
-            keep.map(|keep| host.ledger.trust()?.kept_spans(keep, key)).transpose()
+    pub fn limit(&self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
+        let spans = |keep: Option<&Keep>| {
+            keep.map(|keep| host.ledger.trust()?.kept_spans(keep).map(Arc::unwrap_or_clone)).transpose()
         };
-        let own_key = host.link_key.owner();
-        let own = spans(host.ledger.store().keep(), Some(&own_key))?;
-        progress.limit_to(own, spans(self.peers.as_ref(), parameters.peer.last())?);
+        progress.limit_to(spans(host.ledger.store().keep())?, spans(self.peers.as_ref())?);
         progress.peer_lacks_scope = !Keep::covers(self.peers.as_ref(), host.ledger.store().keep());
         Ok(())
     }
 
     /// To be called whenever `progress` may have changed.
-    pub fn review(
-        &mut self,
-        host: &Host,
-        parameters: &Parameters,
-        progress: &mut MeetingProgress,
-    ) -> Result<()> {
+    pub fn review(&mut self, host: &Host, progress: &mut MeetingProgress) -> Result<()> {
         let is_final = progress.is_limited() && progress.has_settled_members();
         if is_final && !self.is_final {
             // Or a device could catch up without the subtree of an admin that it has just heard of.
-            self.limit(host, parameters, progress)
+            self.limit(host, progress)
                 .inspect_err(|_| progress.exclude_from_vouching(&Default::default()))?;
         }
         self.is_final = is_final;

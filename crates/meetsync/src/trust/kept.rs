@@ -22,30 +22,19 @@ pub(super) struct KeptSpans {
 }
 
 impl Trust<'_> {
-    /// All that a device with the key `own` reconciles: the admins and devices, the subtrees of the keys within `keep`,
-    /// the rosters that those above sign for it, and its own subtree.
-    pub(crate) fn kept_spans(&self, keep: &Keep, own: Option<&Key>) -> Result<Spans> {
-        let mut spans = Spans::clone(&*self.spans_of_scopes(keep)?);
-        for grant in own.map(|own| self.live_grants(own)).transpose()?.into_iter().flatten() {
-            spans.extend(address::below(&grant.subtree()));
-        }
-        Ok(spans)
-    }
-
     /// Whether a valid fact of the tree lies in those spans, or can be the `via` of one that does.
-    pub(crate) fn is_kept(&self, keep: &Keep, own: Option<&Key>, fact: &Fact) -> Result<bool> {
+    pub(crate) fn is_kept(&self, keep: &Keep, fact: &Fact) -> Result<bool> {
         let chain = self.view.chain_of(fact)?;
-        if own.is_some_and(|own| chain.contains(own)) {
-            return Ok(true);
-        }
-        let spans = self.spans_of_scopes(keep)?;
+        let spans = self.kept_spans(keep)?;
         // A sponsor may enroll a kept member as a subkey too, and what that signs has one address in both roles.
         let signs_there = |key| spans.contains(&address::notices_and_unknown(&chain.child(key)).start);
         Ok(spans.contains(&address::of_fact(&chain, fact))
             || fact.as_enrollment().is_some_and(|it| signs_there(it.key)))
     }
 
-    fn spans_of_scopes(&self, keep: &Keep) -> Result<Arc<Spans>> {
+    /// All that a device reconciles: the admins and devices, the subtrees of the keys within `keep`, and the rosters that
+    /// those above sign for it. Its own key plays no part, since that can change while the store stays.
+    pub(crate) fn kept_spans(&self, keep: &Keep) -> Result<Arc<Spans>> {
         let members = self.view.sum(&address::members(), &Digest::default())?.fingerprint(&[0; 32]);
         if let Some(known) = self.memos.kept.get(keep).filter(|known| known.members == members) {
             return Ok(known.spans);

@@ -1,10 +1,10 @@
 //! Founding a network, inviting others to it, and welcomes.
 
 use itertools::Itertools;
-use meetsync::fact::{Charter, Guardians, MembersSecret};
+use meetsync::fact::{Charter, Fact, Guardians, MembersSecret};
 use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
 use meetsync::ticket::{Invitation, Ticket, Welcome};
-use meetsync::{Device, Standing};
+use meetsync::{CallerError, Device, Standing};
 use meetsync_cli::Credentials;
 use serde_json::json;
 
@@ -102,6 +102,12 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     let text =
         format!("This device is in the network {network}\nIts key is {}.", describe::standing(standing));
     context.output.result(&json!({ "network": network, "key": key, "standing": standing }), &text)?;
+    if let Some(own) = credentials.chain.last().and_then(Fact::as_enrollment)
+        && !status.keep.is_empty()
+        && !status.keep.iter().any(|kept| kept.holds(&own.scope))
+    {
+        context.output.advise(&format!("TAKE CARE: {}.", CallerError::OwnScopeNotKept(own.scope.clone())));
+    }
     if !status.caught_up {
         context.output.advise("Next: run `meetsync serve`, and catch up with `meetsync meet HOST:PORT`.");
     }

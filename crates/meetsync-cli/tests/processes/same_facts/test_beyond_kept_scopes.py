@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, STALE, YES, ProcessTest, comes_to_hold
 
 # With more keys than this in a kept scope, their sponsor's whole subtree is kept.
@@ -154,7 +153,6 @@ class BeyondKeptScopes(ProcessTest):
         self.assertEqual(phone.run("provision", self.home / "misspelt").returncode, ERROR)
         self.assertEqual(phone.ok("status")["keep"], ["north"])
 
-    @known_issue(1504, "caught_up")
     def test_it_catches_up_from_a_peer_that_keeps_the_same_whatever_its_own_scope(self):
         first, second = (self.phone(name, "north/a", "north") for name in ("first", "second"))
         self.reconcile(first, self.root)
@@ -181,11 +179,22 @@ class BeyondKeptScopes(ProcessTest):
         phone.ok("provision", self.home / "backup")
         self.assertEqual(phone.standing(app.key), "revoked")
 
-    @known_issue(1503, "its own fact is lost")
+    def enroll_subkey_once_it_keeps(self, phone, own_scope):
+        """The phone, which keeps north/a, refuses until its operator has done as it says."""
+        refused = phone.run("enroll", phone.request("early")[1], "--even-if-stale", "--yes", "--role", "subkey")
+        self.assertEqual(refused.returncode, ERROR)
+        self.assertIn(f'add "{own_scope}" to `keep`', refused.stderr)
+        self.assertIn(f'add "{own_scope}" to `keep`', phone.run("accept", self.root.ok("welcome", phone.key)["welcome"]).stderr)
+        phone.stop()
+        config = phone.dir / "config.toml"
+        config.write_text(config.read_text().replace('keep = ["north/a"]', f'keep = ["north/a", "{own_scope}"]'))
+        self.reconcile(phone.serve(), self.root)
+        return self.enroll(phone, "app", "--role", "subkey")[0]
+
     def test_its_own_snapshot_gives_back_what_it_signed(self):
         phone = self.phone("phone", "north/a", "south/c")
         self.reconcile(phone, self.root)
-        app, _ = self.enroll(phone, "app", "--role", "subkey")
+        app = self.enroll_subkey_once_it_keeps(phone, "south/c")
         self.assertEqual(phone.standing(app.key), "trusted")
         phone.ok("snapshot", self.home / "backup")
         phone.stop()
@@ -193,10 +202,9 @@ class BeyondKeptScopes(ProcessTest):
         phone.ok("provision", self.home / "backup")
         self.assertEqual(phone.standing(app.key), "trusted", "its own fact is lost")
 
-    @known_issue(1503, "'trusted' != 'revoked'")
     def test_it_passes_on_the_revocation_of_its_own_subkey_also_after_a_move(self):
         phone = self.phone("phone", "north/a", "north")
-        app, _ = self.enroll(phone, "app", "--role", "subkey")
+        app = self.enroll_subkey_once_it_keeps(phone, "north")
         self.reconcile(phone, self.root)
         phone.stop()
         phone.ok("revoke", app.key, "--yes")

@@ -69,7 +69,7 @@ impl Device {
 
     pub(in crate::device) fn make_room_for_agreements(&self) -> Result<(), Error> {
         if let Some(keep) = self.store().keep() {
-            let kept = self.trust()?.kept_spans(keep, Some(&self.key()))?;
+            let kept = self.trust()?.kept_spans(keep)?;
             self.0.agreements.lock().make_room_for(&kept, &self.0.settings.caps);
         }
         Ok(())

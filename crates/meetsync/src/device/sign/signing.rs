@@ -212,11 +212,30 @@ impl Device {
         fits: impl Fn(&Grant) -> bool,
     ) -> Result<Grant, Error> {
         if when_stale == WhenStale::SignAnyway {
-            return self.own_grant(&self.trust()?, fits);
+            return self.kept_grant(&self.trust()?, fits);
         }
         let context = self.answer_context()?;
-        let grant = self.own_grant(&context.trust, fits)?;
+        let grant = self.kept_grant(&context.trust, fits)?;
         Ok(context.require(&grant, team).map(|()| grant)?)
+    }
+
+    /// Whether the device may sign under `grant`. In any other scope no meeting would pass its facts on.
+    pub(in crate::device) fn keeps(&self, grant: &Grant) -> bool {
+        self.store().keep().is_none_or(|keep| keep.holds(&grant.scope))
+    }
+
+    /// As [`Self::own_grant`], in a scope that it [keeps](Self::keeps).
+    pub(in crate::device) fn kept_grant(
+        &self,
+        trust: &Trust,
+        fits: impl Fn(&Grant) -> bool,
+    ) -> Result<Grant, Error> {
+        match self.own_grant(trust, |grant| fits(grant) && self.keeps(grant)) {
+            Err(Error::Caller(CallerError::NotEntitled)) => {
+                Err(CallerError::OwnScopeNotKept(self.own_grant(trust, fits)?.scope).into())
+            }
+            found => found,
+        }
     }
 
     /// A live enrollment of this device that `fits`. What it signed under any other would be cut off at once.

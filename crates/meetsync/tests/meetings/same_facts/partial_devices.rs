@@ -226,17 +226,52 @@ fn a_snapshot_gives_it_only_its_scope_and_its_own_catches_nobody_up() {
 #[test]
 fn a_snapshot_does_not_hand_on_its_sources_own_subtree() {
     let net = Network::new();
-    let (visitor, depot) = (&net.teams[1][1], net.device(&net.root, &[]));
-    let (subkey, source) = (net.enroll(visitor, Role::Subkey), join(&net, visitor, &["r0"]));
-    [&source, &depot].into_iter().for_each(|device| give(device, &[subkey.enrollment()]));
-    let (snapshot, platform) = (Arc::new(MemoryDisk::default()), net.platform());
-    source.snapshot(&*snapshot).unwrap();
-    meetsync::provision(&platform, snapshot, Provenance::ThisMachine, &keeping(&["r0"]), &mut |_, _| ())
-        .unwrap();
-    let phone = Device::open(platform, net.teams[0][1].identity(), settings()).unwrap();
-    give(&phone, &[net.revoke(visitor, &subkey)]);
-    reconcile([&phone, &depot]);
-    assert!(is_revoked(&depot, &subkey));
+    let visitor = &net.teams[1][1];
+    let subkey = net.enroll(visitor, Role::Subkey);
+    // Only the subkey's own store holds that enrollment.
+    for (owner, intake) in [(visitor, Intake::Refused(Refusal::NotKept)), (&subkey, Intake::AlreadyHeld)] {
+        let (source, depot) = (join(&net, owner, &["r0"]), net.device(&net.root, &[subkey.enrollment()]));
+        assert_eq!(source.add_facts(&[subkey.enrollment()]).unwrap(), [intake]);
+        let (snapshot, platform) = (Arc::new(MemoryDisk::default()), net.platform());
+        source.snapshot(&*snapshot).unwrap();
+        meetsync::provision(&platform, snapshot, Provenance::ThisMachine, &keeping(&["r0"]), &mut |_, _| ())
+            .unwrap();
+        let phone = Device::open(platform, net.teams[0][1].identity(), settings()).unwrap();
+        give(&phone, &[net.revoke(visitor, &subkey)]);
+        reconcile([&phone, &depot]);
+        assert!(is_revoked(&depot, &subkey));
+    }
+}
+
+#[test]
+fn in_a_scope_that_it_does_not_keep_it_only_revokes() {
+    let net = Network::new();
+    let (team, heir) = (&net.teams[0], net.admin(&net.root, "r0"));
+    let subkey = net.enroll(&team[0], Role::Subkey);
+    let depot = net.device(&net.root, &[heir.enrollment(), subkey.enrollment()]);
+    let [admin, successor] =
+        [(&team[0], "r1"), (&heir, "r0/t0")].map(|(it, kept)| caught_up(&net, it, &[kept], &depot));
+    let unkept = |error| match error {
+        Some(Error::Caller(CallerError::OwnScopeNotKept(own))) => own,
+        other => panic!("{other:?}"),
+    };
+    let (leaver, invitation) = (net.coordinators[0].key(), successor.invite(Default::default()).unwrap());
+    let before = admin.status().unwrap().facts;
+    for error in [
+        admin.sign_roster(scope("r0/t0"), None, Vec::new(), WhenStale::SignAnyway).err(),
+        admin.raise_allowance(&team[1].key(), 100, WhenStale::Refuse).err(),
+        admin.consent_to_successor(&leaver, &invitation, WhenStale::Refuse, || true).err(),
+    ] {
+        assert_eq!(unkept(error), team[0].scope);
+    }
+    assert_eq!(admin.status().unwrap().facts, before);
+    assert_eq!(unkept(successor.plan_takeover(&team[0].key()).err()), heir.scope);
+    assert_eq!(unkept(Device::found(net.platform(), net.root.identity(), keeping(&["r0"])).err()), scope(""));
+
+    admin.revoke(&admin.plan_revocation(team[1].key()).unwrap(), Vec::new()).unwrap();
+    give(&admin, &[net.revoke(&team[0], &subkey)]);
+    reconcile([&admin, &depot]);
+    assert!(is_revoked(&depot, &team[1]) && is_revoked(&depot, &subkey));
 }
 
 #[test]

@@ -35,7 +35,7 @@ impl Device {
         let trust = &context.trust;
         let (chains, mut signed) = (Chains::of(trust, &own)?, 0);
         let live = FactsToCopy::of(trust, &own, &chains.live.concat())?;
-        for grants in chains.handed(trust)? {
+        for grants in self.chains_to_follow(trust, &chains)? {
             self.renew_consent(trust, &chains, &grants)?;
             let drafts =
                 copies(trust, &live, &live, &grants, |grant, body| may_follow_with(&context, grant, body))?;
@@ -65,6 +65,13 @@ impl Device {
         Ok(self.draft_late_copy(&self.trust()?)?.is_some())
     }
 
+    fn chains_to_follow(&self, trust: &Trust, chains: &Chains) -> Result<Vec<Vec<Grant>>, Error> {
+        let mut handed = chains.handed(trust)?;
+        handed.iter_mut().for_each(|grants| grants.retain(|grant| self.keeps(grant)));
+        handed.retain(|grants| !grants.is_empty());
+        Ok(handed)
+    }
+
     fn checked_late_copy(&self) -> Result<Vec<Draft>, Error> {
         let context = self.caught_up_context()?;
         let Some(LateCopy { grants, drafts }) = self.draft_late_copy(&context.trust)? else {
@@ -81,7 +88,7 @@ impl Device {
     /// It is under one chain, since the device then follows with any others.
     fn draft_late_copy(&self, trust: &Trust) -> Result<Option<LateCopy>, Error> {
         let (own, chains) = (self.key(), Chains::of(trust, &self.key())?);
-        for grants in chains.handed(trust)? {
+        for grants in self.chains_to_follow(trust, &chains)? {
             let cut_off = chains.cut_off_before(trust, &grants[0])?;
             if !cut_off.is_empty() {
                 let [old, new] = [&cut_off, &grants].map(|grants| FactsToCopy::of(trust, &own, grants));
@@ -106,7 +113,8 @@ impl Device {
         for fact in facts {
             let (chain, body) = (trust.view().chain_of(fact)?, fact.body());
             let others = chains.live.iter().filter(|grants| grants[0].subtree() != chain);
-            for grant in others.filter_map(|grants| grants.iter().find(|grant| permits(grant, body))) {
+            let fits = |grant: &&Grant| permits(grant, body) && self.keeps(grant);
+            for grant in others.filter_map(|grants| grants.iter().find(fits)) {
                 copies.push(self.sign_draft(Draft {
                     via: grant.id,
                     date: fact.date(),

@@ -49,11 +49,16 @@ impl Device {
     ) -> Result<Fact, Error> {
         let successor = invitation.sponsor;
         let own = grant_to_hand_over(&self.trust()?, &self.key(), leaver, &successor)?;
+        if !self.keeps(&own) {
+            return Err(CallerError::OwnScopeNotKept(own.scope).into());
+        }
         let consent = self.consent(invitation, own.guardians.clone(), when_stale, ask_owner)?;
         // Under the key's other chains too, since this one may be cut off before the successor's has come.
         let chains = Chains::of(&self.trust()?, &own.key)?.live;
         let others = chains.iter().filter_map(|grants| {
-            grants.iter().find(|grant| grant.chain != own.chain && grant.guardians == own.guardians)
+            grants.iter().find(|grant| {
+                grant.chain != own.chain && grant.guardians == own.guardians && self.keeps(grant)
+            })
         });
         // With no date, so that consenting twice makes the same facts.
         let sign = |via: &Grant| {
@@ -137,6 +142,8 @@ impl Device {
         if context.staleness_below(leaver)? == Some(Staleness::NotKept) {
             return Err(Error::Stale(Staleness::NotKept));
         }
+        self.kept_grant(trust, |own| grants.iter().any(|grant| grant.id == own.id))?;
+        grants.retain(|grant| self.keeps(grant));
         let leavers_grants = trust.live_grants(leaver)?;
         let (theirs, ours) =
             (FactsToCopy::of(trust, leaver, &leavers_grants)?, FactsToCopy::of(trust, &own, &grants)?);
