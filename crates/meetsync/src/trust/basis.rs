@@ -77,7 +77,8 @@ impl Trust<'_> {
     }
 
     /// Everything except those `subtrees` that have no admin of `team`. A key's slot lies outside its
-    /// subtree, so the rest also shows that no such admin is missing there.
+    /// subtree, so the rest also shows that no such admin is missing there. What a partial store leaves out has no
+    /// admin or roster of a kept team either.
     fn all_that_may_sign_for(&self, team: &Scope, subtrees: Vec<Subtree>) -> Result<Vec<Span>> {
         let mut idle = Spans::default();
         for subtree in subtrees.iter().filter(|subtree| subtree.len() > 1) {
@@ -86,7 +87,12 @@ impl Trust<'_> {
                 address::below(subtree).into_iter().for_each(|span| idle.insert(span));
             }
         }
-        Ok(idle.gaps(&address::everything()).collect())
+        Ok(match self.view.keep() {
+            Some(keep) if keep.holds(team) => {
+                self.kept_spans(keep)?.iter().flat_map(|span| idle.gaps(span)).collect()
+            }
+            _ => idle.gaps(&address::everything()).collect(),
+        })
     }
 
     /// The subtrees of the live admins whose scopes hold `team`, roots aside. `None` if it takes more than `most` steps.

@@ -357,3 +357,24 @@ fn it_keeps_what_a_member_has_signed_as_a_subkey_of_its_sponsor() {
         assert_eq!(why(phone.is_trusted(&other.key())), Staleness::NotKept);
     });
 }
+
+#[test]
+fn hundreds_of_admins_do_not_make_a_kept_team_unkept() {
+    let net = Network::new();
+    let (team, depot) = (&net.teams[0], net.device(&net.root, &[]));
+    // Nobody has so many that its whole subtree is kept.
+    for _ in 0..20 {
+        let deputy = net.admin(&net.coordinators[0], "r0");
+        let puppets = (0..14).map(|_| net.admin(&deputy, "r0/t0").enrollment());
+        give(&depot, &Vec::from_iter(puppets.chain([deputy.enrollment()])));
+    }
+    let phone = caught_up(&net, &team[1], &["r0/t0"], &depot);
+    assert_eq!(phone.roster(&team[0].scope).unwrap(), None);
+
+    let latest = net.admin(&net.coordinators[0], "r0/t0");
+    give(&depot, &[latest.enrollment(), net.roster(&latest, 7, team)]);
+    give(&phone, &[latest.enrollment()]);
+    assert!(matches!(why(phone.roster(&team[0].scope)), Staleness::NotAgreed { .. }));
+    reconcile([&phone, &depot]);
+    assert_eq!(phone.roster(&team[0].scope).unwrap().unwrap().version, 7);
+}
