@@ -11,11 +11,12 @@ So a move narrowed the store unseen ([bug 1503](bugs/bug-1503-stranded-by-a-move
 | **Keep only `keep`, and sign only under an enrollment whose scope it holds** | Chosen |
 
 What is kept now depends on no key, so a move, a rescue, a second sponsor or a handover cannot narrow it. The exception for the own subtree is gone from the spans, the intake, the meeting, the answers and a witness's say.
-An enrollment, a roster, a consent to a successor and a takeover are refused before anything is signed, with the scope to add. `accept` says the same at once, and `found` refuses a `keep`.
+An enrollment, a roster, a consent to a successor and a takeover are refused before anything is signed, with the scope to add. `accept` says the same at once.
 
 - A revocation is never refused. A coordinator that keeps one of its teams still signs bulletins, since those of an admin above a kept scope are kept.
 - A handed chain in a scope that is not kept is followed only after `keep` is widened. A takeover copies the scope, and the consent needs it kept, so that takes an enrollment by hand.
 - A device that is wiped, and then given a `keep` without its own scope, does not get its earlier subkeys back. A move does not revoke them, and a handover does not copy them, until it is widened.
+- `found` was made to refuse a `keep`, and that was taken back: the test kit founds partial stores. A partial root loses nothing, and enrolls once it is whole.
 - `provision` still filters a shared snapshot that holds more than is kept. That looked dead, but a subkey's store holds its own enrollment in any scope.
 
 The simulator's partial fleet hands in signed facts, and changes no keys. So it checks the spans, and only the tests check the refusal to sign.
