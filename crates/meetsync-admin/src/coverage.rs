@@ -90,8 +90,17 @@ pub fn coverage(device: &Device) -> Result<Coverage, Error> {
     let own = (own != Scope::ALL).then(|| own.clone());
     let names = own.into_iter().chain(near).chain(any).unique().collect_vec();
     let more_teams = !is_all || names.len() > TEAMS_LISTED;
-    let teams = names.into_iter().take(TEAMS_LISTED).map(|team| team_coverage(device, team)).try_collect()?;
-    Ok(Coverage { all_teams: agreed_on_everything(device)?, teams, more_teams })
+    let teams: Vec<_> =
+        names.into_iter().take(TEAMS_LISTED).map(|team| team_coverage(device, team)).try_collect()?;
+    // Bulletins clear keys one by one, so nothing shows that a team which was not looked at has a recent one.
+    let may_refuse =
+        teams.iter().any(|team| team.member_stale.is_some()) || (more_teams && demands_news(device));
+    let all_teams = agreed_on_everything(device)?.filter(|_| !may_refuse);
+    Ok(Coverage { all_teams, teams, more_teams })
+}
+
+fn demands_news(device: &Device) -> bool {
+    device.settings().news_within.is_some()
 }
 
 pub fn team_view(device: &Device, team: Scope) -> Result<TeamView, Error> {
@@ -113,9 +122,10 @@ fn team_coverage(device: &Device, team: Scope) -> Result<TeamCoverage, Error> {
     })
 }
 
-/// The roster can be agreed while a member's own enrollment is not, as just after it was signed.
+/// The roster can be agreed while a member's own enrollment is not, as just after it was signed. And no roster
+/// needs a bulletin.
 fn first_refusal(device: &Device, team: &Scope) -> Result<Option<Staleness>, Error> {
-    if device.status()?.partly_stale.is_none() {
+    if !demands_news(device) && device.status()?.partly_stale.is_none() {
         return Ok(None);
     }
     let roster = device.inspect()?.apparent_roster(team)?;

@@ -66,7 +66,7 @@ pub fn status(context: &Context) -> Result<Exit> {
         .chain(old_keys.notes(&names))
         .chain(super::handover::needs(&names, &handover))
         .collect();
-    let text = status_text(&names, &status, &outlook::coverage(&names, &coverage), notes);
+    let text = status_text(&names, &status, &coverage, notes);
     context.output.result(&FullStatus { status, coverage, revocations, old_keys, handover }, &text)?;
     Ok(Exit::Yes)
 }
@@ -74,7 +74,7 @@ pub fn status(context: &Context) -> Result<Exit> {
 fn status_text(
     names: &KeyNames,
     Status { device, listen, unmet_peers, conflicts, .. }: &Status,
-    teams: &str,
+    coverage: &Coverage,
     notes: Vec<String>,
 ) -> String {
     let pending = if device.pending_facts > 0 {
@@ -99,7 +99,12 @@ fn status_text(
         }
         (None, Some(why)) => format!("not about its own team, and maybe little else: {why}"),
         (None, None) => {
-            format!("yes, fresh for {}", HumanDuration(Duration::from_secs(device.fresh_for_seconds)))
+            match coverage.teams.iter().find_map(|team| Some((&team.team, team.member_stale.as_ref()?))) {
+                Some((team, why)) => format!("not about everybody, such as a member of {team}: {why}"),
+                None => {
+                    format!("yes, fresh for {}", HumanDuration(Duration::from_secs(device.fresh_for_seconds)))
+                }
+            }
         }
     };
     let confirmed = match (device.confirmed, device.caught_up) {
@@ -121,7 +126,7 @@ fn status_text(
         format!("standing   {}", describe::standing(device.standing)),
         format!("holds      {}{pending}{kept}", describe::count(device.facts, "fact")),
         format!("answers    {answers}"),
-        format!("for teams  {teams}"),
+        format!("for teams  {}", outlook::coverage(names, coverage)),
         format!("confirmed  {confirmed}"),
         format!("daemon     {daemon}"),
         format!("build      {build}"),

@@ -21,9 +21,10 @@ pub fn coverage(names: &KeyNames, Coverage { all_teams, teams, more_teams }: &Co
     if let Some(agreed) = all_teams {
         return format!("all, {}", age(*agreed));
     }
-    let lines = teams.iter().take(MAX_SHOWN).map(|team| match team.agreed {
-        Some(agreed) => format!("{}: yes, {}", team.team, age(agreed)),
-        None => format!("{}: no", team.team),
+    let lines = teams.iter().take(MAX_SHOWN).map(|team| match (team.agreed, &team.member_stale) {
+        (Some(agreed), None) => format!("{}: yes, {}", team.team, age(agreed)),
+        (Some(_), Some(_)) => format!("{}: not for every member", team.team),
+        (None, _) => format!("{}: no", team.team),
     });
     let more =
         (*more_teams || teams.len() > MAX_SHOWN).then(|| "for any other, ask `meetsync roster show`".into());

@@ -66,6 +66,23 @@ class Bulletins(ProcessTest):
             self.fetch_bulletin(ben, cora, ben)
         self.assertEqual(ben.ok("check", ben.key)["unrevoked_as_of"]["signer"], cora.key)
 
+    def test_status_shows_a_team_that_is_refused_for_want_of_a_bulletin(self):
+        cora = self.root.sponsor("cora", "--role", "admin", "--scope", "south")
+        (self.root.dir / "config.toml").write_text('bulletin_every = "off"\n')
+        (cora.dir / "config.toml").write_text('news_within = "1h"\nbulletin_every = "1h"\n')
+        cora.serve().meet(self.root.serve())
+        self.assertTrue(comes_to_hold(lambda: cora.run("check", cora.key).returncode == YES))
+        self.assertEqual(cora.run("check", self.ana.key, "--team", TEAM).returncode, STALE)
+        status = cora.run("status").stdout
+        self.assertIn(f"{TEAM}: not for every member", status)
+        self.assertRegex(status, "answers +not about everybody.*bulletin")
+        self.assertIsNone(cora.ok("status")["coverage"]["all_teams"])
+
+        self.root.stop()
+        (self.root.dir / "config.toml").write_text('bulletin_every = "1s"\n')
+        self.fetch_bulletin(cora, self.root.serve())
+        self.assertIn("for teams  all", cora.run("status").stdout)
+
     def test_every_way_to_ask_gives_the_date_and_can_demand_one(self):
         (self.root.dir / "config.toml").write_text('bulletin_every = "off"\n')
         self.depot.serve().meet(self.root.serve())
