@@ -669,7 +669,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |
 | [1522](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop on a disk that had just healed left an outdated note at rest | fixed; after a kill it is limit A |
 | [1523](bugs/bug-1523-the-fleet-view-makes-up-damage.md) | After a repair, each look at the fleet declared a sound store damaged | fixed |
-| [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | open |
+| [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | fixed |
 | [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | open |
 | [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
 | [1610](bugs/bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |

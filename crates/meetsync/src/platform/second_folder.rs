@@ -1,8 +1,8 @@
 //! The folder of the second copy and of one file of the home.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use parking_lot::Mutex;
 
@@ -37,30 +37,12 @@ impl SecondFolder {
                 "it must lie outside the store's folder",
             ));
         }
-        let second = Self::lock(path)?;
-        if let Ok(former) = fs::canonicalize(beside(store)?)
-            && former != fs::canonicalize(path)?
-            && second.open(SEAL).is_err()
-            && let Err(error) = second.take_files_of(&former)
-        {
-            tracing::warn!(%error, "could not move the second copy, so it is written again from the store");
-        }
-        Ok(second)
-    }
-
-    /// They may have revocations that the store has lost. The seal stays behind, since a copy of it would be broken.
-    fn take_files_of(&self, former: &Path) -> io::Result<()> {
-        const MOVING: &str = "moving";
-        let from = Folder::lock(former)?;
-        for name in from.list()?.iter().filter(|name| *name != SEAL && self.open(name).is_err()) {
-            _ = self.remove(MOVING);
-            fs::copy(former.join(name), self.path.join(MOVING))?;
-            self.open(MOVING)?.sync()?;
-            self.rename(MOVING, name)?;
-            self.sync_names()?;
-            from.remove(name)?;
-        }
-        Ok(())
+        Self::lock(path).map_err(|error| match error.kind() {
+            kind @ io::ErrorKind::WouldBlock => {
+                io::Error::new(kind, "another device is using that folder, and each needs one of its own")
+            }
+            _ => error,
+        })
     }
 
     pub fn lock(path: &Path) -> io::Result<Self> {

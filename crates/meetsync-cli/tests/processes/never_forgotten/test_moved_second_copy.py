@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 
@@ -28,11 +27,9 @@ class MovedSecondCopy(ProcessTest):
         check = depot.run("check", thief.key)
         self.assertEqual(check.returncode, NO, f"the thief gets the exit code {check.returncode}")
 
-    @known_issue(1580, "the thief gets the exit code 0")
     def test_a_changed_place_and_a_lost_store(self):
         self.assert_the_thief_stays_out("../second", loses_store=True)
 
-    @known_issue(1580, "the thief gets the exit code 0")
     def test_a_removed_place_and_a_lost_store(self):
         self.assert_the_thief_stays_out("", loses_store=True)
 
@@ -41,6 +38,16 @@ class MovedSecondCopy(ProcessTest):
 
     def test_a_lost_store_alone(self):
         self.assert_the_thief_stays_out("../first", loses_store=True)
+
+    def test_two_devices_with_one_place_are_told_so(self):
+        root = self.founder()
+        depot = root.sponsor("depot")
+        for device in root, depot:
+            self.keep_it_in(device, "../same")
+        root.serve()
+        refusal = depot.run("status")
+        self.assertEqual(refusal.returncode, ERROR)
+        self.assertRegex(refusal.stderr, "never_restored is .*same: another device is using that folder")
 
     def test_a_tilde_stops_the_daemon_but_no_revocation(self):
         root = self.founder()
