@@ -18,3 +18,7 @@ So it is bounded, at about three times the target of 3,000.
 A beacon does not say whose revocation differs. A budget for such tries would thus let a thief hold up an honest carrier who passes by, which is worse. Beacons with the marks of the last round would stay apart, since devices have their rounds at different times.
 
 Test, expected to fail: `a_thiefs_revocations_do_not_make_a_team_meet_at_every_new_beacon`.
+
+## A second look
+
+It was left, and nothing new was measured. The dial that costs these meetings is the one that meets a passing carrier, which `neighbours_that_change_their_addresses_are_within_the_budget_unless_their_revocations_differ` demands. To tell them apart, the beacon must change.

@@ -15,3 +15,7 @@ The next try also waits until 64 KiB are earned: 13 minutes at the default cap i
 The two pull against each other. Charging an estimate of what was in flight would double the wait, and smaller tries would waste more at each cut. To end both, the peer must be told the limit and stop there, which takes a new message.
 
 Test of the wait, expected to fail: `a_metered_peer_is_asked_as_often_under_a_flood`.
+
+## A second look
+
+It was left. By the table, a cut wastes 23 to 55 KB, and the default cap earns 26 KB in five minutes. If a smaller try wastes as much, one every five minutes would move 1.9 to 3.1 times what is counted. That is worked out, and was not run.

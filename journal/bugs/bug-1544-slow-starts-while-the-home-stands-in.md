@@ -13,3 +13,7 @@ The index has only the start of an enrolled key, so it cannot tell that a name s
 Those names also take room. About 3.7 MB are left, where a stolen coordinator can make 4.6, and at 30 million facts none would be. The alarm then comes sooner.
 
 Test of the part that is fixed: `a_later_start_does_not_read_again_what_the_home_stands_in_for`.
+
+## A second look
+
+It was left, and nothing new was measured. The read is what shows that a name hides no trusted key, so skipping it could make the device a witness for one. A safe skip changes the home's format, to save 5 s in a state that takes two faults.

@@ -14,3 +14,8 @@ It gives no wrong yes, and by default no refusal. Where `news_within` is set it 
 | Sign again as soon as a listed suspect has its second word | The likeliest cure. It is a new rule, and needs a bound on the bulletins that puppets can cause |
 
 The test is `test_a_thief_elsewhere_calls_the_region_full`.
+
+## A second look
+
+It was left. The third option has a simple bound: sign once more when the last suspect has its second word, which happens once for each boot, whatever puppets do.
+But that bulletin would come sooner than `bulletin_every`, which the manual rules out and the simulator's judge (`checks/bulletins.rs`) fails. It also needs a later second than the first, since the id decides between equal dates. So the rule and its judge must change together, and be checked by someone else.
