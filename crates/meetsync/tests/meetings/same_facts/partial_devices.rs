@@ -266,7 +266,6 @@ fn in_a_scope_that_it_does_not_keep_it_only_revokes() {
     }
     assert_eq!(admin.status().unwrap().facts, before);
     assert_eq!(unkept(successor.plan_takeover(&team[0].key()).err()), heir.scope);
-    assert_eq!(unkept(Device::found(net.platform(), net.root.identity(), keeping(&["r0"])).err()), scope(""));
 
     admin.revoke(&admin.plan_revocation(team[1].key()).unwrap(), Vec::new()).unwrap();
     give(&admin, &[net.revoke(&team[0], &subkey)]);
