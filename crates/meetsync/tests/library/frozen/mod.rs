@@ -7,6 +7,7 @@
 mod conversion;
 mod migration;
 mod obsolete;
+mod partial;
 mod planned_flip;
 pub mod stores;
 mod wire;

@@ -91,18 +91,21 @@ fn freeze_a_store_of_this_format() {
         }
         phone = phone.holding(batch);
     }
-    for (name, disk) in [("store", &*phone.disk), ("second-copy", &*copy)] {
-        let folder = path_of(&format!("{name}-{STORE_FORMAT}"));
-        _ = std::fs::remove_dir_all(&folder);
-        std::fs::create_dir(&folder).unwrap();
-        for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| name != "reserve") {
-            // Most of a home is zeros.
-            if is_home(&name) {
-                let file = std::fs::File::create(folder.join(name + ".gz")).unwrap();
-                GzEncoder::new(file, Default::default()).write_all(&bytes).unwrap();
-            } else {
-                std::fs::write(folder.join(name), bytes).unwrap();
-            }
+    freeze("store", &*phone.disk);
+    freeze("second-copy", &*copy);
+}
+
+pub fn freeze(name: &str, disk: &dyn Disk) {
+    let folder = path_of(&format!("{name}-{STORE_FORMAT}"));
+    _ = std::fs::remove_dir_all(&folder);
+    std::fs::create_dir(&folder).unwrap();
+    for (name, bytes) in tamper::contents(disk).into_iter().filter(|(name, _)| name != "reserve") {
+        // Most of a home is zeros.
+        if is_home(&name) {
+            let file = std::fs::File::create(folder.join(name + ".gz")).unwrap();
+            GzEncoder::new(file, Default::default()).write_all(&bytes).unwrap();
+        } else {
+            std::fs::write(folder.join(name), bytes).unwrap();
         }
     }
 }
