@@ -64,7 +64,9 @@ fn export_all(context: &Context, path: &Path) -> Result<Exit> {
         written
     };
     if !vouched {
-        context.output.advise("This device is no witness yet, so no other can catch up from this bundle.");
+        context.output.advise(
+            "This device is no witness for the whole network, so no other can catch up from this bundle.",
+        );
     }
     Ok(Exit::Yes)
 }
