@@ -10,7 +10,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use meetsync::fact::{Fact, FactId, Key};
 use meetsync::platform::Disk;
-use meetsync::{Device, HomeFile};
+use meetsync::{Device, HomeFile, HomeRecord};
 use meetsync_testkit::FaultyDisk;
 use meetsync_testkit::disk::Image;
 
@@ -42,13 +42,17 @@ fn has_home(disk: &FaultyDisk) -> bool {
     disk.list().is_ok_and(|names| names.iter().any(|name| is_home(name)))
 }
 
-/// The revocations that count whatever the store holds, with their keys.
-fn judged_at_home(images: &[Image]) -> BTreeMap<FactId, Key> {
+fn home_records(images: &[Image]) -> Vec<HomeRecord> {
     let read = |image: &Image| {
         let disk = Arc::new(FaultyDisk::holding(image.clone()));
         HomeFile::on(disk, GENESIS.charter.id(), 0, false).read().records
     };
-    let judged = images.iter().flat_map(read).filter(|record| !record.is_unjudged());
+    images.iter().flat_map(read).collect()
+}
+
+/// The revocations that count whatever the store holds, with their keys.
+fn judged_at_home(images: &[Image]) -> BTreeMap<FactId, Key> {
+    let judged = home_records(images).into_iter().filter(|record| !record.is_unjudged());
     judged
         .filter_map(|it| it.revocation())
         .filter_map(|fact| Some((fact.id(), fact.revoked_key()?)))
@@ -80,12 +84,25 @@ impl Node {
         if !keys.is_empty() && self.device.is_some() && self.observer.is_unreadable && self.has_small_home() {
             self.record.may_have_left_unstored(keys);
         }
-        self.observer.may_have_alarm |= self.may_lack_room_for_names();
+        let of_stored = if !keys.is_empty() && self.has_small_home() { self.names_of_stored() } else { 0 };
+        self.observer.may_have_alarm |= self.may_lack_room_for_names(of_stored);
     }
 
-    pub(super) fn may_lack_room_for_names(&self) -> bool {
+    /// How many names in its home stand in for revocations that a damaged second copy could not take.
+    fn names_of_stored(&self) -> usize {
+        if !self.was_copy_ever_damaged {
+            return 0;
+        }
+        let records = home_records(&self.images());
+        let names = BTreeSet::from_iter(records.iter().flat_map(HomeRecord::names));
+        let stored = self.observer.model.revoked.difference(&self.observer.maybe_doubted);
+        stored.filter(|key| key.0.first_chunk().is_some_and(|name| names.contains(name))).count()
+    }
+
+    /// For those of the keys that it may doubt, `beside` so many others.
+    pub(super) fn may_lack_room_for_names(&self, beside: usize) -> bool {
         let (names, room) = (self.observer.maybe_doubted.len(), self.settings.caps.name_bytes);
-        names > 0 && names * NAME_BYTES_AT_MOST + SPARE_BYTES > room
+        names > 0 && (names + beside) * NAME_BYTES_AT_MOST + SPARE_BYTES > room
     }
 
     pub(super) fn has_small_home(&self) -> bool {
