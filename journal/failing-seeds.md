@@ -87,3 +87,47 @@ No seed caught these, because a second defence covers for each. So `found/last_d
 | `revocation-declined-with-its-group` | **It was no bug any more:** the same call stores a revocation that was passed over. The plant now takes that away too, for a trusted key. A probe still fetches it, so only the judge of the design objects | `RevocationDeclined` |
 
 We ran the six in a development build with all bugs planted. The other 58 were not run again.
+
+## The seeds that were left
+
+This section replaces what those above say still fails. [Bug 1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md#the-fix) is fixed, and [bug 1341](bugs/bug-1341-a-name-that-nobody-can-fill.md#two-histories) stays.
+
+**1606001047 is no wrong yes.** An admin trusted a key when a peer sent its revocation. Another meeting then revoked her own sponsor, so the key was cut off when the message was read, and the revocation was left to the swap of orphans.
+Her operator enrolled the key again before the acknowledgement went out, and the judge looked only at those two ends. Asked at that moment, the device refuses. With that one check skipped, the rest of the seed passed both judges, and she got the revocation later.
+
+### Where the judges were wrong
+
+Each change is a commit of its own, with its seed in `open_seeds.rs`. The workload is unchanged. **They still need an independent check.**
+
+| seeds | the old rule | the new rule | limit |
+| --- | --- | --- | --- |
+| 1606001047 | A revocation is due if its key is trusted at the sending and at the acknowledgement | Unless the key was cut off after a call of that session in between. It is then due as an orphan | D |
+| 1343000626 `--at-home`, 1640001276 | With no roster in force, a conflict at version 0 was not counted towards `team_admins` | It counts. This was a slip, and adds no excuse | |
+| 1605010528 | An orphan may stay past a bound only if neither side had its enrollment at the naming | Or the taker got that after link-up, and never sent it or asked about the key | D |
+| 1602000498 `--resuming` | A confirmed device's status is read again only when its facts change | Also after a failed read, if its home is small | A |
+| 1602000002 `--resuming`, the contract's judge | A device may stay in doubt of its past after trouble with its disk | Or after it died with no room for a revocation's name | A |
+| 277 `--resuming` | Any record in an unharmed home is a copy | After an earlier harm, an unjudged one is none if the log has no enrollment of its key | C |
+| 1602000200 `--resuming`, 1640003300, the contract's judge | No empty store answers before it has caught up | A fresh key that has lost nothing may, about members, revoked keys and its own team. It must have met a key above it, and hold all that key's revocations of members | H, and line 6 |
+| 1640003421 | An answer lapses only if what it rests on changes | An early one may also lapse as `not_caught_up`, if the device's own key is enrolled again or its team's roster falls back | H |
+| 1642000706 `--resuming` | Only doubted keys take room for names | So do the names in its files that stand in for a damaged second copy | A |
+
+The cause that was guessed above for 1602000498 was wrong. Having `may_keep_revocations` ask for the status changed nothing, since that replay gives it no key.
+
+Five tests lost their marks as known issues, and keep their names and seeds. Eleven planted bugs near these rules were run again before the last change, and each is still caught, within 42 seeds or by its scene:
+`revocation-declined-with-its-group`, `full-disk-declines-revocations`, `doubted-key-trusted`, `caught-up-too-soon`, `unconfirmed-witness`, `orphans-not-named`, `refuses-everything-as-unconfirmed`, `second-home-not-read` and the three whose names begin with `home-`.
+
+### Two costs that stay
+
+**1605008927.** A sweep that moves no fact goes on from its first dropped task. With a queue of two it gains one roster at a time, and with one remembered span it asks again about all that lies behind: four passes and 20 agreements for each roster.
+The trace shows it advancing by address, so it is slow and no loop. Dropping tasks by address would mend that, but a thief with a low address would then own the queue.
+
+**1605015100.** One list of 903 dead keys takes 19,000 reads, which is 21 for each. The list is made anew when one of them is revoked, as happens whenever an inquiry finds something, and two lists pass the budget.
+Patching the list in place is exact only up to 1,024 keys, where it is cheap anyway. So it would mend this seed and not the cost.
+
+### Fresh seeds
+
+| run | code | failed |
+| --- | --- | --- |
+| 6,000 from 1640000000 | `e4c17e1a` | 3: 1640001276, 1640003300 and 1640003421, all in the table above |
+| 2,000 from 1641000000, `--at-home` | with the fix, and all those rules but for 1602000498 and 1642000706 | 0 |
+| 2,000 from 1642000000, `--resuming` | the same | 1: 1642000706, above |

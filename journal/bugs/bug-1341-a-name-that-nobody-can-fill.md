@@ -30,6 +30,22 @@ The room is bounded and the revocations are not, so past some point a device has
 
 So line 10 can be kept only by trusting a stolen key, and we would rather break it. **We propose that it read "Only limits A and C can need an operator",** which the alarm for too many names needs too. That takes an independent check of this argument, so the contract is unchanged.
 
+## Two histories
+
+This is the argument that needs the check. A phone trusts the keys K1 to Kn, and its disk is full. A carrier shows it a valid revocation of each, which is more than it has room for. It keeps only the name of Kn, and acknowledges nothing.
+The faults then stop, and the phone keeps meeting honest peers that have never heard of it.
+
+1. The carrier was wiped, and had the only copy. No device will ever hold that revocation, so line 10 demands that the phone answer about Kn by some time T. By line 2 its answer is its peers': yes.
+2. The carrier is intact, and comes back just after T.
+
+Up to T the phone has the same bytes, messages and clock in both. So in the second it says yes for a key whose revocation it has verified, and which an honest device still holds. No larger room helps, since n can be larger.
+
+**What this does not show.** That yes would break no line of the contract: line 3 covers only what was acknowledged, and line 4 only what a witness held. The two histories set line 10 against a promise of the design, that a revocation which found no room still stops every yes.
+So this is a choice between two promises, and no limit of every system. Dropping a name after one period of complete meetings would keep all twelve lines. But a name can also stand in for an *acknowledged* revocation whose log is lost, and the file does not tell those apart.
+
+Nor does it cover every case that fails. In 930001184 the store was damaged and the disk had room, so a home that grew would have kept those revocations whole. That would let a thief fill the disk while nothing can be judged, so it was not built.
+Seed 912000334 now passes. We did not trace why.
+
 ## Test
 
 `names_whose_revocations_no_peer_holds_need_no_person` is expected to fail.
