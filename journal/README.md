@@ -664,6 +664,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1505](bugs/bug-1505-no-word-below-a-new-admin.md) | A partial caller gives no word below an admin that is new to it | fixed |
 | [1506](bugs/bug-1506-orphans-of-its-own-snapshot.md) | A partial device's own snapshot does not give back its orphans | fixed |
 | [1507](partial-check.md#the-history-checker) | Any full subtree stops a partial device's denials for all teams | fixed |
+| [1508](bugs/bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open |
 | [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
 | [1520](bugs/bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signed a bulletin | fixed |
 | [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |

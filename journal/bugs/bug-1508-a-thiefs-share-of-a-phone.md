@@ -1,0 +1,17 @@
+# Bug 1508: a thief's share of a partial device is that of the largest network
+
+**Found by** [an independent check](../partial-check.md#what-a-thief-costs): 748 MB, where a whole device took 91. **Open.**
+
+A whole device allows a team 64 MB, or 4% of what the rest of its store costs if that is more. A partial device cannot see that rest, and assumes 15 GB.
+
+The facts of the world of 3 million were measured to cost 1,428 MB. The share passes the floor at 1,600 MB, which is 3.4 million facts, or 18 days of growth later.
+
+| option | why not |
+| --- | --- |
+| Use the floors alone | After those 18 days, a phone would be full before a whole device is. It would decline a busy team's honest rosters, and refuse about its own team |
+| Assume a smaller network | The same, only later: any figure below 15 GB fails before 30 million facts |
+| Go by the number of members, which it does hold | The store grows with time, while the members stay as many |
+| Go by the charter's age | A wrong clock, or a large import, would change what is stored |
+| Have whole peers tell their size | It needs a message and saved state, and the thief, who has to meet the phone anyway, would say the largest |
+
+None was built. The flood stays bounded, and reaches only the phones that keep the thief's scope.
