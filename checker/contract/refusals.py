@@ -7,6 +7,7 @@ from ..judge.harm import has_had_time_and_room
 from ..judge.history import DAMAGE, TIGHT_DISK_BYTES, Call, History, Run
 from ..judge.reasons import QUESTIONS, may_be_revoked
 from ..judge.rules import Trust, within
+from .awaited import may_await
 from .lines import ANSWERS, HONEST, LOCAL
 
 # Of the questions that follow a finished meeting with a witness. A thief's subtree and a lost past explain far fewer.
@@ -121,7 +122,10 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
             is_true = may_need_more(history, call, before, after)
         case "no_room" | "fact_awaited" | "not_agreed":
             is_true = True
-            has_cause = not is_answer_due(history, call, after, staleness.get("subtree")) if reason == "not_agreed" else lacked_room
+            if reason == "fact_awaited":
+                has_cause = may_await(history, call, before, history.timelines[run.device])
+            else:
+                has_cause = not is_answer_due(history, call, after, staleness.get("subtree")) if reason == "not_agreed" else lacked_room
             if not has_cause:
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)
