@@ -28,6 +28,9 @@ def check_view(history, findings, call):
     view, first = call.body, history.views[call.body["id"]]
     findings.require(all(view[field] == first[field] for field in ("bytes", "author", "via", "body")), EXACT, call, "differs from another copy")
     findings.require(history.catalog.is_valid(view["id"]), VALID, call, f"{view['id']} is not valid")
+    if inside := view.get("inside"):
+        findings.count("revocations read inside a notice")
+        findings.require(inside.items() <= history.views[history.id_of[inside["bytes"]]].items(), EXACT, call, "differs from the revocation in it")
     if call.op == "fact":
         findings.count("facts read back and compared")
         findings.require(view["id"] == call.args["id"], EXACT, call, f"gave {view['id']}")

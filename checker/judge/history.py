@@ -202,6 +202,7 @@ class History:
                     self.signed_at[call.body["id"]] = min(call.start, self.signed_at.get(call.body["id"], math.inf))
                 elif call.op in SIGNING and call.error in MAY_HAVE_SIGNED and run.device:
                     self.lost_requests[self.keys[run.device]].append(call)
+        self.add_revocations_in_notices()
         for id, time in self.signed_at.items():  # asked for twice within a second, a fact comes out the same
             view = self.views[id]
             self.signed_at[id] = min([time, *(max(call.start, view["date"]) for call in self.lost_requests_for(view))])
@@ -218,6 +219,12 @@ class History:
             mark_damage(timeline)
         for run in self.runs:
             run.work_out(self.numbering, self.catalog)
+
+    def add_revocations_in_notices(self):
+        """One that was read only inside a notice is judged like any other. Its fingerprint stands in for its id."""
+        read = {view["bytes"] for view in self.views.values()}
+        inside = [view["inside"] for view in self.views.values() if view.get("inside")]
+        self.views.update((view["bytes"], {**view, "id": view["bytes"]}) for view in inside if view["bytes"] not in read)
 
     def date_edits(self):
         """An edit is signed with its roster. One that matches no request stays without a time."""

@@ -12,6 +12,8 @@ import threading
 import time
 from urllib.parse import urlencode
 
+from .notices import with_revocation_spelt_out
+
 LONG_HEX = re.compile(r"[0-9a-f]{64,}")
 # A reply says how much room the disk had, if that was less than this.
 AMPLE_BYTES = 64 << 20
@@ -78,7 +80,7 @@ class Api:
 
     def get(self, op, **args):
         if op == "fact":
-            return self.call(op, args, lambda: with_edit_spelt_out(self.exchange("GET", f"facts/{args['id']}")))
+            return self.call(op, args, lambda: with_revocation_spelt_out(with_edit_spelt_out(self.exchange("GET", f"facts/{args['id']}"))))
         return self.call(op, args, lambda: self.exchange("GET", f"{op}?{urlencode(args)}".rstrip("?")))
 
     def post(self, op, **args):
