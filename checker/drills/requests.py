@@ -6,8 +6,10 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
+from pathlib import Path
 
 from ..record.daemon import Daemon
 from ..record.kit import command, enroll
@@ -17,12 +19,20 @@ TEAM, PHONES = "north/team", 1000
 BURST_SECONDS = 2
 
 
+def add_phone(program: str, folder: Path, admin: Path) -> str:
+    """A phone only signs. The 21 MB that it has set aside for revocations become holes, or all would take 21 GB."""
+    key: str = enroll(program, folder, admin, "device", TEAM)
+    for file in folder.glob("store*/home-*"):
+        subprocess.run(["fallocate", "--dig-holes", file], check=True)
+    return key
+
+
 def prepare(options, home):
     home.mkdir()
     command(options.program, home / "root", "found")
     for name, role in ("admin", "admin"), ("witness", "device"), ("verifier", "device"):
         enroll(options.program, home / name, home / "root", role, "north")
-    phones = [enroll(options.program, home / f"phone{number}", home / "admin", "device", TEAM) for number in range(PHONES)]
+    phones = [add_phone(options.program, home / f"phone{number}", home / "admin") for number in range(PHONES)]
     daemons = {name: Daemon(options, home / name, name) for name in ("root", "admin", "witness", "verifier")}
     daemons["admin"].post("rosters", team=TEAM, members=phones, even_if_stale=True)
     for name in "admin", "witness", "verifier":
