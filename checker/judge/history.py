@@ -307,10 +307,7 @@ class History:
 
     def keeps_below(self, device, enrollment):
         """Whether it is bound to keep what is signed under that, which may be the charter."""
-        if enrollment == self.catalog.charter:
-            return self.keeps_scope(device, "")
-        body = self.catalog.body(enrollment)
-        return self.keeps_scope(device, body["scope"]) or self.keys[device] in (body["key"], *self.catalog.chain(enrollment))
+        return self.keeps_scope(device, "" if enrollment == self.catalog.charter else self.catalog.body(enrollment)["scope"])
 
     def keeps_fact(self, device, id):
         """Whether it is bound to. It may keep more."""

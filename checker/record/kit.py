@@ -33,7 +33,8 @@ def phones(machine):
     teams = [f"{SCOPE}/team-{number}" for number in range(7)]
     return {
         "tablet": ("standby", teams[machine % 4], [*teams, SMALL_SCOPE]),
-        "stolen": ("coordinator", SCOPE, teams),
+        # The first does not keep its own scope, so it can sign only revocations.
+        "stolen": ("coordinator", *[(SCOPE, teams), (SCOPE, [SCOPE]), (teams[2], teams)][machine % 3]),
         "orphan": ("coordinator", teams[machine % 4], [] if machine % 2 else teams[:4]),
     }
 
