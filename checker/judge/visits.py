@@ -38,7 +38,7 @@ def work_out(history):
                     peer.refused_meetings.append((run, meeting.start - history.skew, end))
                     continue
                 # A report can only count against the device that gives it.
-                outcome = meeting.body and not was_refused_midway(history, run, peer, meeting) and meeting.body["outcome"]
+                outcome = meeting.body and not was_refused_midway(history, run, peer, meeting) and not met_damage_midway(run, meeting) and meeting.body["outcome"]
                 add(history, run, meeting, peer, meeting.start, meeting.end, outcome or None)
                 add(history, peer, meeting, run, max(meeting.start - history.skew, peer.linked_at), end, None)
 
@@ -58,6 +58,11 @@ def was_refused_midway(history, run, peer, meeting):
         return False
     listing = run.listed_after(meeting.end)
     return not listing or any(run.most_trust(meeting.end).finished(history.keys[each.device]) for each in (run, peer))
+
+
+def met_damage_midway(run, meeting):
+    """A failed read makes the outcome `cut`, even after the last agreement. Only damage that the recorder has done explains one."""
+    return run.on_damage and meeting.body["outcome"] == "cut" and meeting.body.get("fault") == "disk" and meeting.body.get("witnessed")
 
 
 def add(history, run, meeting, peer, start, end, outcome):

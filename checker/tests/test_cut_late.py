@@ -41,3 +41,33 @@ class CutAmongOrphans(unittest.TestCase):
 
     def test_it_catches_nobody_up(self):
         self.assertIn(CATCH_UP, violations({"b is wiped": True}, CutLate))
+
+
+class CutByDamage(Witnesses):
+    def chapters(self):
+        return (self.cut,)
+
+    def cut(self):
+        """b is wiped, and later damaged. It finds that out only when all has crossed."""
+        self.start("a", *FIRST, "r1")
+        self.link("a")
+        self.note("emptied", device="b")
+        self.note("fault", device="b", kind=self.said("the fault", "flip"), file="index")
+        self.start("b", *FIRST, caught_up=False)
+        self.note("request", n=-1, run=self.runs["b"], op="meetings", args={"address": "a"})
+        self.follow("b", *self.said("it brings", ["r1"]))
+        self.ask("b", "trusted", {"answer": "trusted"}, None, key="R")
+        self.note("reply", n=-1, body={**CUT, "peer": "A", "witnessed": True, "fault": "disk", **self.said("the report", {})})
+        self.follow("b")
+        self.status("b", len(FIRST) + 1, confirmed=False)
+        self.follow("a")
+
+
+class CutByAFailedRead(unittest.TestCase):
+    def test_it_may_have_caught_the_device_up_first(self):
+        self.assertNotIn(CATCH_UP, violations({}, CutByDamage))
+
+    def test_not_if_a_fact_is_lacking_or_anything_else_cut_it(self):
+        for lies in {"it brings": []}, {"the fault": "kill"}, {"the report": {"fault": "link"}}, {"the report": {"witnessed": False}}:
+            with self.subTest(lies=lies):
+                self.assertIn(CATCH_UP, violations(lies, CutByDamage))
