@@ -224,6 +224,7 @@ fn idle_meetings_sync_nothing_and_write_a_note_every_two_minutes() {
     let identity = net.teams[0][4].identity();
     let device = open_caught_up(platform.clone(), &net.root, identity.clone(), settings());
     let peer = net.device(&net.root, &[]);
+    let has_note = || meetsync::platform::Disk::open(&disks[1], "at-rest").is_ok();
     let mut notes = 0;
     for meeting in 0..400 {
         meet(&device, &peer);
@@ -231,12 +232,17 @@ fn idle_meetings_sync_nothing_and_write_a_note_every_two_minutes() {
         if meeting == 0 {
             disks.iter().for_each(FaultyDisk::reset_usage);
         }
-        notes += u32::from(meetsync::platform::Disk::open(&disks[1], "at-rest").is_ok());
+        notes += u32::from(has_note());
         net.clock.advance(Duration::from_secs(1));
     }
-    assert_eq!((notes, disks.map(|disk| disk.usage().syncs)), (2 + 32 + 400 / 120, [0, 0]));
-    net.clock.advance(device.next_check_in());
-    maintain(&device);
+    assert_eq!((notes, disks.each_ref().map(|disk| disk.usage().syncs)), (2 + 32 + 400 / 120, [0, 0]));
+    // The first scrub may come due before the note.
+    for _ in 0..2 {
+        if !has_note() {
+            net.clock.advance(device.next_check_in());
+            maintain(&device);
+        }
+    }
     drop(device);
     let answer = Device::open(platform, identity, settings()).unwrap().verdict(&peer.key(), None).unwrap();
     assert!(answer.value && answer.age_seconds <= 120);
