@@ -148,7 +148,9 @@ async fn run(
     let accepting = tasks.spawn(meetings::accept(node.clone(), peers));
     last_to_end.spawn(peers::run(node.clone(), bluetooth));
     let clients = descriptors::Clients::new(clients);
-    let api = axum::serve(clients, routes::router(node.clone())).with_graceful_shutdown(node.stopped());
+    // Given the bare router, axum would copy every route for each connection.
+    let routes = routes::router(node.clone()).into_make_service();
+    let api = axum::serve(clients, routes).with_graceful_shutdown(node.stopped());
     last_to_end.spawn(async { drop(api.await) });
 
     let ran = tokio::select! {

@@ -9,7 +9,7 @@ import subprocess
 import time
 import unittest
 
-from support import GIVE_UP_SECONDS, ProcessTest
+from support import GIVE_UP_SECONDS, ProcessTest, private_mib
 
 HARD = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
 
@@ -75,6 +75,14 @@ class ManyConnections(ProcessTest):
 
     def test_control_every_connection_is_answered(self):
         self.assert_every_connection_is_answered(900)
+
+    def test_a_connection_takes_little_memory(self):
+        self.depot = self.founder().serve()
+        ask(self.connect(), "GET", "/v1/status")
+        before, count = private_mib(self.depot), 400
+        for _ in range(count):
+            ask(self.connect(), "GET", "/v1/status")
+        self.assertLess((private_mib(self.depot) - before) * 1024 / count, 48, "KiB each")
 
     def test_an_acknowledged_revocation_outlives_a_wipe(self):
         self.assert_a_revocation_is_kept_twice(1100)

@@ -1,19 +1,13 @@
 """An idle device's memory does not grow with its revocations of keys that have no live enrollment."""
 
 import unittest
-from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from support import ProcessTest, comes_to_hold
+from support import ProcessTest, comes_to_hold, private_mib
 
 IDLE_MIB = 16
 # An idle device gives memory back after two.
 PATIENCE_SECONDS = 10
-
-
-def private_mib(device):
-    status = Path(f"/proc/{device.daemon.pid}/status").read_text()
-    return int(status.split("RssAnon:")[1].split()[0]) / 1024
 
 
 def orphan(network):
