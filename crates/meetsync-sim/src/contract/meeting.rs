@@ -31,6 +31,8 @@ pub(super) struct Met {
     pub may_count: Cell<bool>,
     /// The device has reported the meeting as complete, and its peer as a witness.
     pub is_whole: Cell<bool>,
+    /// The peer lies, and has taken back some of its word.
+    pub is_recanted: Cell<bool>,
     /// The device has reported a refusal, or a fault of its disk.
     is_refused: Cell<bool>,
     blames_disk: Cell<bool>,
@@ -65,6 +67,7 @@ impl Encounter {
                 is_cramped: record.is_cramped() || peer.is_cramped(),
                 may_count: false.into(),
                 is_whole: false.into(),
+                is_recanted: false.into(),
                 is_refused: false.into(),
                 blames_disk: false.into(),
                 has_peer_had_trouble: peer.may_doubt_a_key().into(),
@@ -82,6 +85,11 @@ impl Encounter {
     pub fn heard(&self, side: usize, peer: &mut Record) {
         let met = &self.0[side];
         met.may_count.set(met.may_count.get() || !met.is_honest || peer.has_caught_up());
+    }
+
+    /// A liar takes back some of what it has agreed on with `side`.
+    pub fn recanted(&self, side: usize) {
+        self.0[side].is_recanted.set(true);
     }
 
     /// A call into the session of `side` has returned, and has brought `new` facts.

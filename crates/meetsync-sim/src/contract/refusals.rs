@@ -3,6 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use meetsync::fact::Key;
 use meetsync::{DiskError, Error, Staleness};
 use meetsync_testkit::Model;
@@ -60,7 +61,8 @@ impl Record {
         // No answer from before that counts any more.
         self.upsets += u64::from(has_found_damage);
         if has_lapsed && !has_found_damage && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
-            let is_excused = self.excuse(Limit::E, self.is_cramped(), question);
+            let is_excused = self.excuse(Limit::E, self.is_cramped(), question)
+                || self.excuse(Limit::B, self.has_only_witness_recanted(error), question);
             promise!(
                 self,
                 TheftStaysLocal,
@@ -69,6 +71,12 @@ impl Record {
             );
         }
         Ok(())
+    }
+
+    fn has_only_witness_recanted(&self, error: &Error) -> bool {
+        let counts = |met: &&Rc<Met>| met.may_count.get() && self.held.is_trusted_peer(met.peer);
+        matches!(error, Error::Stale(Staleness::NotAgreed { .. }))
+            && self.meetings.iter().filter(counts).exactly_one().is_ok_and(|met| met.is_recanted.get())
     }
 
     /// How the reason is counted, whether it can be true, and the limit under which it may outlast the faults.

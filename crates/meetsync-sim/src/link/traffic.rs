@@ -94,6 +94,9 @@ impl Link {
         if let Message::LeftOut(Omission::Changed, subtrees) = message {
             let retracted = subtrees.0.iter().map(|subtree| (end.at_start.calls, subtree.to_vec()));
             nodes[end.node].observer.retracted.extend(retracted);
+            if is_from_liar {
+                self.encounter.recanted(index);
+            }
         }
         if let Message::LeftOut(Omission::Unvouched, subtrees) = message {
             end.traffic.unvouched.extend(subtrees.0.iter().map(|subtree| subtree.to_vec()));
