@@ -105,6 +105,13 @@ impl Link {
             let is_narrow = subtrees.0.iter().all(|subtree| subtree.len() > 1);
             observer.may_doubt_hearsay |= is_narrow && observer.catch_up == CatchUp::Not;
         }
+        if let Message::KnownFull(full) | Message::Ack { full, .. } = message
+            && let observer = &mut nodes[end.node].observer
+            && is_from_liar
+            && observer.catch_up == CatchUp::Not
+        {
+            observer.skipped_by_liar.extend(full.0.iter().filter_map(|subtree| subtree.last()));
+        }
         if let Message::RevokedIn(RevokedIn { named, unnamed }) = message {
             let told = &mut nodes[end.node].observer.told_revoked;
             told.extend(unnamed.0.iter().map(|subtree| (subtree.to_vec(), None)));
