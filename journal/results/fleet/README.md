@@ -18,7 +18,7 @@ Its 8 cores were shared with other work, and 72% busy at the median. Here are [a
 | processor time for each side of a meeting | **104 ms** | 40 |
 | unshared disk without junk: median, 99th percentile, most | 1.0, 8.3, **23.4 MB**. Begun on `867e3b94`, 69 at the median | 20 |
 
-The machine [stalled for 100 s](../../larger-fleet.md#the-run-of-3000), ten minutes after the devices had started.
+The machine [stalled for 100 s](../../larger-fleet.md#the-run-of-3000), ten minutes after the devices had started. With that mended, [the same schedule met all five checks](../../larger-fleet.md#the-second-run).
 
 With this run's costs, a simulated week of 40,000 devices (`fleet simulate --costs 3000-devices/costs.json --whole ...`):
 
