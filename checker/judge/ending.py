@@ -61,8 +61,8 @@ def check_part(history, findings, device, part, whole, late):
     own, everything = set(part.all_live()) - late, set(whole.all_live()) - late
     lacking = [id for id in everything - own if history.keeps_fact(device, id)]
     findings.require(not lacking, CONVERGENCE, device, f"lacks {len(lacking)} facts that it keeps, such as {lacking[:3]}")
-    # A notice that it does not keep is taken only for the revocation in it.
-    stranded = [id for id in own - everything if id not in history.catalog.revoked_by or history.keeps_fact(device, id)]
+    # Another's notice that it does not keep is taken only for the revocation in it.
+    stranded = [id for id in own - everything if id not in history.catalog.revoked_by or history.keeps_fact(device, id) or history.keys[device] in (history.catalog.chain(id) or ())]
     findings.require(not stranded, CONVERGENCE, device, f"has not passed on {len(stranded)} facts, such as {stranded[:3]}")
     split = [key for key in history.catalog.revocations for one, other in ((part, whole), (whole, part)) if one.revoked(key) and other.trusted(key)]
     findings.require(not split, CONVERGENCE, device, f"differs from the whole devices on whether {split[:3]} are revoked")

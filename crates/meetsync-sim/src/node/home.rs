@@ -175,8 +175,8 @@ impl Node {
                 .map(|(image, _)| image.clone()),
         );
         let mut lost = &self.at_home(before) - &self.at_home(&sound);
-        // An unjudged record stands in only beside an enrollment of its key, which earlier harm may have taken.
-        if self.harms > 1 {
+        // An unjudged record stands in only beside an enrollment of its key, which earlier harm to the store may have taken.
+        if self.harms > 1 && (self.observer.was_corrupted || self.observer.losses > 0) {
             let [was_judged, is_judged] = [before, &sound].map(judged_at_home);
             let log = LazyCell::new(|| Log::of(&now[0], Some(registry)).records());
             let is_enrolled =

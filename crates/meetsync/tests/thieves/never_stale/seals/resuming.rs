@@ -236,6 +236,7 @@ fn idle_meetings_sync_nothing_and_write_a_note_every_two_minutes() {
         net.clock.advance(Duration::from_secs(1));
     }
     assert_eq!((notes, disks.each_ref().map(|disk| disk.usage().syncs)), (2 + 32 + 400 / 120, [0, 0]));
+    assert!(!has_note());
     // The first scrub may come due before the note.
     for _ in 0..2 {
         if !has_note() {
