@@ -75,7 +75,9 @@ pub enum CallerError {
     #[error("the cursor is not from this store; start again from 0")]
     UnknownCursor,
     /// The call needs an enrollment of this key.
-    #[error("no enrollment of {0} is held; meet a device that knows the key, or add its enrollment")]
+    #[error(
+        "no enrollment of {0} is held; meet a device that knows the key, or add its enrollment. For a subkey, a partial device first needs its scope in `keep`"
+    )]
     UnknownKey(Key),
     /// The call needs a revocation of this key.
     #[error("no revocation of {0} is held; revoke the key, or meet a device that has its revocation")]

@@ -37,7 +37,7 @@ pub enum Refusal {
     DiskFull,
     /// The device keeps only some scopes, and would never pass it on.
     #[error(
-        "this device does not keep its scope, or lacks its signer's enrollment; give it to a whole device"
+        "this device does not keep its scope, or lacks its signer's enrollment; give it to a whole device, or add that scope to `keep`"
     )]
     NotKept,
 }
