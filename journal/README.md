@@ -122,6 +122,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [partial devices](partial-devices.md) | A device keeps only some scopes, and only their names cross the link |
 | [their independent check](partial-check.md) | One wrong yes, what a thief can fill of a phone, and new and partial devices in the history checker |
 | [a partial device's own scope](own-scope.md) | `keep` alone says what is kept, and a device signs only in a scope that it keeps |
+| [a check of the last fixes](check-of-the-last-fixes.md) | The last changes of rule and of the judges, tried by someone else; bug 1341 is no limit |
 | [signed-requests](signed-requests.md) | Requests that cannot be replayed, with no clock; keys at rest |
 | [fleet-tools](fleet-tools.md) | A label never picks a key, and a batch can be run again |
 | [daemon-waits-for-nobody](daemon-waits-for-nobody.md) | The daemon's log goes through a bounded queue, and only a stop signal ends it |
@@ -713,6 +714,9 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
 | [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
 | [1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md) | One failed sync and a power cut raise the alarm | fixed |
+| [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | open |
+| [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | open |
+| [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

@@ -32,7 +32,7 @@ So line 10 can be kept only by trusting a stolen key, and we would rather break 
 
 ## Two histories
 
-This is the argument that needs the check. A phone trusts the keys K1 to Kn, and its disk is full. A carrier shows it a valid revocation of each, which is more than it has room for. It keeps only the name of Kn, and acknowledges nothing.
+[An independent check](../check-of-the-last-fixes.md#bug-1341-is-no-limit) found that this shows a choice, and no limit. A phone trusts the keys K1 to Kn, and its disk is full. A carrier shows it a valid revocation of each, which is more than it has room for. It keeps only the name of Kn, and acknowledges nothing.
 The faults then stop, and the phone keeps meeting honest peers that have never heard of it.
 
 1. The carrier was wiped, and had the only copy. No device will ever hold that revocation, so line 10 demands that the phone answer about Kn by some time T. By line 2 its answer is its peers': yes.

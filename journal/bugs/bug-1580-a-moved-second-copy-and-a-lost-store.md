@@ -25,7 +25,7 @@ Only the files with revocations are taken, since the host may keep its own in th
 
 ## What is left
 
-Beside the changed setting and a store that has lost revocations, each of these needs a third fault. None was run.
+Beside the changed setting and a store that has lost revocations, each of these needs a third fault. They are now [bug 1720](bug-1720-a-second-copy-left-behind.md).
 
 - The pointer is lost or old, or the device's folder has been renamed, or the former folder is not mounted. The device then sees what it would if every copy were lost.
 - The copying fails, or the new place still has the copy of an earlier stay, and the store is old rather than gone. The start warns and goes on.

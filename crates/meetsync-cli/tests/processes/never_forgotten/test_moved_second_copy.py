@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 
@@ -10,9 +11,13 @@ class MovedSecondCopy(ProcessTest):
     def keep_it_in(self, device, place):
         (device.dir / "config.toml").write_text(f'never_restored = "{place}"\n')
 
-    def assert_the_thief_stays_out(self, place, loses_store):
+    def assert_the_thief_stays_out(self, place, loses_store, was_there=False, mishap=lambda depot: None):
         root = self.founder().serve()
         depot, uninformed, thief = map(root.sponsor, ["depot", "uninformed", "thief"])
+        shutil.copytree(depot.dir / "store", self.home / "backup")
+        if was_there:
+            self.keep_it_in(depot, place)
+            depot.meet(root)
         self.keep_it_in(depot, "../first")
         uninformed.serve().meet(root)
         root.ok("revoke", thief.key, "--yes")
@@ -23,6 +28,7 @@ class MovedSecondCopy(ProcessTest):
         self.keep_it_in(depot, place)
         if loses_store:
             shutil.rmtree(depot.dir / "store")
+        mishap(depot)
         depot.serve().meet(uninformed)
         check = depot.run("check", thief.key)
         self.assertEqual(check.returncode, NO, f"the thief gets the exit code {check.returncode}")
@@ -32,6 +38,23 @@ class MovedSecondCopy(ProcessTest):
 
     def test_a_removed_place_and_a_lost_store(self):
         self.assert_the_thief_stays_out("", loses_store=True)
+
+    def restore(self, depot):
+        shutil.copytree(self.home / "backup", depot.dir / "store")
+
+    def test_a_changed_place_and_an_old_store(self):
+        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=self.restore)
+
+    @known_issue(1720, "the thief gets the exit code 0")
+    def test_an_earlier_place_and_an_old_store(self):
+        self.assert_the_thief_stays_out("../second", loses_store=True, was_there=True, mishap=self.restore)
+
+    @known_issue(1720, "the thief gets the exit code 0")
+    def test_a_renamed_folder_a_changed_place_and_a_lost_store(self):
+        def rename(depot):
+            depot.dir = depot.dir.rename(self.home / "renamed")
+
+        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=rename)
 
     def test_a_changed_place_alone(self):
         self.assert_the_thief_stays_out("../second", loses_store=False)

@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, NO, STALE, YES, ProcessTest, comes_to_hold
 
 # With more keys than this in a kept scope, their sponsor's whole subtree is kept.
@@ -178,6 +179,33 @@ class BeyondKeptScopes(ProcessTest):
             shutil.rmtree(phone.dir / folder)
         phone.ok("provision", self.home / "backup")
         self.assertEqual(phone.standing(app.key), "revoked")
+
+    def test_refusals_about_a_subkey_of_another_scope_name_a_cure_that_works(self):
+        admin = self.enroll(self.root, "admin", "--role", "admin", "--scope", "south")[0]
+        app, request = admin.request("app", "--keep", "north")
+        welcome = admin.ok("enroll", request, "--even-if-stale", "--yes", "--role", "subkey")["welcome"]
+        self.wipe_and_keep_the_north(admin)
+        for device, command in (app, ["accept", welcome]), (admin, ["revoke", app.key, "--yes"]):
+            self.assertIn("`keep`", device.run(*command).stderr)
+            (device.dir / "config.toml").write_text('keep = ["north", "south"]\n')
+            device.run("meet", self.root.address)
+            device.ok(*command)
+
+    @known_issue(1721, "the notice stays behind")
+    def test_it_passes_on_a_notice_that_it_signs_outside_its_scopes(self):
+        admin = self.enroll(self.root, "admin", "--role", "admin", "--scope", "south")[0]
+        thief = self.enroll(admin, "thief")[0]
+        self.wipe_and_keep_the_north(admin)
+        admin.ok("revoke", thief.key, "--yes")
+        self.reconcile(admin, self.root)
+        self.assertEqual(self.root.standing(thief.key), "revoked")
+        self.assertEqual(self.root.ok("status")["facts"], admin.ok("status")["facts"], "the notice stays behind")
+
+    def wipe_and_keep_the_north(self, device):
+        device.meet(self.root)
+        shutil.rmtree(device.dir / "store")
+        (device.dir / "config.toml").write_text('keep = ["north"]\n')
+        self.reconcile(device, self.root)
 
     def enroll_subkey_once_it_keeps(self, phone, own_scope):
         """The phone, which keeps north/a, refuses until its operator has done as it says."""

@@ -158,3 +158,18 @@ fn a_beacon_shows_a_revocation_until_the_two_have_met() {
     meet(&phone, &admin);
     assert_eq!(hint(&phone, &admin), Hint::Same);
 }
+
+#[test]
+fn a_meeting_that_is_cut_at_its_byte_limit_reports_just_that() {
+    for limit in (0..12).map(|step| step * step * step * 19) {
+        for has_more in [false, true] {
+            let ((ahead, behind), [near, far]) = (pair(), sockets());
+            let [own, peer] = if has_more { [&ahead, &behind] } else { [&behind, &ahead] };
+            let listener = driver(peer, Side::Listener);
+            let listener = thread::spawn(move || listener.run(far, |_| {}));
+            let report = driver(own, Side::Dialer).with_byte_limit(Some(limit)).run(near, |_| {});
+            assert_eq!((report.outcome, report.bytes_sent + report.bytes_received), (Outcome::Cut, limit));
+            assert_eq!(listener.join().unwrap().outcome, Outcome::Cut);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# Bug 1721: a notice that is signed outside the kept scopes stays behind
+
+**Found by:** [an independent check](../check-of-the-last-fixes.md). It is open, and came with [the fix of bugs 1503 and 1504](../own-scope.md).
+
+An admin of `south` keeps only `north`, and revokes one of her devices. She signs a notice too, in a subtree that she does not reconcile. The root got the revocation, but got the notice only once her `keep` was widened.
+An admin whose scope lies above a kept one is spared, since her notices are kept.
+
+No wrong answer was seen. But if that key's enrollment is later cut off, its revocation travels only within the bounds of limit D, which a live notice would have lifted.
+
+To refuse the revocation would be worse, and to sign no notice gains nothing. To reconcile the own subtree is what bred bug 1503. `accept` warns of such a `keep`.
+
+The marked test is `test_it_passes_on_a_notice_that_it_signs_outside_its_scopes`.

@@ -1,0 +1,57 @@
+# An independent check of the last fixes
+
+Someone who wrote none of them tried the last changes of rule, read each test and judge that was changed after `15c15a7c`, and weighed the argument of bug 1341.
+It found bugs [1720](bugs/bug-1720-a-second-copy-left-behind.md) (a wrong yes), [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) and [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md).
+
+## The changes of rule
+
+These ran on real processes, unless the row says otherwise.
+
+| change | what was tried | result |
+| --- | --- | --- |
+| The second copy follows (`3142787b`) | With the store lost, a kill or `EIO` at each of the first eight copies, syncs, renames and removals, in three kinds of move: 216 runs | Still revoked in all |
+| | A lost or misspelt `config.toml`; `provision` from an uninformed snapshot; back to an earlier place with a whole or lost store; a former folder that another device has taken | Still revoked, or no start, with a cure that works |
+| | An old store and a move that fails; a lost store and a pointer that leads nowhere | **Bug 1720** |
+| Signing only in kept scopes (`b49a4607`) | A wiped admin that is given a narrow `keep`; a move to another sponsor; the refusal's cure under a root's scope | No wrong answer, and every revocation crossed. **Bugs 1721 and 1722** |
+| | A coordinator whose `keep` has nothing of its scope | No bulletin of its own reached the root, and it logged no warning. One that keeps one of its teams had one there |
+| Bug 1561 | 258 admins of a kept team; a removal by the last; a witness of another scope; an admin that is added by hand | Right answers, or refusals that one meeting ends |
+| Bug 1600 | An admin enrolled again as a subkey, then revoked; relayed between phones; a snapshot from before. The notice itself was not staged | Held |
+| Bug 1610 | The grown witness is the subkey's own sponsor; both directions; a restart with `never_restored` | Refused, until the root said no |
+| Bug 1620 | `EIO` at each sync of a `revoke`, once or from then on, and then a lost store: 20 runs. The program always has a second folder, and no power was cut, so the bug's own case was not reached | No acknowledged revocation was lost |
+| The bytes of a cut meeting (`f4751f80`) | 12 limits in both directions, over sockets in one process. It is now a test | Exact |
+| Bug 1560 (`dbdbb869`) | Read. The simulator ran 150 seeds from 1720000000 with each of `--at-home`, `--resuming` and `--partial` | None failed |
+
+`e4c17e1a`, `146d63ee`, `6bf6d9f5` and `c33189f7` were only read. They change no verdict.
+The history checker ran for 45 s of load and faults with `--partial`, under the tightened rule below: 4,836 answers, and no violation.
+
+**The new file** `store.revocations-at` is needed: nothing else says where the copy was once the store is gone.
+
+## The changed tests and judges
+
+Each was read against the promises. The planted bugs were not run again.
+
+| commit | verdict |
+| --- | --- |
+| `2efe71c5` | The workload had to follow the new rule. But the judge also stopped asking a device to pass on **its own** notices, which would hide bug 1721. **Tightened:** it asks that again |
+| `47984a14` | Right for seed 277, where two files are gone and line 3 covers one. But any earlier harm sufficed, even one that never touched the log. **Tightened:** the store must have been harmed or lost |
+| `39eefa35` | Right, with the same bound. It would have skipped its wait if a note were there already, so it now asserts that none is |
+| `6c358e9a` | It allows answers that it forbade, and rightly: line 6 speaks of a device that has lost its past, and limit H of a new one. The excuse ends with any loss, and the answers are still checked |
+| `411d3228` | It allows an answer after a meeting that was reported as cut. That needs damage by the recorder, a witness, and the device seen to hold what the peer held. Right |
+| `d9ce782f`, `98c410d1` | Right. Each excuses only a revocation whose key had no live enrollment where the choice was made, which is limit D |
+| `885366cc`, `b7446c49`, `2b2a7ade`, `3ee22463`, `4fc32eab`, `09625a24` | Right, and they excuse only refusals. `b7446c49` and `4fc32eab` let limit A need an operator, as the judges already did for a full disk. Line 10 does not say that: see below |
+| `3fd3590c` | Stricter on the signer and on time, and looser only on the number of restarts. It excuses only a refusal |
+| `f21e647f` | Stricter: the revocation inside a notice is now judged and compared |
+| `7557a768` | The same bytes and workload. Only phones that never meet lose their reserved room |
+| `1d009622` | It drops an assertion of a rule that was added and taken back, and which guarded no yes or loss |
+| the tests in [`b49a4607`](own-scope.md#restated-tests) | The same faults and last assertions, behind a refusal that is asserted too |
+
+## Bug 1341 is no limit
+
+[The two histories](bugs/bug-1341-a-name-that-nobody-can-fill.md#two-histories) do look the same to the device. But a limit needs the promises to demand different things in them, and they do not.
+The phone has acknowledged nothing, so a yes is allowed in both: that is limit A. The argument's last paragraphs admit this, and they are right.
+
+**A rule would end it:** drop a name that never stood for an acknowledged revocation, after one period with room and complete meetings. The carrier's word has expired by then, so line 4 holds.
+A name that stands for an acknowledged one must stay, and if no whole copy is left, that is limit C. That the file does not tell the two apart is a choice of format: they are written by different calls.
+
+So it stays an open bug against line 10. To keep it is sensible, since the rule buys convergence with a yes for a key that is known to be stolen. If line 10 is reworded, it should be as that choice, and not under "what no system can do".
+The alarm for too many names is the same choice.
