@@ -171,6 +171,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [restated-tests-checked](restated-tests-checked.md) | What an independent check of the restated tests restored, and which weaker outcomes it accepted |
 | [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
 | [changed-judges-checked](changed-judges-checked.md) | An independent check of the later changes to judges and fault tests: what stood, what was narrowed, and what was taken back |
+| [three-alarms-of-the-checker](three-alarms-of-the-checker.md) | An independent check traces three alarms of the history checker, mends its rules, and runs it again |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
 | [release checks](release-checks.md) | Three ways to install, stores of three earlier programs, the manual followed, and all 105 planted bugs |
 | [met-and-missed](met-and-missed.md) | Each requirement of the home, the tools and plain use: the test that shows it, or why it is missed |
