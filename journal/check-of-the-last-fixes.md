@@ -14,6 +14,8 @@ These ran on real processes, unless the row says otherwise.
 | | An old store and a move that fails; a lost store and a pointer that leads nowhere | **Bug 1720** |
 | Signing only in kept scopes (`b49a4607`) | A wiped admin that is given a narrow `keep`; a move to another sponsor; the refusal's cure under a root's scope | No wrong answer, and every revocation crossed. **Bugs 1721 and 1722** |
 | | A coordinator whose `keep` has nothing of its scope | No bulletin of its own reached the root, and it logged no warning. One that keeps one of its teams had one there |
+| | A key with a kept and an unkept enrollment | It signs under the kept one, and refuses once that has fallen |
+| | A device consents to a handover, is wiped, and is given a narrow `keep` | It does not sign its subkey again. `handover status` rightly stays incomplete, but advises a meeting, where only widening can help. Its revoked subkey stayed revoked |
 | Bug 1561 | 258 admins of a kept team; a removal by the last; a witness of another scope; an admin that is added by hand | Right answers, or refusals that one meeting ends |
 | Bug 1600 | An admin enrolled again as a subkey, then revoked; relayed between phones; a snapshot from before. The notice itself was not staged | Held |
 | Bug 1610 | The grown witness is the subkey's own sponsor; both directions; a restart with `never_restored` | Refused, until the root said no |
@@ -33,15 +35,16 @@ Each was read against the promises. The planted bugs were not run again.
 | commit | verdict |
 | --- | --- |
 | `2efe71c5` | The workload had to follow the new rule. But the judge also stopped asking a device to pass on **its own** notices, which would hide bug 1721. **Tightened:** it asks that again |
-| `47984a14` | Right for seed 277, where two files are gone and line 3 covers one. But any earlier harm sufficed, even one that never touched the log. **Tightened:** the store must have been harmed or lost |
+| `47984a14` | Right for seed 277, where two files are gone and line 3 covers one. But any earlier harm sufficed, even one that never touched the log. **Tightened:** the store must have been harmed or lost. 400 seeds from 1721000000 then passed with each of `--at-home`, `--resuming` and `--wide-damage` |
 | `39eefa35` | Right, with the same bound. It would have skipped its wait if a note were there already, so it now asserts that none is |
 | `6c358e9a` | It allows answers that it forbade, and rightly: line 6 speaks of a device that has lost its past, and limit H of a new one. The excuse ends with any loss, and the answers are still checked |
 | `411d3228` | It allows an answer after a meeting that was reported as cut. That needs damage by the recorder, a witness, and the device seen to hold what the peer held. Right |
 | `d9ce782f`, `98c410d1` | Right. Each excuses only a revocation whose key had no live enrollment where the choice was made, which is limit D |
-| `885366cc`, `b7446c49`, `2b2a7ade`, `3ee22463`, `4fc32eab`, `09625a24` | Right, and they excuse only refusals. `b7446c49` and `4fc32eab` let limit A need an operator, as the judges already did for a full disk. Line 10 does not say that: see below |
+| `885366cc`, `b7446c49`, `2b2a7ade`, `3ee22463`, `4fc32eab`, `09625a24`, `41d10db6` | Right, and they excuse only refusals. `b7446c49` and `4fc32eab` let limit A need an operator, as the judges already did for a full disk. Line 10 does not say that: see below |
 | `3fd3590c` | Stricter on the signer and on time, and looser only on the number of restarts. It excuses only a refusal |
 | `f21e647f` | Stricter: the revocation inside a notice is now judged and compared |
 | `7557a768` | The same bytes and workload. Only phones that never meet lose their reserved room |
+| `87ca2c19` | The planted bug now also removes a later guard that had masked it. No judge changed |
 | `1d009622` | It drops an assertion of a rule that was added and taken back, and which guarded no yes or loss |
 | the tests in [`b49a4607`](own-scope.md#restated-tests) | The same faults and last assertions, behind a refusal that is asserted too |
 
