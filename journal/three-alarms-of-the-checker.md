@@ -79,3 +79,4 @@ Release builds, with `867e3b94` as the earlier release, 180 s of faults or 20 ki
 | | `conversion`, `compaction` | | no violation |
 | | `strict` | | no violation. Under limit B: 2 alarms. Under C: 17. Under E: 7 |
 | | `spot`, `partial` | | all 27 held; all 5 passed |
+| | `phones_full` and `phones_mixed` side by side, after `cd5446f1` had narrowed the judge | 108,476 and 112,094 | no violation |
