@@ -340,6 +340,7 @@ impl Link {
                 (&nodes[self.ends[giver].node].observer.model, &nodes[self.ends[1 - giver].node]);
             let unheard = self.ends[giver].at_start.model.revoked.difference(&taker.observer.model.revoked);
             let when_named = self.ends[1 - giver].traffic.held_when_named.as_ref();
+            let when_sent = &self.ends[1 - giver].traffic.held_when_sent;
             let observers = [&nodes[self.ends[giver].node].observer, &taker.observer];
             let is_offered = |key: &&Key| {
                 let is_enrolled = |model: &Model| model.live_grants(**key).next().is_some();
@@ -368,6 +369,7 @@ impl Link {
                 };
                 (is_orphan(key) && is_past_a_bound(caps, observers.map(|it| &*it.model), key))
                     || when_named.is_some_and(was_left_out)
+                    || when_sent.iter().any(|(sent, held)| *sent == key && was_left_out(held))
             };
             let key = unheard.filter(is_offered).find(|key| is_due(giver, **key) && !may_stay(**key))?;
             Some(format!("{} lacks the revocation of {key:?}", taker.name()))

@@ -36,6 +36,8 @@ pub struct Traffic {
     pub orphans_named: BTreeSet<[u8; 8]>,
     /// What its peer and it held when the first of those were named.
     pub held_when_named: Option<[Rc<Model>; 2]>,
+    /// The same for each key whose orphan it was sent, at that moment.
+    pub held_when_sent: Vec<(Key, [Rc<Model>; 2])>,
     pub orphans_wanted: BTreeSet<[u8; 8]>,
     /// The same, of a refused peer's last words.
     pub last_named: BTreeSet<[u8; 8]>,
@@ -131,7 +133,7 @@ impl Link {
         let traffic = &mut end.traffic;
         match message {
             Message::Orphans(OrphanMessage::Names { keys, chosen, further, .. }) => {
-                traffic.held_when_named.get_or_insert(held);
+                traffic.held_when_named.get_or_insert(held.clone());
                 traffic.orphans_named.extend(keys.0.iter().map(|(key, _)| key));
                 traffic.pages_offered.extend(chosen.0.iter().chain(further.0.iter().map(|(tag, _)| tag)));
             }
@@ -165,6 +167,11 @@ impl Link {
             });
         }
         traffic.asked.extend(asked);
+        if matches!(message, Message::Orphans(_)) {
+            traffic
+                .held_when_sent
+                .extend(facts.iter().filter_map(|it| Some((it.revoked_key()?, held.clone()))));
+        }
         if matches!(message, Message::Announcement(_)) {
             traffic.announced.extend(facts.iter().filter_map(Fact::revoked_key));
         }
