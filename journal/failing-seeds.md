@@ -110,13 +110,17 @@ Each change is a commit of its own, with its seed in `open_seeds.rs`. The worklo
 | 1602000200 `--resuming`, 1640003300, the contract's judge | No empty store answers before it has caught up | A fresh key that has lost nothing may, about members, revoked keys and its own team. It must have met a key above it, and hold all that key's revocations of members | H, and line 6 |
 | 1640003421 | An answer lapses only if what it rests on changes | An early one may also lapse as `not_caught_up`, if the device's own key is enrolled again or its team's roster falls back | H |
 | 1642000706 `--resuming` | Only doubted keys take room for names | So do the names in its files that stand in for a damaged second copy | A |
+| 1643000079, the contract's judge | No liar may end an answer | One may take back its own word, if that is the only meeting that counts | B |
+| 1644001752 | A first witness leaves a subtree in doubt only if that is truly full | Or if it lies that it is. No witness from within it need confirm the device, and a second witness still clears the first | B |
+| 1644008611 | A revocation that comes into force in a meeting is the peer's | Unless it waited in the home before that call. This one was from before a wipe | |
+| 1646002413 | An orphan's room is judged at the naming and at the end | And at its sending | D |
 
 The cause that was guessed above for 1602000498 was wrong. Having `may_keep_revocations` ask for the status changed nothing, since that replay gives it no key.
 
-Five tests lost their marks as known issues, and keep their names and seeds. Eleven planted bugs near these rules were run again before the last change, and each is still caught, within 42 seeds or by its scene:
+Five tests lost their marks as known issues, and keep their names and seeds. Eleven planted bugs near these rules were run again after the first eight changes, and each is still caught, within 42 seeds or by its scene:
 `revocation-declined-with-its-group`, `full-disk-declines-revocations`, `doubted-key-trusted`, `caught-up-too-soon`, `unconfirmed-witness`, `orphans-not-named`, `refuses-everything-as-unconfirmed`, `second-home-not-read` and the three whose names begin with `home-`.
 
-### Two costs that stay
+### Three costs that stay
 
 **1605008927.** A sweep that moves no fact goes on from its first dropped task. With a queue of two it gains one roster at a time, and with one remembered span it asks again about all that lies behind: four passes and 20 agreements for each roster.
 The trace shows it advancing by address, so it is slow and no loop. Dropping tasks by address would mend that, but a thief with a low address would then own the queue.
@@ -124,10 +128,19 @@ The trace shows it advancing by address, so it is slow and no loop. Dropping tas
 **1605015100.** One list of 903 dead keys takes 19,000 reads, which is 21 for each. The list is made anew when one of them is revoked, as happens whenever an inquiry finds something, and two lists pass the budget.
 Patching the list in place is exact only up to 1,024 keys, where it is cheap anyway. So it would mend this seed and not the cost.
 
+**1646003375.** A device with a full disk and a lost file of the home has 258 revocations that wait. A meeting tries them again, which verifies 520 signatures that no peer's bytes have paid for.
+The judge allows for those that it sees come into force, and saw too few. Whether the try failed, or the judge missed them, is not traced.
+
 ### Fresh seeds
 
 | run | code | failed |
 | --- | --- | --- |
 | 6,000 from 1640000000 | `e4c17e1a` | 3: 1640001276, 1640003300 and 1640003421, all in the table above |
-| 2,000 from 1641000000, `--at-home` | with the fix, and all those rules but for 1602000498 and 1642000706 | 0 |
+| 2,000 from 1641000000, `--at-home` | with the fix, and the first eight rules but that for 1602000498 | 0 |
 | 2,000 from 1642000000, `--resuming` | the same | 1: 1642000706, above |
+| 8,000 from 1643000000 | the same | 2: 1643000079, above, and 1643003852, which is bug 1341 |
+| 9,000 from 1644000000 | with the first nine rules | 3: 1644001752 and 1644008611, above, and 1644002187, which is bug 1341 |
+| 2,400 from 1645000000, `--at-home` | with the first ten | 0 |
+| 5,000 from 1646000000 | with those, and half of the next | 3: 1646002413 and 1646003375, above, and 1646004613, which is [bug 1640](bugs/bug-1640-held-in-the-log-alone.md) |
+
+So 12 of 34,400 failed, and no two of the judges' eight mistakes were alike. A longer run will find more. In both seeds of bug 1341 a damaged store was shown the revocation by a peer that is no member.
