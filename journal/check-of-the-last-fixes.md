@@ -1,6 +1,6 @@
 # An independent check of the last fixes
 
-Someone who wrote none of them tried the last changes of rule, read each test and judge that was changed after `15c15a7c`, and weighed the argument of bug 1341.
+Someone who wrote none of them tried the last changes of rule, read each test and judge that was changed from `15c15a7c` to `b24cb0ed`, and weighed the argument of bug 1341.
 It found bugs [1720](bugs/bug-1720-a-second-copy-left-behind.md) (a wrong yes), [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) and [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md).
 
 ## The changes of rule
@@ -39,11 +39,13 @@ Each was read against the promises. The planted bugs were not run again.
 | `39eefa35` | Right, with the same bound. It would have skipped its wait if a note were there already, so it now asserts that none is |
 | `6c358e9a` | It allows answers that it forbade, and rightly: line 6 speaks of a device that has lost its past, and limit H of a new one. The excuse ends with any loss, and the answers are still checked |
 | `411d3228` | It allows an answer after a meeting that was reported as cut. That needs damage by the recorder, a witness, and the device seen to hold what the peer held. Right |
-| `d9ce782f`, `98c410d1` | Right. Each excuses only a revocation whose key had no live enrollment where the choice was made, which is limit D |
+| `d9ce782f`, `98c410d1`, `5ae3e75a` | Right. Each excuses only a revocation whose key had no live enrollment where the choice was made, which is limit D |
 | `885366cc`, `b7446c49`, `2b2a7ade`, `3ee22463`, `4fc32eab`, `09625a24`, `41d10db6` | Right, and they excuse only refusals. `b7446c49` and `4fc32eab` let limit A need an operator, as the judges already did for a full disk. Line 10 does not say that: see below |
 | `3fd3590c` | Stricter on the signer and on time, and looser only on the number of restarts. It excuses only a refusal |
 | `f21e647f` | Stricter: the revocation inside a notice is now judged and compared |
 | `7557a768` | The same bytes and workload. Only phones that never meet lose their reserved room |
+| `5ea96825` | It allows answers about a first witness that it forbade, but only if that is the device's own root, or a witness outside its branch has spoken. That is the rule for a truly full subtree, and the contract's judge is unchanged. Right |
+| `4d95fb1e` | Right. It allows only a revocation that the home already had |
 | `87ca2c19` | The planted bug now also removes a later guard that had masked it. No judge changed |
 | `1d009622` | It drops an assertion of a rule that was added and taken back, and which guarded no yes or loss |
 | the tests in [`b49a4607`](own-scope.md#restated-tests) | The same faults and last assertions, behind a refusal that is asserted too |
