@@ -1,48 +1,50 @@
 """What backlogs, meetings, starts, questions and jobs on a whole store cost."""
 
+import re
+import subprocess
 import time
 from collections import deque
-from itertools import islice
+from itertools import islice, product
 from statistics import median
 
 from devices import Device, peak_mib, require
+from figures import AGES, DIFFERENCES, UNITS, WAYS
 from revocations import revoke, victims
 from stage import WEEK, Rows, Stage, latest_facts, phone
 
 MEETINGS, STARTS = 21, 5
 # After this long without work a device counts as idle: its pool lets spare threads go.
 WIND_DOWN_S = 11
-IDLE_MIB, PEAK_MIB = 16, 64
 
 
 def week(stage: Stage) -> Rows:
     ahead, *takers = stage.lay_out([phone(1), phone(0), phone(2), phone(3)], WEEK, age_days=7)
     backlog, peaks = list(deque(ahead.start(stage.far).arrivals(0), WEEK)), []
-    cases = [("1 core", stage.near[:1], None, 8), ("10 ms fsync", stage.near, stage.flash(10), 4), ("4 cores", stage.near, None, 3)]
-    for taker, (name, cores, flash, target) in zip(takers, cases, strict=True):
+    cases = [("week-one-core", stage.near[:1], None), ("week-flash", stage.near, stage.flash(10)), ("week", stage.near, None)]
+    for taker, (name, cores, flash) in zip(takers, cases, strict=True):
         taker.start(cores, flash).settle()
         ahead.settle()
         cursor, began = taker.cursor(), time.monotonic()
         taker.meet(ahead)
-        yield f"week, {name}, s", time.monotonic() - began, target
+        yield f"{name}.s", time.monotonic() - began
         taker.settle()
         # Before the check, whose large pages take memory too.
         peaks.append(peak_mib(taker.pid))
         taker.confirm(cursor, backlog)
     time.sleep(WIND_DOWN_S)
-    yield " peak MiB", max(peaks), PEAK_MIB
-    yield " idle MiB", max(device.private_mib() for device in [ahead, *takers]), IDLE_MIB
+    yield "week.mib", max(peaks)
+    yield "idle.mib", max(device.private_mib() for device in [ahead, *takers])
 
 
 def meetings(stage: Stage) -> Rows:
     """The costs include the maintenance that follows."""
-    targets = {0: 2, 30: 6, 300: 28}
-    source, giver, taker = stage.lay_out([phone(2), phone(1), phone(0)], MEETINGS * sum(targets))
-    facts = latest_facts(source.start(stage.far), MEETINGS * sum(targets))
+    sizes = [0, 30, 300]
+    source, giver, taker = stage.lay_out([phone(2), phone(1), phone(0)], MEETINGS * sum(sizes))
+    facts = latest_facts(source.start(stage.far), MEETINGS * sum(sizes))
     pair = [giver.start(stage.far, stage.flash(0)), taker.start(stage.near, stage.flash(0))]
     taker.settle()
-    yield "bytes a fact, whole folder", taker.bytes_a_fact(), 260
-    for size, target in targets.items():
+    yield "disk.bytes", taker.disk_bytes() / taker.ask("status")["facts"]
+    for size in sizes:
         cpu, syncs, status = [], [], []
         for _ in range(MEETINGS):
             ids, cursor = giver.add(list(islice(facts, size))), taker.cursor()
@@ -56,9 +58,9 @@ def meetings(stage: Stage) -> Rows:
             cpu.append(sum(map(Device.settle, pair)) - cpu_before)
             syncs.append(sum(map(Device.syncs, pair)) - syncs_before)
             taker.confirm(cursor, ids)
-        yield f"meeting of {size}, CPU ms", median(cpu), target
-    yield " fsyncs", median(syncs), 6
-    yield "status after new facts, ms", median(status), None
+        yield f"meeting-{size}.cpu-ms", median(cpu)
+    yield "meeting-300.fsyncs", median(syncs)
+    yield "status.ms", median(status)
 
 
 def start(stage: Stage) -> Rows:
@@ -82,25 +84,57 @@ def start(stage: Stage) -> Rows:
         return figures
 
     wall_ms, _, cpu_ms, _ = map(median, zip(*(sample(False) for _ in range(STARTS)), strict=True))
-    yield "start and meeting, warm, ms", wall_ms, 60
-    yield " CPU ms until idle", cpu_ms, None
+    yield "start.ms", wall_ms
+    yield "start.cpu-ms", cpu_ms
     wall_ms, at_first, _, fetched = map(median, zip(*(sample(True) for _ in range(STARTS)), strict=True))
     require(fetched, "the page cache did not let go: put the cache on a disk")
-    yield " cold, ms", wall_ms, None
-    yield " cold, MiB read by then", at_first, 16
-    yield " cold, MiB read until idle", fetched, 16
+    yield "cold.ms", wall_ms
+    yield "cold.mib", at_first
+    yield "cold.idle-mib", fetched
 
 
 def questions(stage: Stage) -> Rows:
-    rows = stage.bench("costs", "--only", "questions")
-    yield "question, library, CPU µs", rows["question, any team: median µs"], 20
-    yield "question, API, CPU µs", rows["question, by the local API: mean µs"], 60
+    rows = stage.costs("--only", "questions")
+    yield "question.library-us", rows["question, any team: median µs"]
+    yield "question.api-us", rows["question, by the local API: mean µs"]
 
 
 def depot(stage: Stage) -> Rows:
-    rows = stage.bench("costs", "--only", "depot", "--seconds", "3")
-    yield "depot, meetings a second", rows["depot, all at once: meetings a second"], 100
-    yield " CPU ms a meeting", rows["depot, all at once: CPU ms a meeting"], None
+    rows = stage.costs("--only", "depot", "--seconds", "3")
+    yield "depot.rate", rows["depot, all at once: meetings a second"]
+    yield "depot.cpu-ms", rows["depot, all at once: CPU ms a meeting"]
+
+
+def negentropy(stage: Stage) -> Rows:
+    rows = stage.bench("alternatives", "--differences", ",".join(map(str, DIFFERENCES)), "--repeats", "3")
+    for age, facts, way in product(AGES, DIFFERENCES, WAYS):
+        yield f"{way}.{facts}-{age}", [rows[f"{facts:,} {age}"][f"{way} {unit}"] for unit in UNITS]
+
+
+def partial(stage: Stage) -> Rows:
+    """The whole folder of a phone that was provisioned with `--keep`, and has caught up."""
+    kept = {"region": (phone(0), "r0"), "team": (phone(2), "r2/t302"), "busiest-team": ("d5", "r0/t0")}
+    giver, *takers = stage.lay_out([phone(1), *(node for node, _ in kept.values())])
+    giver.run(stage.cores, "snapshot", stage.work / "snapshot")
+    giver.start(stage.far)
+    for taker, (name, (_, scope)) in zip(takers, kept.items(), strict=True):
+        taker.wipe().run(stage.near, "provision", stage.work / "snapshot", "--keep", scope)
+        taker.start(stage.near).meet(giver, "partial")
+        taker.settle()
+        yield f"keep-{name}.mb", taker.disk_bytes() / 1e6
+        held, wanted = (sorted(victims(device, scope)) for device in (taker, giver))
+        require(held and held == wanted, f"a phone that keeps {scope} lists other devices there")
+        taker.stop()
+
+
+def radio(stage: Stage) -> Rows:
+    """For one device in a team of 13, on a virtual clock. The library's test of the budget prints it."""
+    command = ["cargo", "test", "--workspace", "--test", "meetings", "a_day_costs_a_device", "--", "--nocapture"]
+    done = subprocess.run(command, cwd=stage.checkout, capture_output=True, text=True)
+    if found := re.search(r"a day: (\d+) meetings, (\d+) bytes", done.stdout):
+        yield "radio.meetings", int(found[1])
+        yield "radio.mb", int(found[2]) / 1e6
+    require(found and done.returncode == 0, "the test of the radio's budget did not pass")
 
 
 def confirm_whole(stage: Stage, device: Device, untouched: Device) -> None:
@@ -122,35 +156,35 @@ def empty(stage: Stage) -> Rows:
     taker.meet(giver)
     seconds = time.monotonic() - began
     taker.settle()
-    yield "empty device, s", seconds, 55
-    yield " peak MiB", max(peak_mib(taker.pid), peak_mib(giver.pid)), PEAK_MIB
+    yield "empty.s", seconds
+    yield "empty.mib", max(peak_mib(taker.pid), peak_mib(giver.pid))
     confirm_whole(stage, taker, giver)
 
 
-def job(stage: Stage, device: Device, target: int, *arguments: object) -> Rows:
+def job(stage: Stage, device: Device, *arguments: object) -> Rows:
     _, seconds, peak = device.run(stage.near, *arguments)
-    yield f"{arguments[0]}, s", seconds, target
-    yield " peak MiB", peak, PEAK_MIB
+    yield f"{arguments[0]}.s", seconds
+    yield f"{arguments[0]}.mib", peak
 
 
 def provision(stage: Stage) -> Rows:
     taker, giver = stage.lay_out([phone(0), phone(1)])
     giver.run(stage.cores, "snapshot", stage.work / "snapshot")
-    yield from job(stage, taker.wipe(), 45, "provision", stage.work / "snapshot")
+    yield from job(stage, taker.wipe(), "provision", stage.work / "snapshot")
     confirm_whole(stage, taker, giver)
 
 
 def bundle(stage: Stage) -> Rows:
     taker, giver = stage.lay_out([phone(0), phone(1)])
-    yield from job(stage, giver, 15, "export", stage.work / "bundle")
-    yield from job(stage, taker.wipe(), 55, "import", stage.work / "bundle", "--yes")
+    yield from job(stage, giver, "export", stage.work / "bundle")
+    yield from job(stage, taker.wipe(), "import", stage.work / "bundle", "--yes")
     confirm_whole(stage, taker, giver)
 
 
 def compact(stage: Stage) -> Rows:
     """Nothing is cut off, so all must stay."""
     device, untouched = stage.lay_out([phone(0), phone(1)])
-    yield from job(stage, device, 45, "compact", "--yes")
+    yield from job(stage, device, "compact", "--yes")
     confirm_whole(stage, device, untouched)
 
 
@@ -164,8 +198,8 @@ def compact_cut(stage: Stage) -> Rows:
     before, cursor = device.ask("status")["facts"], other.cursor()
     device.stop()
     _, seconds, peak = device.run(stage.near, "compact", "--yes")
-    yield "compact, some cut off, s", seconds, 45
-    yield " peak MiB", peak, PEAK_MIB
+    yield "compact-cut.s", seconds
+    yield "compact-cut.mib", peak
     require(device.start(stage.near).ask("status")["facts"] < before, "`compact` dropped nothing")
     require(device.meet(other)["facts_received"] == 0, "`compact` dropped live facts")
     other.confirm(cursor, [])
@@ -174,6 +208,6 @@ def compact_cut(stage: Stage) -> Rows:
 def audit(stage: Stage) -> Rows:
     device, _ = stage.lay_out([phone(0), phone(1)])
     answer, seconds, peak = device.run(stage.near, "audit")
-    yield "audit, s", seconds, 40
-    yield " peak MiB", peak, 128
+    yield "audit.s", seconds
+    yield "audit.mib", peak
     require(answer["facts"] == stage.facts and not answer["disagreements"], f"a wrong audit: {answer}")

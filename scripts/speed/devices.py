@@ -137,9 +137,9 @@ class Device:
         """Its answer is the meeting's report, and closing it cuts the meeting."""
         return Api(self.folder).begin("meetings", {"address": address})
 
-    def meet(self, peer: "Device") -> Any:
+    def meet(self, peer: "Device", outcome: str = "complete") -> Any:
         report = self.ask("meetings", {"address": peer.address})
-        require(report["outcome"] == "complete", f"a meeting was {report['outcome']}: {report.get('reason')}")
+        require(report["outcome"] == outcome, f"a meeting was {report['outcome']}: {report.get('reason')}")
         return report
 
     def confirm(self, after: object, ids: list[str]) -> None:
@@ -179,8 +179,8 @@ class Device:
     def index_tables(self) -> set[Path]:
         return set(self.folder.glob("store/index-*"))
 
-    def bytes_a_fact(self) -> float:
-        return sum(path.stat().st_blocks for path in self.files()) * 512 / self.ask("status")["facts"]
+    def disk_bytes(self) -> int:
+        return sum(path.stat().st_blocks for path in self.files()) * 512
 
     def evict(self) -> None:
         """Takes its whole folder out of the page cache. Files that it shares with other devices are copied first."""

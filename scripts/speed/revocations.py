@@ -17,11 +17,9 @@ from stage import COMPARE, HOME, SMALL_WORLD, WEEK, Rows, Stage, latest_facts, p
 
 Spread = COMPARE["Spread"]
 ROUND_TRIP_S, MEETING_S = 0.05, 3
-# For the first meeting after a start, and for a device that has other work.
-BUSY_TARGET = 1.5
 
 
-def play(stage: Stage, name: str, target: float, fsync_ms: int = 0) -> Rows:
+def play(stage: Stage, name: str, fsync_ms: int = 0) -> Rows:
     """One of scenarios/, shortened as `scripts/compare play --quick` does."""
     parts, speed = COMPARE["parts_of"](name, as_written=False, quick=True)
     run, program = stage.out / name, stage.program_on_flash(fsync_ms) if fsync_ms else None
@@ -30,18 +28,18 @@ def play(stage: Stage, name: str, target: float, fsync_ms: int = 0) -> Rows:
         stage.lab("run", stage.scenario(run / part, parts[part]), "--out", run / part, "--speed", speed, program=program)
 
     COMPARE["at_once"](play_part, list(parts))
-    figures, row = dict(COMPARE["figures"](run)), f"{name}, {fsync_ms} ms fsync" if fsync_ms else name
-    yield row, figures["revoked rtt"], target
+    figures, row = dict(COMPARE["figures"](run)), f"{name}-flash" if fsync_ms else name
+    yield row, figures["revoked rtt"]
     if name.startswith("meetings"):
-        yield " sync/floor, median", figures["synced/floor"].columns()["median"], 1.4 if fsync_ms else 1.3
-        yield " idle bytes", figures["idle B"], 2500
+        yield f"{row}.sync", figures["synced/floor"].columns()["median"]
+        yield f"{row}.idle-bytes", figures["idle B"]
     violations = list(COMPARE["violations"](run))
     require(not violations, f"{len(violations)} VIOLATIONS: {violations[:1]}")
 
 
 def many(stage: Stage) -> Rows:
-    for count, target in [(25, 2.1), (200, 4.5), (300, 6.5)]:
-        yield from play(stage, f"revoked-{count}", target)
+    for count in [25, 200, 300]:
+        yield from play(stage, f"revoked-{count}")
 
 
 def worst_flood(stage: Stage) -> Rows:
@@ -50,7 +48,7 @@ def worst_flood(stage: Stage) -> Rows:
     text = subprocess.run([*map(str, command)], capture_output=True, text=True).stdout
     require(re.search(r"wrong-yes +0 ", text), "the replay failed, or had a wrong yes")
     found = re.search(r"other-revocation +(?:BROKEN)? *([\d.]+) round trips", text)
-    yield "worst saved flood (simulated)", float(found[1]) if found else None, 8
+    yield "worst-flood", float(found[1]) if found else None
 
 
 def victims(admin: Device, scope: str) -> Iterator[str]:
@@ -119,7 +117,7 @@ def after_a_start(stage: Stage) -> Rows:
         taker.meet(carrier)
         carrier.settle()
         taker.settle()
-    yield "after a start", Spread(samples), BUSY_TARGET
+    yield "after-a-start", Spread(samples)
 
 
 def has_begun_a_table(device: Device, before: set[Path], handed: Future[Any]) -> bool:
@@ -156,7 +154,7 @@ def during_a_merge(stage: Stage) -> Rows:
             handed.result()
         taker.settle()
     require(samples, "the index was never merged")
-    yield "during a merge", Spread(samples), BUSY_TARGET
+    yield "during-a-merge", Spread(samples)
 
 
 def during_a_backlog(stage: Stage) -> Rows:
@@ -180,7 +178,7 @@ def during_a_backlog(stage: Stage) -> Rows:
         carrier.stop()
         taker.stop()
     require(samples, "no backlog lasted until a call")
-    yield "during a backlog", Spread(samples), BUSY_TARGET
+    yield "during-a-backlog", Spread(samples)
 
 
 def crowd(stage: Stage) -> Rows:
@@ -193,4 +191,4 @@ def crowd(stage: Stage) -> Rows:
     carried = [revoke(admin, next(victims(admin, f"r{t % 25}/t{t}"))) for admin, t in zip(admins, teams, strict=True)]
     for device in [*admins, depot]:
         device.settle()
-    yield "200 carriers (100,000 facts)", Spread(deliver(carried, depot, depot.cursor())), 8
+    yield "crowd", Spread(deliver(carried, depot, depot.cursor()))

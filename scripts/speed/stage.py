@@ -19,12 +19,12 @@ from devices import Device, require
 
 HOME = Path(__file__).resolve().parents[2]
 COMPARE = runpy.run_path(str(HOME / "scripts/compare"))
-WEEK = 140_000
+WEEK, FULL_WORLD = 140_000, 3_000_000
 # The least that has all 2,500 teams.
 SMALL_WORLD = 100_000
 
-# Each is a row's name, its figure, and its target if it has one.
-Rows = Iterator[tuple[str, Any, float | None]]
+# Each is a figure's name and its value.
+Rows = Iterator[tuple[str, Any]]
 
 
 def phone(number: int) -> str:
@@ -81,11 +81,17 @@ class Stage:
         require(done.returncode in (0, 1), done.stderr.strip().rpartition("\n")[2])
         return done.stdout
 
-    def bench(self, *arguments: str) -> dict[str, float | None]:
-        """The first figure of each row of a benchmark's table."""
+    def bench(self, *arguments: str) -> dict[str, dict[str, float | None]]:
+        """A benchmark's table, by row and column."""
         text = self.lab("bench", *arguments, "--facts", self.facts, "--out", self.out)
-        rows = [[cell.strip() for cell in line.split("|")] for line in text.splitlines() if line.startswith("| ")]
-        return {row[1]: None if row[2] == "-" else float(row[2].replace(",", "")) for row in rows[1:]}
+        # The last column has the lab's own targets.
+        head, *rows = ([cell.strip() for cell in line.split("|")[1:-2]] for line in text.splitlines() if line.startswith("| "))
+        figures = {row[0]: [None if cell == "-" else float(cell.replace(",", "")) for cell in row[1:]] for row in rows}
+        return {name: dict(zip(head[1:], row, strict=True)) for name, row in figures.items()}
+
+    def costs(self, *arguments: str) -> dict[str, float | None]:
+        """That benchmark's table has one column."""
+        return {name: figure for name, row in self.bench("costs", *arguments).items() for figure in row.values()}
 
     def scenario(self, folder: Path, lines: list[Any]) -> Path:
         folder.mkdir(parents=True, exist_ok=True)

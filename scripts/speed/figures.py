@@ -1,0 +1,113 @@
+"""Every figure that is published: its name in the raw data, its words, what physics allows, and its target."""
+
+from dataclasses import dataclass
+from typing import Any
+
+BASELINE = "867e3b94"
+IDLE_MIB, PEAK_MIB = 16, 64
+
+
+@dataclass(frozen=True)
+class Figure:
+    name: str
+    words: str
+    limit: float | None = None
+    target: float | None = None
+    more_is_better: bool = False
+
+    def is_missed_by(self, value: float) -> bool:
+        if self.target is None:
+            return False
+        return value == NEVER or (value < self.target if self.more_is_better else value > self.target)
+
+
+NEVER = float("inf")
+
+
+def judged(value: Any) -> float:
+    """A spread is judged by its slowest 1%. None is what never came."""
+    value = value["slowest"] if isinstance(value, dict) else value
+    return NEVER if value is None else float(value)
+
+
+def show(value: float) -> str:
+    """Three significant digits, and all of a count's."""
+    if value == NEVER:
+        return "never"
+    if value >= 99.95 or value.is_integer():
+        return f"{value:,.0f}"
+    return f"{value:.1f}" if value >= 9.995 else f"{value:.2f}"
+
+
+REVOCATIONS = [
+    Figure("meetings", "`meetings`", 0.54, 0.8),
+    Figure("meetings-flash", "`meetings`, on a phone's flash", 0.74, 1.1),
+    Figure("meetings-weak", "`meetings-weak`", 0.54, 0.9),
+    Figure("week-behind", "`week-behind`", 0.54, 0.8),
+    Figure("revoked-25", "25 at once", 1.8, 2.1),
+    Figure("revoked-200", "200 at once", 3.8, 4.5),
+    Figure("revoked-300", "300 at once", 4.9, 6.5),
+    Figure("floods", "beside `floods`", None, 4),
+    Figure("harder-floods", "beside `harder-floods`", None, 4),
+    Figure("worst-flood", "beside the worst saved flood, simulated", None, 8),
+    Figure("after-a-start", "in the first meeting after a start", None, 1.5),
+    Figure("during-a-merge", "during a merge", None, 1.5),
+    Figure("during-a-backlog", "during a backlog from another peer", None, 1.5),
+    Figure("crowd", "200 carriers at one depot", None, 8),
+]
+MEETINGS = [
+    Figure("meetings.sync", "a sync of 100 or more facts, in floors", 1, 1.3),
+    Figure("meetings-flash.sync", "a sync on a phone's flash, in floors", 1, 1.4),
+    Figure("meetings-weak.sync", "a sync on the weak link, in floors", 1, 1.3),
+    Figure("meetings.idle-bytes", "an idle meeting, bytes", None, 2500),
+    Figure("meeting-0.cpu-ms", "a meeting of 0 facts, CPU ms", 1, 2),
+    Figure("meeting-30.cpu-ms", "a meeting of 30 facts, CPU ms", 2, 6),
+    Figure("meeting-300.cpu-ms", "a meeting of 300 facts, CPU ms", 10, 28),
+    Figure("meeting-300.fsyncs", "a meeting of 300 facts, fsyncs", 1, 6),
+    Figure("depot.rate", "a depot's core, meetings a second", None, 100, more_is_better=True),
+    Figure("depot.cpu-ms", "a depot's core, CPU ms a meeting"),
+    Figure("week.s", "a week's backlog, s", 1.1, 3),
+    Figure("week-flash.s", "a week's backlog on a phone's flash, s", 1.1, 4),
+    Figure("week-one-core.s", "a week's backlog on one core, s", 4.2, 8),
+]
+DEVICE = [
+    Figure("start.ms", "a start and its first meeting, ms", 15, 60),
+    Figure("start.cpu-ms", "a start until idle, CPU ms"),
+    Figure("cold.ms", "a cold start and its first meeting, ms"),
+    Figure("cold.mib", "a cold start and its first meeting, MiB read", 4, 16),
+    Figure("cold.idle-mib", "a cold start until idle, MiB read", 4, 16),
+    Figure("question.library-us", "a question to the library, CPU µs", 5, 20),
+    Figure("question.api-us", "a question by the local API, CPU µs", 25, 60),
+    Figure("status.ms", "`status` after new facts, ms"),
+    Figure("disk.bytes", "the whole folder, bytes a fact", 122, 260),
+    Figure("keep-region.mb", "a phone that keeps the busiest region, MB", None, 100),
+    Figure("keep-team.mb", "a phone that keeps a usual team, MB", None, 30),
+    Figure("keep-busiest-team.mb", "a phone that keeps the busiest team, MB", None, 30),
+    Figure("radio.meetings", "a radio's day, simulated, meetings", None, 3000),
+    Figure("radio.mb", "a radio's day, simulated, MB", None, 15),
+]
+JOBS = [
+    Figure("empty.s", "filling an empty device by a meeting, s", 24, 55),
+    Figure("provision.s", "`provision`, s", 24, 45),
+    Figure("import.s", "`import`, s", 24, 55),
+    Figure("audit.s", "`audit`, s", 24, 40),
+    Figure("export.s", "`export`, s", 8, 15),
+    Figure("compact.s", "`compact` with nothing to drop, s", None, 45),
+    Figure("compact-cut.s", "`compact` after 50 revocations, s", 8, 45),
+]
+MEMORY = [
+    Figure("idle.mib", "idle, after a backlog", None, IDLE_MIB),
+    Figure("week.mib", "a week's backlog", None, PEAK_MIB),
+    Figure("empty.mib", "filling an empty device", None, PEAK_MIB),
+    Figure("provision.mib", "`provision`", None, PEAK_MIB),
+    Figure("import.mib", "`import`", None, PEAK_MIB),
+    Figure("audit.mib", "`audit`", None, 128),
+    Figure("export.mib", "`export`", None, PEAK_MIB),
+    Figure("compact.mib", "`compact` with nothing to drop", None, PEAK_MIB),
+    Figure("compact-cut.mib", "`compact` after 50 revocations", None, PEAK_MIB),
+]
+BY_NAME = {figure.name: figure for figure in [*REVOCATIONS, *MEETINGS, *DEVICE, *JOBS, *MEMORY]}
+
+# The comparison with negentropy has a figure for each difference, age, way and unit.
+DIFFERENCES, AGES = [0, 30, 300, 3000], ["recent", "scattered"]
+WAYS, UNITS = ["meetsync", "negentropy", "packed"], ["s", "KB", "CPU ms"]

@@ -1,0 +1,158 @@
+"""Runs groups of measurements, and records each as a line of JSON."""
+
+import json
+import multiprocessing
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from functools import partial
+from multiprocessing.connection import Connection, wait
+from pathlib import Path
+from typing import Any
+
+import costs
+import revocations
+from figures import BASELINE, BY_NAME, judged
+from stage import COMPARE, SMALL_WORLD, Rows, Stage, phone
+
+# The cores that it wants, and what measures it.
+Group = tuple[int, Callable[[Stage], Rows]]
+Record = dict[str, Any]
+
+# A round's groups run side by side, and start in this order. They share a disk, so those that write gigabytes are kept
+# from those that time single commits on a quiet device.
+ROUNDS: dict[str, dict[str, Group]] = {
+    "links": {
+        "meetings": (8, partial(revocations.play, name="meetings")),
+        "flash": (8, partial(revocations.play, name="meetings", fsync_ms=10)),
+        "weak": (6, partial(revocations.play, name="meetings-weak")),
+        "worst": (1, revocations.worst_flood),
+    },
+    "everyday": {
+        "week": (6, costs.week),
+        "cpu": (6, costs.meetings),
+        "start": (6, costs.start),
+        "questions": (2, costs.questions),
+    },
+    "crowds": {
+        "crowd": (16, revocations.crowd),
+        "depot": (12, costs.depot),
+        "many": (4, revocations.many),
+        "negentropy": (8, costs.negentropy),
+        "restart": (6, revocations.after_a_start),
+    },
+    "loaded": {
+        "floods": (10, partial(revocations.play, name="floods")),
+        "harder": (10, partial(revocations.play, name="harder-floods")),
+        "behind": (4, partial(revocations.play, name="week-behind")),
+        "merge": (6, revocations.during_a_merge),
+        "backlog": (6, revocations.during_a_backlog),
+    },
+    "whole": {
+        "bundle": (4, costs.bundle),
+        "compact": (4, costs.compact),
+        "compact-cut": (4, costs.compact_cut),
+        "empty": (6, costs.empty),
+        "provision": (4, costs.provision),
+        "audit": (4, costs.audit),
+    },
+    "counts": {"partial": (4, costs.partial), "radio": (16, costs.radio)},
+}
+NOT_IN_THE_BASELINE = {"negentropy", "partial", "radio"}
+
+
+def make_worlds(stage: Stage) -> Rows:
+    for facts in {stage.facts, SMALL_WORLD}:
+        stage.facts, header = facts, {"scenario": "world", "seed": 1, "nodes": [phone(0)]}
+        stage.lab("run", stage.scenario(stage.out, [header, {"do": "wait", "seconds": 0}]), "--out", stage.out)
+    yield from ()
+
+
+def as_json(value: Any) -> Any:
+    if isinstance(value, COMPARE["Spread"]):
+        return dict(zip(["median", "slowest", "samples", "missed"], map(as_json, value.columns().values()), strict=True))
+    return float(f"{value:.4g}") if isinstance(value, float) else value
+
+
+def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[int], parent: Connection) -> None:
+    """In a process of its own. A group that fails keeps what it had measured."""
+    os.sched_setaffinity(0, cores)
+    kept = checkout / "target/compare"
+    cache, out = Path(os.environ.get("MEETSYNC_LAB_CACHE", kept / "cache")).resolve(), kept / "speed" / name
+    (cache / "worlds").mkdir(parents=True, exist_ok=True)
+    shutil.rmtree(out, ignore_errors=True)
+    figures, failure, began = {}, None, time.monotonic()
+    with ExitStack() as cleanup:
+        work = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="speed-", dir=cache)))
+        (work / "worlds").symlink_to(cache / "worlds")
+        try:
+            for figure, value in group[1](Stage(checkout, facts, work, out, cores, cleanup)):
+                figures[figure] = as_json(value)
+        except Exception as error:
+            traceback.print_exc()
+            failure = f"{type(error).__name__}: {error}"
+    seconds = round(time.monotonic() - began)
+    parent.send({"group": name, "cores": len(cores), "seconds": seconds, "failure": failure, "figures": figures})
+
+
+def side_by_side(checkout: Path, facts: int, groups: dict[str, Group]) -> Iterator[Record]:
+    """Each on cores of its own, as far as there are enough."""
+    free, waiting = sorted(os.sched_getaffinity(0)), list(groups)
+    wanted = {name: min(cores, len(free)) for name, (cores, _) in groups.items()}
+    running: dict[Any, list[int]] = {}
+    while waiting or running:
+        if name := next((name for name in waiting if wanted[name] <= len(free)), None):
+            waiting.remove(name)
+            cores, free = free[: wanted[name]], free[wanted[name] :]
+            ours, theirs = multiprocessing.Pipe(duplex=False)
+            arguments = (checkout, facts, name, groups[name], cores, theirs)
+            multiprocessing.get_context("fork").Process(target=run_group, args=arguments, daemon=True).start()
+            theirs.close()
+            running[ours] = cores
+        else:
+            ended: Any = wait(list(running))[0]
+            free = sorted(free + running.pop(ended))
+            yield ended.recv()
+    for process in multiprocessing.active_children():
+        process.join()
+
+
+def prepare(checkout: Path, facts: int) -> bool:
+    packages = ["-p", "meetsync-cli", "-p", "meetsync-lab", "--features", "meetsync-lab/rivals"]
+    # The simulator apart, so that its features stay out of the program that is measured.
+    for chosen in (packages, ["-p", "meetsync-sim"]):
+        subprocess.run(["cargo", "build", "--release", "--target-dir", "target", *chosen], cwd=checkout, check=True)
+    (record,) = side_by_side(checkout, facts, {"worlds": (sys.maxsize, make_worlds)})
+    return not record["failure"]
+
+
+def tell(record: Record) -> None:
+    print(f"{record['group']}, {record['seconds']} s on {record['cores']} cores")
+    for name, value in record["figures"].items():
+        figure, verdict = BY_NAME.get(name), ""
+        if figure and figure.target:
+            verdict = f" [{figure.target}]" + " MISS" * figure.is_missed_by(judged(value))
+        print(f"  {name}: {json.dumps(value)}{verdict}")
+    if record["failure"]:
+        print(f"  FAILED: {record['failure']}")
+    sys.stdout.flush()
+
+
+def measure(checkout: Path, facts: int, only: list[str], commit: str, machine: str, file: Path | None) -> bool:
+    """Returns whether every answer was right. A run that is stopped keeps the groups that have ended."""
+    has_passed, left_out = True, NOT_IN_THE_BASELINE if commit == BASELINE else set()
+    for round_name, groups in ROUNDS.items():
+        chosen = {name: group for name, group in groups.items() if {name, round_name} & set(only) and name not in left_out}
+        for record in side_by_side(checkout, facts, chosen):
+            tell(record)
+            has_passed &= not record["failure"]
+            if file:
+                with file.open("a") as lines:
+                    print(json.dumps({"commit": commit, "machine": machine, "facts": facts} | record), file=lines)
+    return has_passed
