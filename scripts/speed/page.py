@@ -1,0 +1,130 @@
+"""Writes results/README.md: the words of page.template, and tables of the data in results/."""
+
+import json
+import re
+import tomllib
+from collections.abc import Iterable, Iterator
+from itertools import product
+from pathlib import Path
+from statistics import median
+from string import Template
+from typing import Any
+
+import plots
+from figures import AGES, BY_NAME, DEVICE, DIFFERENCES, JOBS, MEETINGS, MEMORY, REVOCATIONS, UNITS, WAYS, Figure, judged, show
+from runs import Runs, Series
+from stage import HOME
+
+RESULTS = HOME / "results"
+
+
+def table(head: list[str], rows: Iterable[list[str]]) -> str:
+    return "\n".join(f"| {' | '.join(row)} |" for row in [head, ["---"] * len(head), *rows])
+
+
+def bold(text: str, is_bold: object) -> str:
+    return f"**{text}**" if is_bold else text
+
+
+def cell(series: Series) -> str:
+    least, most = show(series.judged[0]), show(series.judged[-1])
+    return show(series.median) + (f" ({least} to {most})" if least != most else "")
+
+
+def usual(series: Series | None) -> str:
+    spreads = [value for value in series.values if isinstance(value, dict)] if series else []
+    return show(median(judged(spread["median"]) for spread in spreads)) if spreads else ""
+
+
+def figure_table(runs: Runs, figures: list[Figure], unit: str = "") -> str:
+    """Columns that would be empty are left out."""
+    head, rows = [unit, "measured", "median meeting", "0.1.0", "limit", "target", "runs"], []
+    for figure in figures:
+        new, old = runs.pair(figure.name)
+        where = dict.fromkeys(f"{len(series.values)} on {series.machine}" for series in (new, old) if series)
+        measured = bold(cell(new), new.misses(figure)) if new else "**not measured**"
+        bounds = ["" if bound is None else f"{bound:,g}" for bound in (figure.limit, figure.target)]
+        rows.append([figure.words, measured, usual(new), cell(old) if old else "", *bounds, "; ".join(where)])
+    kept = [column for column in range(len(head)) if any(row[column] for row in rows)]
+    return table([head[column] for column in kept], ([row[column] for column in kept] for row in rows))
+
+
+def score(runs: Runs) -> str:
+    judged_rows = [(figure, runs.pair(name)[0]) for name, figure in BY_NAME.items() if figure.target]
+    return f"{sum(1 for figure, new in judged_rows if new and not new.misses(figure))} of {len(judged_rows)}"
+
+
+def failures(runs: Runs) -> str:
+    failed = [record for record in runs.records if record["failure"]]
+    lines = ["- **`{group}` failed** at `{commit}`, on {machine}: {failure}".format_map(record) for record in failed]
+    return "\n".join(lines) or "Every run passed those checks."
+
+
+def negentropy(runs: Runs) -> str:
+    medians = {}
+    for way, age, facts in product(WAYS, AGES, DIFFERENCES):
+        if not (series := runs.pair(f"{way}.{facts}-{age}")[0]):
+            return "**Not measured.**"
+        medians[way, age, facts] = [float(median(each)) for each in zip(*series.values, strict=True)]
+        where = f"Runs: {len(series.values)} on {series.machine}."
+    plots.against_negentropy({case: figures[0] for case, figures in medians.items()}, RESULTS / "negentropy.svg")
+    rows = [
+        [f"{facts:,} {age}", *("; ".join(show(medians[way, age, facts][unit]) for way in WAYS) for unit in range(len(UNITS)))]
+        for age, facts in product(AGES, DIFFERENCES)
+    ]
+    return f"![Seconds to sync, against negentropy](negentropy.svg)\n\n{table(['; '.join(WAYS), *UNITS], rows)}\n\n{where}"
+
+
+def played(report: Any, summary: str) -> Iterator[str]:
+    """The lab's own verdicts, so that its targets are not stated twice."""
+    broken, trips = len(report["violations"]), report["revoked_round_trips"]
+    yield "Devices: {nodes:,}. Machines: {machines:,}. Meetings: {meetings:,}, in {seconds:,.0f} s.".format_map(report)
+    yield bold(f"Violations of a promise: {broken:,}, with {report['answers_checked']:,} answers checked.", broken)
+    yield f"Round trips for the median revocation: {show(judged(trips['p50']))}."
+    for verdict, words in re.findall(r"^(met|MISSED): +(.*)", summary, re.MULTILINE):
+        yield bold(words, verdict == "MISSED")
+
+
+def forecast(summary: str) -> Iterator[str]:
+    for whom, lines in re.findall(r"^hours for a revocation to reach (.*):\n((?:  .*\n)+)", summary, re.MULTILINE):
+        hours = ", ".join(f"{share} in {time}" for share, time in re.findall(r"(\S+): p50 ([^,]+),", lines))
+        yield f"Hours for the median revocation to reach {whom}: {hours}."
+
+
+def fleet(folder: Path) -> str:
+    """It has about.toml (title, commit, note), what the lab printed as summary.txt, and of a real run its report.json."""
+    about, summary = tomllib.loads((folder / "about.toml").read_text()), (folder / "summary.txt").read_text()
+    report, path = folder / "report.json", folder.relative_to(RESULTS)
+    lines = played(json.loads(report.read_text()), summary) if report.exists() else forecast(summary)
+    parts = [f"### {about['title']}", f"At `{about['commit']}`. {about['note']} [All its figures and plots]({path})."]
+    parts.append("\n".join(f"- {line}" for line in lines))
+    if "plot" in about:
+        parts.append(f"![{about['title']}]({path}/{about['plot']})")
+    return "\n\n".join(parts)
+
+
+def checks(listed: list[Any]) -> str:
+    rows = [[f"[{c['name']}]({c['link']})", f"`{c['commit']}`", c["size"], bold(c["result"], c.get("failed"))] for c in listed]
+    return table(["check", "commit", "size", "result"], rows) if rows else "None is recorded."
+
+
+def write() -> None:
+    about = tomllib.loads((RESULTS / "page.toml").read_text())
+    runs = Runs(RESULTS / "runs.jsonl", about["commit"])
+    plots.against_targets(runs, REVOCATIONS, RESULTS / "revocations.svg")
+    plots.against_targets(runs, [*MEETINGS, *DEVICE, *JOBS], RESULTS / "costs.svg")
+    text = Template(Path(__file__).with_name("page.template").read_text()).substitute(
+        commit=runs.commit,
+        score=score(runs),
+        revocations=figure_table(runs, REVOCATIONS, "round trips"),
+        meetings=figure_table(runs, MEETINGS),
+        device=figure_table(runs, DEVICE),
+        jobs=figure_table(runs, JOBS),
+        memory=figure_table(runs, MEMORY, "MiB"),
+        negentropy=negentropy(runs),
+        fleets="\n\n".join(fleet(folder) for folder in sorted(RESULTS.glob("fleet/*/"))) or "None is recorded.",
+        checks=checks(about.get("check", [])),
+        machines=table(["machine", ""], ([name, words] for name, words in about["machines"].items())),
+        failures=failures(runs),
+    )
+    (RESULTS / "README.md").write_text(text)
