@@ -80,6 +80,12 @@ def as_json(value: Any) -> Any:
     return float(f"{value:.4g}") if isinstance(value, float) else value
 
 
+def stolen_s(cores: list[int]) -> float:
+    """How long a virtual machine's host has kept these cores waiting, which shows in the slowest meetings."""
+    times = {words[0]: words for words in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    return sum(int(times[f"cpu{core}"][8]) for core in cores) / os.sysconf("SC_CLK_TCK")
+
+
 def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[int], parent: Connection) -> None:
     """In a process of its own. A group that fails keeps what it had measured."""
     os.sched_setaffinity(0, cores)
@@ -87,7 +93,7 @@ def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[i
     cache, out = Path(os.environ.get("MEETSYNC_LAB_CACHE", kept / "cache")).resolve(), kept / "speed" / name
     (cache / "worlds").mkdir(parents=True, exist_ok=True)
     shutil.rmtree(out, ignore_errors=True)
-    figures, failure, began = {}, None, time.monotonic()
+    figures, failure, began, stolen = {}, None, time.monotonic(), stolen_s(cores)
     with ExitStack() as cleanup:
         work = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="speed-", dir=cache)))
         (work / "worlds").symlink_to(cache / "worlds")
@@ -97,8 +103,8 @@ def run_group(checkout: Path, facts: int, name: str, group: Group, cores: list[i
         except Exception as error:
             traceback.print_exc()
             failure = f"{type(error).__name__}: {error}"
-    seconds = round(time.monotonic() - began)
-    parent.send({"group": name, "cores": len(cores), "seconds": seconds, "failure": failure, "figures": figures})
+    used = {"cores": len(cores), "seconds": round(time.monotonic() - began), "stolen_s": round(stolen_s(cores) - stolen, 1)}
+    parent.send({"group": name, **used, "failure": failure, "figures": figures})
 
 
 def side_by_side(checkout: Path, facts: int, groups: dict[str, Group]) -> Iterator[Record]:
