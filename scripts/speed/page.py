@@ -28,7 +28,8 @@ def bold(text: str, is_bold: object) -> str:
 
 def cell(series: Series) -> str:
     least, most = show(series.judged[0]), show(series.judged[-1])
-    return show(series.median) + (f" ({least} to {most})" if least != most else "")
+    spread = f" ({least} to {most})" if least != most else ""
+    return show(series.median) + spread + (f", [{series.failed} failed](#how-it-was-measured)" if series.failed else "")
 
 
 def usual(series: Series | None) -> str:

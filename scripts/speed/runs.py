@@ -17,6 +17,8 @@ class Series:
     commit: str
     machine: str
     values: list[Any]
+    # How many of them failed a check.
+    failed: int
 
     @property
     def judged(self) -> list[float]:
@@ -27,7 +29,7 @@ class Series:
         return median(self.judged)
 
     def misses(self, figure: Figure) -> bool:
-        return any(map(figure.is_missed_by, self.judged))
+        return bool(self.failed) or any(map(figure.is_missed_by, self.judged))
 
 
 class Runs:
@@ -44,7 +46,8 @@ class Runs:
             return None
         machines = [record["machine"] for record in having]
         chosen = machine if machine and machine in machines else machines[-1]
-        return Series(commit, chosen, [record["figures"][name] for record in having if record["machine"] == chosen])
+        shown = [record for record in having if record["machine"] == chosen]
+        return Series(commit, chosen, [each["figures"][name] for each in shown], sum(bool(each["failure"]) for each in shown))
 
     def pair(self, name: str) -> tuple[Series | None, Series | None]:
         """This commit's, and the baseline's."""
