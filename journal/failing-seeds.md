@@ -144,3 +144,5 @@ The judge allows for those that it sees come into force, and saw too few. Whethe
 | 5,000 from 1646000000 | with those, and half of the next | 3: 1646002413 and 1646003375, above, and 1646004613, which is [bug 1640](bugs/bug-1640-held-in-the-log-alone.md) |
 
 So 12 of 34,400 failed, and no two of the judges' eight mistakes were alike. A longer run will find more. In both seeds of bug 1341 a damaged store was shown the revocation by a peer that is no member.
+
+With the fix of bug 1640, 400 from 1647000000 passed, and so did 400 from 1648000000 with `--at-home`.

@@ -10,3 +10,8 @@
 The device must then catch up, so a yes takes witnesses that have not heard either.
 
 `a_revocation_that_the_log_alone_has_is_not_acknowledged` runs the seed.
+
+## The fix
+
+Until the store has been checked against the copy, a call that hands in a revocation of a key that is revoked already fails, as every question does. Its new facts are stored all the same.
+Having the home stand in for the snapshot's revocations would keep them too. But with many of them that can raise the alarm, in a store that has not caught up.

@@ -129,6 +129,10 @@ impl Ledger {
         if are_own {
             commit_builder.transaction.leave_unpacked();
         }
+        let is_kept_twice = match are_of_snapshot {
+            true => Ok(()),
+            false => self.check_held_twice(&commit_builder.transaction, checked.iter().flatten()),
+        };
         let mut intakes = Vec::with_capacity(checked.len());
         for fact in checked {
             intakes.push(match fact {
@@ -156,6 +160,18 @@ impl Ledger {
         if is_cut_short && let Err(error) = self.finish_release() {
             tracing::warn!(%error, "could not release the pending facts that are due");
         }
-        Ok(intakes)
+        is_kept_twice.map(|()| intakes)
+    }
+
+    /// A commit copies only a key's first revocation. Older ones, such as a snapshot's, reach the second copy only once
+    /// the store has taken back all that this has.
+    fn check_held_twice<'f>(&self, view: &View, facts: impl Iterator<Item = &'f Verified>) -> Result<()> {
+        let Err(error) = self.check_restored(view) else { return Ok(()) };
+        for key in facts.filter_map(|fact| fact.revoked_key()) {
+            if view.is_revoked(&key)? {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 }
