@@ -718,6 +718,8 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | open |
 | [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | open |
 | [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
+| [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | open |
+| [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |

@@ -60,3 +60,27 @@ A name that stands for an acknowledged one must stay, and if no whole copy is le
 
 So it stays an open bug against line 10. To keep it is sensible, since the rule buys convergence with a yes for a key that is known to be stolen. If line 10 is reworded, it should be as that choice, and not under "what no system can do".
 The alarm for too many names is the same choice.
+
+## A second check: bug 1640, and the three tightenings
+
+Someone else, who wrote neither, checked `215e0d4c` and `cd5446f1`. Both stand. It found bugs [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) and [1761](bugs/bug-1761-revoked-during-a-meeting.md).
+
+The fix ran on real processes. The first three rows and the repair also ran on a build without it.
+
+| what was tried | result |
+| --- | --- |
+| The bug's story with `add`, on a full tmpfs: 900 revocations in the second copy alone, the smallest home, and no reserve file | Without the fix: `held already`, and trusted after a wipe. With it: "the disk is full". Once there is room the same call succeeds at once, and outlasts a wipe |
+| That state, and `import` | The same loss without the fix, and none with it. But it stops before a later bundle: **bug 1760** |
+| That state, and a meeting in each direction, or a datagram | Alike in both builds: refused or cut, and still revoked after a wipe |
+| A full disk after a plain `provision`, or one that was killed at its swap | Acknowledged, and still revoked after a wipe. The program's `provision` copies what the second copy has, so the bug's state was reached only with that folder away meanwhile |
+| `add`, `import`, `accept` and the API, and then `revoke` and `enroll`, after: `provision`, an upgrade from 0.1.0, a lost or garbled second copy, a lost log, a wipe, or beside compactions | None was refused |
+| The same after a lost index and head | The API refuses a repeated revocation in the repair's last step: **bug 1760** |
+| 24,000 revocations, whose copy of 5 MB is large enough for its check to be put off; and that copy lost | None of 2,468 calls right after the start was refused. 3 million facts were not tried |
+| 169 neighbouring process tests | All passed. `test_held_in_the_log_alone` is new, and fails without the fix |
+| The history checker, for 60 s of load and faults with partial devices and full disks | **One violation, bug 1761:** a refusal, which does not come from the changed code |
+
+| the tightening in `cd5446f1` | verdict |
+| --- | --- |
+| A partial device passes on its own notices | Right, and stricter: it only adds a case to those that fail. For notices it is the condition that `2efe71c5` took out of `keeps_below`, so it also covers those signed below the device. The run above had no violation of it. The commit adds no test of the judge for it |
+| An unjudged record is excused only after harm to the store | Right, and stricter: it only adds a condition to an excuse. `was_corrupted` is set by any corruption of the store's disk, the present one included, so the excuse is still wider than "earlier harm". The 25 pinned seeds passed, and 100 from 1760000000 with each of `--at-home`, `--resuming` and `--wide-damage` |
+| No note before the wait | Right, and stricter: one more assertion, which passes |

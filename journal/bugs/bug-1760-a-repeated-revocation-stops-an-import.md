@@ -1,0 +1,14 @@
+# Bug 1760: a repeated revocation is refused, and stops an import
+
+**Found by** an independent check of the fix of [bug 1640](bug-1640-held-in-the-log-alone.md), which caused it.
+
+Until the store has been checked against its second copy, a call fails if it has a revocation of a key that is revoked already. That has two further effects.
+
+- **`import` stops there.** It says so, and exits with 2. But a new revocation in a later part or bundle is not read, where it used to be stored. Once the disk has room, the device trusts that key until the import is repeated or it meets a carrier.
+- **That check is also the last step of every repair.** `POST /v1/facts` then gives `damaged` for such a call, although it takes the same call before and after. With 24,000 revocations that lasted 0.8 s in a dev build. The doc comment of `Device::add_facts` does not mention it.
+
+Nothing that was acknowledged is lost, the reasons are true, and the same call succeeds once the check is done.
+
+It is left open, since the fix that it came with ends a loss. To refuse only that fact, and not the call, would let an import go on. A repair has no refusal of one fact that says why, though, so that needs a new one.
+
+`test_an_import_goes_on_to_a_new_revocation` shows the first effect.
