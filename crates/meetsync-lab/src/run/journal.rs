@@ -8,8 +8,9 @@ use anyhow::Result;
 use meetsync::store::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{FactRef, FactSet};
+use crate::catalog::{FactRef, FactSet, KeyRef};
 use crate::history::{self, JsonLines};
+use crate::judge::CatchUp;
 use crate::script::NodeRef;
 
 pub const FILE: &str = "journal.jsonl";
@@ -30,6 +31,14 @@ pub enum Upgrade {
     Over,
 }
 
+/// How far a new node can have come.
+#[derive(Serialize, Deserialize)]
+pub struct Joining {
+    pub catch_up: CatchUp,
+    /// The peers of its open meetings, which may take it further before the lab can tell.
+    pub meeting: Vec<KeyRef>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Entry {
     Provisioned {
@@ -47,6 +56,10 @@ pub enum Entry {
         node: NodeRef,
         stage: Upgrade,
     },
+    Joining {
+        node: NodeRef,
+        stage: Joining,
+    },
 }
 
 pub struct Journal(JsonLines<Entry>);
@@ -57,6 +70,7 @@ pub struct Past {
     pub origin: Origin,
     pub held: FactSet,
     pub upgrade: Option<Upgrade>,
+    pub joining: Option<Joining>,
 }
 
 impl Journal {
@@ -73,6 +87,7 @@ impl Journal {
                 Entry::Prepared {} => is_prepared = true,
                 Entry::Holds { node, facts } => nodes.entry(node).or_default().held.extend(facts),
                 Entry::Upgrade { node, stage } => nodes.entry(node).or_default().upgrade = Some(stage),
+                Entry::Joining { node, stage } => nodes.entry(node).or_default().joining = Some(stage),
             }
         }
         Ok(is_prepared.then_some(nodes))

@@ -16,7 +16,7 @@ use meetsync_cli::api::Arrivals;
 use super::machine::Machine;
 use super::node::Node;
 use super::remote::RemoteLab;
-use crate::catalog::{FactSet, Standing};
+use crate::catalog::{FactSet, KeyRef, Standing};
 use crate::history::MeetingRecord;
 use crate::judge::{CatchUp, Observation, Side, WitnessMeeting};
 use crate::link::{Call, dial};
@@ -47,19 +47,20 @@ impl Machine<'_> {
             }),
             None => Ok(Call::default()),
         };
+        let witness = self.script.nodes[meeting.sides[1]];
         let (ours, theirs, call) = if let Some(peer) = peer {
-            let (ours, (theirs, call)) =
-                dialer.watch_meeting(|| peer.watch_meeting(|| call(peer.daemon.address())));
+            let (ours, (theirs, call)) = dialer
+                .watch_meeting(witness, || peer.watch_meeting(dialer.key, || call(peer.daemon.address())));
             (ours, Some(theirs), call)
         } else {
-            let (ours, call) = dialer.watch_meeting(|| call(remote.as_mut().and_then(RemoteLab::begin)));
+            let (ours, call) =
+                dialer.watch_meeting(witness, || call(remote.as_mut().and_then(RemoteLab::begin)));
             let has_met = call.as_ref().is_ok_and(|call| call.link.is_some());
             (ours, remote.as_mut().filter(|_| has_met).and_then(RemoteLab::end), call)
         };
         let call = call?;
         let Some(theirs) = theirs else {
             // Nobody saw the other side, so the two may have agreed on anything.
-            let witness = self.script.nodes[meeting.sides[1]];
             self.end_meeting(
                 dialer,
                 meeting,
@@ -94,7 +95,9 @@ impl Machine<'_> {
     /// Follows each [`Node::watch_meeting`], with what the node may have agreed on if its peer was a witness.
     pub fn end_meeting(&self, node: &Node, meeting: &Meeting, witnessed: Option<WitnessMeeting>) {
         let mut state = node.state();
-        state.open_meetings -= 1;
+        let peer = self.script.nodes[meeting.sides[usize::from(meeting.sides[0] == node.number)]];
+        let place = state.open_meetings.iter().position(|&open| open == peer);
+        state.open_meetings.swap_remove(place.expect("the meeting was watched"));
         if let Some(met) = witnessed {
             state.disk.catch_up = state.disk.catch_up.after(&met, node.view(&state.disk.held));
             let was_refused =
@@ -105,6 +108,7 @@ impl Machine<'_> {
             node.glance.lock().has_met |= meeting.limit >= ENOUGH_TO_ANSWER && !was_refused && can_vouch;
             state.witnessed.push(met);
         }
+        node.note_joining(&state);
         let unasked = (&self.script.named_facts & &state.disk.held) - &state.probed;
         drop(state);
         if self.is_by_clock {
@@ -115,12 +119,13 @@ impl Machine<'_> {
 
 impl Node<'_> {
     /// Follows the node's feed for as long as `meet` takes. It may be in other meetings meanwhile.
-    pub fn watch_meeting<T>(&self, meet: impl FnOnce() -> T) -> (Side, T) {
+    pub fn watch_meeting<T>(&self, peer: KeyRef, meet: impl FnOnce() -> T) -> (Side, T) {
         let mut state = self.state();
         self.read_feed(&mut state);
-        state.open_meetings += 1;
+        state.open_meetings.push(peer);
+        self.note_joining(&state);
         state.deliveries += 1;
-        let alone_at = (state.open_meetings == 1).then_some(state.deliveries);
+        let alone_at = (state.open_meetings.len() == 1).then_some(state.deliveries);
         let (disk, cursor) = (&state.disk, state.disk.cursor);
         let mut side = Side::new(self.key, disk.catch_up, disk.held.clone(), disk.owed.clone());
         drop(state);

@@ -10,7 +10,7 @@ use meetsync::store::Position;
 use meetsync_cli::{Client, ClientError};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::journal::{Entry, Journal, Origin, Past};
+use super::journal::{Entry, Joining, Journal, Origin, Past};
 use crate::catalog::{CHARTER, FactRef, FactSet, KeyRef, set_of};
 use crate::history::FloodBytes;
 use crate::judge::{CatchUp, NodeView, WitnessMeeting};
@@ -50,7 +50,8 @@ pub struct State {
     pub backup: Option<Disk>,
     /// Since its start, oldest first.
     pub witnessed: Vec<WitnessMeeting>,
-    pub open_meetings: u32,
+    /// The peer of each.
+    pub open_meetings: Vec<KeyRef>,
     /// How many meetings and requests have begun that can bring it facts.
     pub deliveries: u64,
     /// What it could not be handed while it was down, in a run by the clock.
@@ -109,7 +110,7 @@ impl<'a> Node<'a> {
             disk: Disk::wiped(),
             backup: None,
             witnessed: Vec::new(),
-            open_meetings: 0,
+            open_meetings: Vec::new(),
             deliveries: 0,
             deferred: FactSet::new(),
             probed: FactSet::new(),
@@ -150,6 +151,26 @@ impl<'a> Node<'a> {
         self.journal.as_ref().map_or(Ok(()), |journal| journal.add(&entry))
     }
 
+    /// A power cut does not undo a briefing, so it may not undo the lab's knowledge of one.
+    pub fn note_joining(&self, state: &State) {
+        if self.script.kind(self.number) == Kind::New {
+            let stage = Joining { catch_up: state.disk.catch_up, meeting: state.open_meetings.clone() };
+            if let Err(error) = self.write_down(Entry::Joining { node: self.number, stage }) {
+                self.blame(format_args!("could not be followed: {error:#}"));
+            }
+        }
+    }
+
+    /// Of a peer that it was meeting when the machine died, the lab knows only that a witness holds its part of the world.
+    fn resume_joining(&self, disk: &mut Disk, joining: &Joining) {
+        let script = self.script;
+        disk.catch_up = joining.meeting.iter().fold(joining.catch_up, |catch_up, &peer| {
+            let offered = script.kept_by(script.kind_of(peer), set_of(0..script.world.end));
+            let met = WitnessMeeting::new(peer, script.lacking(&disk.held, &offered));
+            catch_up.after(&met, self.view(&disk.held))
+        });
+    }
+
     /// Starts it on the folder that an earlier start of the lab left.
     pub fn resume(&self, past: &Past) -> Result<()> {
         let state = &mut *self.state();
@@ -169,6 +190,9 @@ impl<'a> Node<'a> {
         // The crash may have come before the history could tell of these.
         let known = self.script.revocations_known_from(&state.disk.held);
         self.start(state)?;
+        if let Some(joining) = &past.joining {
+            self.resume_joining(&mut state.disk, joining);
+        }
         self.notes.lock().learnt.extend(known.into_iter().map(|fact| (fact, Instant::now())));
         Ok(())
     }
@@ -200,6 +224,7 @@ impl<'a> Node<'a> {
         if let Some(mut last) = last_met {
             last.lacking = self.script.lacking(&state.disk.held, &last.lacking);
             state.disk.catch_up = state.disk.catch_up.after(&last, self.view(&state.disk.held));
+            self.note_joining(state);
         }
         self.check_start(state);
         Ok(())

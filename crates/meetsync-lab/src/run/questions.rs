@@ -144,7 +144,7 @@ impl Node<'_> {
         let evidence =
             Evidence { device, catch_up, witnessed: &state.witnessed, period: self.stale_after, asked };
         // In a meeting that is still open, it may have agreed on anything.
-        if let (0, Err(why)) = (state.open_meetings, evidence.check(subject)) {
+        if let (0, Err(why)) = (state.open_meetings.len(), evidence.check(subject)) {
             self.blame(format_args!("answered {}, but {why}", describe(answer)));
         }
         let truth = truth(self.script.verdicts(&state.disk.held));

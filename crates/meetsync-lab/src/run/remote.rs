@@ -86,7 +86,7 @@ impl Machine<'_> {
         let step = &self.script.steps[self.script.step_of(line).filter(|_| start == self.run.start)?];
         let Action::Meet(meeting) = &step.action else { return None };
         let (dialer, node) = (self.script.nodes[meeting.sides[0]], self.nodes.get(&meeting.sides[1])?);
-        let (side, _) = node.watch_meeting(|| {
+        let (side, _) = node.watch_meeting(dialer, || {
             let port = node.daemon.address().map(|address| address.port());
             exchange::<()>(&mut stream, &port, meeting.limit + TIMEOUT)
         });

@@ -113,6 +113,25 @@ fn only_an_enrollment_that_is_held_buys_more_than_the_bound_of_a_meeting() {
     }
 }
 
+/// The carrier gets more from below the same key, and one from elsewhere, while the first cross.
+#[test]
+fn a_second_round_does_not_renew_that_bound() {
+    let region = Region::new(900);
+    let (net, admin, fall) = (&region.net, &region.net.teams[16][0], &region.common[900..]);
+    let (early, late) = region.revocations.split_at(600);
+    let honest = [net.revoke(admin, &net.enroll(admin, Role::Device))];
+    let carrier = device(net, &net.teams[20][4], &[fall, early].concat());
+    let peer = device(net, &net.teams[22][4], fall);
+    let reports = meet_through(&peer, &carrier, |to, bytes| {
+        to.receive(bytes);
+        if count_held(&peer, early) > 0 {
+            give(&carrier, &[late, &honest].concat());
+        }
+    });
+    assert!(reports.iter().all(|report| report.outcome == Outcome::Complete), "{reports:?}");
+    assert_eq!((count_held(&peer, &region.revocations), count_held(&peer, &honest)), (512, 1));
+}
+
 /// The carrier gets it while those cross, so it is named only in the second round.
 #[test]
 fn thousands_that_are_paid_for_take_no_place_from_an_orphan_that_comes_midway() {

@@ -1,5 +1,7 @@
 //! Each check on a running node can fail. The nodes are honest, so here the lab is misled about them.
 
+mod rejoining;
+
 use std::time::Instant;
 
 use meetsync::fact::FactId;
@@ -29,13 +31,11 @@ struct Case<'a> {
     out: &'a std::path::Path,
 }
 
-/// The violations that follow from `mislead`.
-fn violations(mislead: impl FnOnce(&Case)) -> String {
-    let (folder, scenario) = (TempDir::new().unwrap(), Scenario::parse(SCENARIO).unwrap());
+fn options(folder: &TempDir) -> Options {
     // `scripts/test` has built it already, with other features than cargo would now pick.
     let program =
         std::env::var_os("MEETSYNC").map_or_else(Program::beside_lab, |path| Program::at(path.as_ref()));
-    let options = Options {
+    Options {
         out: folder.path().into(),
         speed: Playback::AS_WRITTEN,
         hosts: Hosts::only_this(),
@@ -43,7 +43,13 @@ fn violations(mislead: impl FnOnce(&Case)) -> String {
         earlier: None,
         cache: Cache::at(folder.path()).unwrap(),
         after_boot: false,
-    };
+    }
+}
+
+/// The violations that follow from `mislead`.
+fn violations(mislead: impl FnOnce(&Case)) -> String {
+    let (folder, scenario) = (TempDir::new().unwrap(), Scenario::parse(SCENARIO).unwrap());
+    let options = options(&folder);
     let (part, observer) = (Part::load(&scenario, &options, None).unwrap(), &mut |_: &Record| {});
     let machine = &part.start_nodes(0, observer).unwrap();
     let [revocation, forgery] = machine.script.named_facts.iter().collect_array().unwrap();
