@@ -86,6 +86,10 @@ impl Machine<'_> {
         let step = &self.script.steps[self.script.step_of(line).filter(|_| start == self.run.start)?];
         let Action::Meet(meeting) = &step.action else { return None };
         let (dialer, node) = (self.script.nodes[meeting.sides[0]], self.nodes.get(&meeting.sides[1])?);
+        // A call can wait while this machine rejoins. If the dialer has given up, it never learnt the port.
+        if has_hung_up(&stream).ok()? {
+            return None;
+        }
         let (side, _) = node.watch_meeting(dialer, || {
             let port = node.daemon.address().map(|address| address.port());
             exchange::<()>(&mut stream, &port, meeting.limit + TIMEOUT)
@@ -94,6 +98,13 @@ impl Machine<'_> {
         self.end_meeting(node, meeting, lacking.map(|lacking| WitnessMeeting::new(dialer, lacking)));
         self.write_notes([node.number], Some(step), Vec::new()).ok()
     }
+}
+
+fn has_hung_up(stream: &TcpStream) -> io::Result<bool> {
+    stream.set_nonblocking(true)?;
+    let next = stream.peek(&mut [0]);
+    stream.set_nonblocking(false)?;
+    Ok(next.map_or_else(|error| error.kind() != io::ErrorKind::WouldBlock, |bytes| bytes == 0))
 }
 
 fn exchange<T: DeserializeOwned>(
@@ -105,7 +116,7 @@ fn exchange<T: DeserializeOwned>(
     receive(stream, wait)
 }
 
-fn send(stream: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
+pub(super) fn send(stream: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
     let bytes = postcard::to_stdvec(message).map_err(io::Error::other)?;
     stream.set_nodelay(true)?;
     stream.set_write_timeout(Some(TIMEOUT))?;

@@ -70,3 +70,16 @@ fn no_meeting_with_a_teammate_excuses_its_answer() {
     assert_eq!(catch_up, NOT_BRIEFED);
     assert_tells(&violations, &["d1 answered untrusted for d5, but it cannot have caught up"]);
 }
+
+#[test]
+fn a_call_that_was_given_up_before_it_was_answered_is_no_meeting() {
+    let found = after_rejoining(|machine| {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut call = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        remote::send(&mut call, &(machine.run.start, machine.script.steps[WITH_TEAMMATE].line)).unwrap();
+        call.shutdown(std::net::Shutdown::Both).unwrap();
+        machine.answer(listener.accept().unwrap().0);
+        assert!(machine.nodes[&1].state().witnessed.is_empty());
+    });
+    assert_eq!(found, (NOT_BRIEFED, 0, String::new()));
+}
