@@ -178,6 +178,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
 | [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
 | [changes-up-to-0.1.0](changes-up-to-0.1.0.md) | The changelog of the three designs and of release 0.1.0 |
+| [the-fleets-61-alarms](the-fleets-61-alarms.md) | Which violations among 40,000 devices were the lab's, and which the product's |
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [larger-fleet](larger-fleet.md) | Fitting thousands of devices on one disk, and the question for 40,000 |
@@ -723,5 +724,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
+| [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open |
 | [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
