@@ -1,6 +1,6 @@
 # The release checks of 0.2.0
 
-An independent check installed the release, opened old stores with it, and followed its manual. This was a rehearsal, on sources from shortly before `42b1eec3`. **It says nothing of later commits.**
+An independent check installed the release, opened old stores with it, and followed its manual. It began with a rehearsal, on sources from shortly before `42b1eec3`, and was [repeated on the last code](#on-the-last-code).
 [The check of an earlier release](results/release-check.md) is with the results.
 
 ## Installing and upgrading
@@ -22,6 +22,14 @@ Each old program wrote its stores by running its own field guide, and the README
 For every folder, the old and the new program gave the same count of facts, the same two digests and the same standing. Three upgraded devices then met, kept the old revocation, and passed on a new one. No store was large or damaged.
 
 The first comparison also demanded that `caught_up` stays the same, and failed for two folders of format 13. The guide had made both with `cp -a`, and the changelog says that such a folder must catch up again. The check now demands that of them.
+
+## On the last code
+
+The eight checks ran once more, at `215e0d4c`, on a very busy machine. Seven passed. **That of format 12 failed at its last step.**
+
+Its 11 stores had opened with the same facts and digests, and the new revocation had crossed. The script then compares the digests of the root and the depot, and the root had one fact more.
+That was the last record of its log, a bulletin, which a root signs by itself after a meeting. Their verdicts had the same digest, and one more meeting of the same folders moved that one fact and left them equal.
+So the script is wrong to expect that nothing is signed after its meeting. It was not run again.
 
 ## What was wrong
 
