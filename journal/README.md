@@ -174,7 +174,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [three-alarms-of-the-checker](three-alarms-of-the-checker.md) | An independent check traces three alarms of the history checker, mends its rules, and runs it again |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
 | [release checks](release-checks.md) | Three ways to install, stores of three earlier programs, the manual followed, and all 105 planted bugs |
-| [met-and-missed](met-and-missed.md) | Each requirement of the home, the tools and plain use: the test that shows it, or why it is missed |
+| [met-and-missed](met-and-missed.md) | Each requirement of six redesigns: the test that shows it, or why it is missed |
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
 | [earlier-promise-checks.md](earlier-promise-checks.md) | Every earlier run against the promises |
 | [changes-up-to-0.1.0](changes-up-to-0.1.0.md) | The changelog of the three designs and of release 0.1.0 |
@@ -201,6 +201,27 @@ The facts, the store and the trust rules have changed little. The meeting was de
 Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../docs/known-issues.md).
 **Forced** means that the file argues why no fix is possible. **Not tried** means that none was built, though the file may weigh some.
 Some numbers were never given out. [Some admitted limits](limits-that-are-no-bugs.md) turned out to be no bugs.
+
+### Limits that have no test
+
+These are left of fixed bugs, or lie beside open ones. No marked test shows them. The list has those that we know to matter most, and the files have smaller ones.
+
+| bug | what is left |
+| --- | --- |
+| | **A revoked key can be trusted** |
+| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 480 later ones behind it |
+| [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's home has only the key's name |
+| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
+| [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the home has only the old key's name, and not its revocation |
+| [69](home-check.md) | A disk that is too full to mend the log leaves one copy for as long as that lasts. One of five runs that said yes was not traced |
+| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
+| | **Work can be lost or undone** |
+| [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
+| [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
+| | **Other limits** |
+| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
+
+### Every bug
 
 | bug | what happened | state |
 | --- | --- | --- |
@@ -529,7 +550,7 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [611](bugs/bug-611-junk-shares-the-operators-turn.md) | A damaged carrier passes on a stranger's junk in place of its operator's revocations | fixed |
 | [615](bugs/bug-615-hanging-up-tells-what-is-held.md) | By hanging up, a device told an outsider that it holds an enrollment | fixed |
 | [620](bugs/bug-620-a-tight-disk-keeps-one-lot.md) | A tight disk drops the revocation of a second lost teammate | fixed |
-| [621](bugs/bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | fixed on the device that the carrier meets; that this passes nothing on from its shelf is **open**, under bug 481 |
+| [621](bugs/bug-621-puppets-among-the-first-enrolled.md) | A thief's later puppets take the places of its team | fixed on the device that the carrier meets; the rest is under bug 481 |
 | [630](bugs/bug-630-a-device-hides-a-new-key.md) | A stolen device's false words hide a moved tablet's new key | fixed |
 | [631](bugs/bug-631-status-does-not-wait-for-an-admin-below.md) | `handover status` does not wait for the earlier rosters of an admin below the leaver | fixed |
 | [632](bugs/bug-632-a-thiefs-conflict-is-copied-unseen.md) | `handover accept --yes` copies a thief's conflict, which puts a wider roster in force | fixed |
@@ -685,25 +706,6 @@ Some numbers were never given out. [Some admitted limits](limits-that-are-no-bug
 | [1271](bugs/bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
 | [1272](bugs/bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
 | [1490](bugs/bug-1490-an-apps-label-hides-things.md) | An app's label could imitate its closing quote | fixed |
-
-### Limits that have no test
-
-These are left of fixed bugs, or lie beside open ones. No marked test shows them. The list has those that we know to matter most, and the files have smaller ones.
-
-| bug | what is left |
-| --- | --- |
-| | **A revoked key can be trusted** |
-| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 480 later ones behind it |
-| [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's home has only the key's name |
-| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
-| [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the home has only the old key's name, and not its revocation |
-| [69](home-check.md) | A disk that is too full to mend the log leaves one copy for as long as that lasts. One of five runs that said yes was not traced |
-| [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
-| | **Work can be lost or undone** |
-| [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
-| [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
-| | **Other limits** |
-| [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
 | [1260](bugs/bug-1260-a-cut-for-memory-stops-all-meetings.md) | In a crowd, a cut for memory stops all meetings, or drops an announcement | fixed |
 | [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
 | [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |

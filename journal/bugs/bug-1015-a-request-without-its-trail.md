@@ -17,3 +17,15 @@ In part: the device's own `status` reads the trail in `secret.key`, and `enroll`
 ## Test
 
 `RequestWithoutItsTrail` in `test_nothing_unseen.py`.
+
+## Measured
+
+A trial made a root's `status` look for a word below every admin and device, as it would if each had published one. At 3 million facts and 40,028 members, each of three calls took:
+
+| | reads | MB read | processor time, in a dev build |
+| --- | --- | --- | --- |
+| today, where nobody has moved | 2,802 | 2 | 0.02 s |
+| below every admin | 15,431 | 45 | 0.06 s |
+| below every device too | 364,200 | 1,351 | 1.1 s |
+
+The last is the remedy's cost once every team has had a move, since the search skips teams with no word. The publishing itself was not built.

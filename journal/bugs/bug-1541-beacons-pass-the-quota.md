@@ -21,4 +21,18 @@ Test, expected to fail: `a_thiefs_revocations_do_not_make_a_team_meet_at_every_n
 
 ## A second look
 
-It was left, and nothing new was measured. The dial that costs these meetings is the one that meets a passing carrier, which `neighbours_that_change_their_addresses_are_within_the_budget_unless_their_revocations_differ` demands. To tell them apart, the beacon must change.
+It was left. The dial that costs these meetings is the one that meets a passing carrier, which `neighbours_that_change_their_addresses_are_within_the_budget_unless_their_revocations_differ` demands. To tell them apart, the beacon must change.
+
+## Measured
+
+The budget was then built: a differing beacon waits for a routine try, like an equal one. Two teams of 13 had real meetings on a virtual clock, and the second hour was counted.
+Then, 30 times, a device with a new revocation was in range of one of the other team for 10 s.
+
+| | meetings a day | MB | the revocation crossed |
+| --- | --- | --- | --- |
+| today, with no thief | 1,728 | 4 | 30 |
+| today, with a thief's revocation every 5 minutes | 8,811 | 22 | 30 |
+| the budget, with that thief | 1,925 | 5 | **1** |
+| the budget, with no thief | 1,728 | 4 | **0** |
+
+It meets the target and loses the carriers. A separate budget for differing beacons was not tried.

@@ -19,3 +19,16 @@ Test of the wait, expected to fail: `a_metered_peer_is_asked_as_often_under_a_fl
 ## A second look
 
 It was left. By the table, a cut wastes 23 to 55 KB, and the default cap earns 26 KB in five minutes. If a smaller try wastes as much, one every five minutes would move 1.9 to 3.1 times what is counted. That is worked out, and was not run.
+
+## Measured
+
+**That guess was wrong:** a smaller try wastes less. A dev build with tries of 24 KiB ran beside `215e0d4c`, with the same flood and links, three first meetings each.
+
+| link | sent for each byte counted: 64 KiB; 24 KiB | bytes sent for each fact that was kept |
+| --- | --- | --- |
+| 20 Mbit/s, 40 ms | 1.55; 1.79 | 332; 425 |
+| 1 Mbit/s, 600 ms | 1.75; 1.55 | 335; 373 |
+| 128 kbit/s, 600 ms | 1.31; 1.55 | 254; 320 |
+
+So it does not mend the cap. But the default cap earns 24 KiB in under five minutes, so it should end the longer wait, for 11 to 28% more bytes a fact. That was learned after the code was frozen, and is worth doing.
+The same constant limits a meeting for a revocation, which should keep its 64 KiB.

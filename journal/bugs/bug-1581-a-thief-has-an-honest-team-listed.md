@@ -19,3 +19,15 @@ The test is `test_a_thief_elsewhere_calls_the_region_full`.
 
 It was left. The third option has a simple bound: sign once more when the last suspect has its second word, which happens once for each boot, whatever puppets do.
 But that bulletin would come sooner than `bulletin_every`, which the manual rules out and the simulator's judge (`checks/bulletins.rs`) fails. It also needs a later second than the first, since the id decides between equal dates. So the rule and its judge must change together, and be checked by someone else.
+
+## Measured
+
+On real daemons of `215e0d4c`, the coordinator was asked with `--news-within` about the three keys of each of two teams.
+
+| | refused, of 6 |
+| --- | --- |
+| an honest second witness | 0 |
+| the thief | 3: the first witness's team |
+| the same, one `bulletin_every` and one meeting later | 0 |
+| the thief, and the root signs bulletins too, as it does by default | 0 |
+| the thief, and the coordinator has `never_restored` | 0 |

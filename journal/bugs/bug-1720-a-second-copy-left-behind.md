@@ -21,3 +21,15 @@ A refusal to start after any failed move would stop a whole store on a full disk
 That is a new path into the store, which runs before anything else at a start, and there was no time to have it checked.
 
 The marked tests are in `test_moved_second_copy.py`.
+
+## Measured
+
+On real daemons of `215e0d4c`, a whole, old or lost store was combined with each of: nothing else, an earlier copy in the new place, a renamed folder, a lost pointer.
+
+| `never_restored` | yes for the thief, of those 12 |
+| --- | --- |
+| is not changed | 0 |
+| is changed, and the device starts once before its store is harmed | 0 |
+| is changed, with no such start | **5**, and one refuses to start |
+
+The five are an old store with any of the three mishaps, and a lost one with the last two. So each takes the change and two faults, all between two starts. The first table lacks two of them: an old store with a renamed folder or a lost pointer.

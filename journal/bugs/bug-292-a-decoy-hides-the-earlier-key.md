@@ -27,3 +27,15 @@ by 16,000 facts of a stolen sponsor or one that arrives before her own, and of t
 ## An independent check
 
 It read the change and ran its test, and found nothing. It made no attack of its own.
+
+## Measured
+
+Stolen admins had puppets enroll the new key again, each with a decoy. Each row is 20 sets of keys, in the library.
+
+| stolen admins, in separate branches | puppets of each | the earlier key is hidden | and the search says that it is complete |
+| --- | --- | --- | --- |
+| 1 or 3 | 1 or 20 | 0 | |
+| 1 | 300 | 20 | 0 |
+| 4, 5 or 8 | 1 | 20 | 0 |
+
+So one thief can hide it, but not in silence. A stolen sponsor's own facts were not tried. Since [one secret](../one-secret.md), no sponsor ends the old key unasked.

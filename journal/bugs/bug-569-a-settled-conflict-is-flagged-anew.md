@@ -28,3 +28,8 @@ A false flag changes no verdict, and a higher version by any admin who is not be
 ## Since then
 
 The copy beside the successor's own list is [just what his thief would sign](../whole-handovers.md#what-is-left). An admin above him can now clear the flag by signing the list unchanged.
+
+## Measured
+
+A leaver handed over 24 teams on real daemons of `215e0d4c`. Eight had no conflict, eight a settled one with a root, and eight a settled one with the successor. Just the last eight were flagged, and none of 72 answers changed.
+One unchanged roster for each cleared them: 8 facts, which crossed in a meeting of 5,082 bytes. How often real admins have such a conflict is not known.

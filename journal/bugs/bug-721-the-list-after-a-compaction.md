@@ -28,3 +28,8 @@ An independent check found that a `provision` after the compaction left the tabl
 The list also no longer [reads past subkeys](../cost-of-looking.md).
 
 The subkey that is listed after a wipe remains, and is expected to fail in `test_listed_revocations.py`. Neither a revocation nor the second copy says what role its key had. So such a key is either listed or left out, and to leave out a stolen tablet is worse.
+
+## Measured
+
+A tablet with 3 million facts, none of them a member's revocation, lost its store (`215e0d4c`). `list revocations` went from no row to 200,000, or 95 MB of JSON, and said that more follow.
+After a provision and one meeting it had none again. So the list is useless until the device has caught up. That world has no cut-off subkey, which would have stayed.

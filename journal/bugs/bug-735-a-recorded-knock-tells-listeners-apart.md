@@ -22,3 +22,8 @@ Such a listener now goes on alike after a stand-in and after knocking back (`Pre
 The marked test passes. It now tries three kinds of noise, of 2,000 bytes each, a byte at a time.
 
 A recorded *answer* still shows its addressee. A fresh reply key for each knock would need the signer in every meeting. Such a device answers nothing now, so it will not be left without its welcome for long.
+
+## Measured
+
+The recorded answer was played to 16 dialers without the secret, in the library. Its addressee sent 1,094 more bytes, and the other 15 none. So the leak is real.
+It ended once that key was opened anew (no bytes), and after one meeting with a holder of the secret (178 bytes, like another device). The cost of a fresh reply key is only argued.
