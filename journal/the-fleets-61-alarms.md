@@ -69,3 +69,16 @@ No power cut had a part: d38818's came 110 s later, and it lost nothing then.
 **Inferred.** That the fleet's two meetings had a second round, since no messages were recorded. The feed of d7237 fits: 512 orphans, a batch of newer facts, and 256 more until the link went.
 
 **A wrong guess.** The lab's 512 is older than the pages of orphans, so the check first blamed the lab. But the library states the same bound, and one of its tests asserts it.
+
+## A check of the lab's two changes
+
+Someone who wrote neither read them and their tests, and ran nothing. Both stand.
+
+**`93f02798`: the old lab was wrong.** `resume` set every new device back to unbriefed, although its manifest keeps the briefing. For meetings that had ended, the lab now knows just what it would have known with no power cut.
+No agreement is carried over, so each answer still needs a witness since the restart, and is held against the device's facts.
+
+**For a meeting that was open at the cut, it is a little more lenient than it need be.** The peer is noted before the link is up. So an open call to a key above counts as a briefing even if that device was down, or was no witness. Without a cut, the dialer's lab demands at least a link.
+Likewise, any open call to a peer that keeps as much counts as catching up, if the device already holds the world. Either could hide an early answer of that one device for the rest of the run, but no wrong verdict.
+To note the peer at link-up would narrow both. No test has a call that never got a link.
+
+**`ab35fd6e` is only stricter.** A dialer learns the port from the reply, so one that hung up before it had no meeting. One that gives up just after the look, or whose machine dies without closing the call, still counts as having agreed on anything.
