@@ -182,6 +182,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [fleet](fleet.md) | Running thousands of devices on many machines, with no master |
 | [harder-fleet](harder-fleet.md) | Floods that travel, and where the slowest 1% of revocations spend their time |
 | [larger-fleet](larger-fleet.md) | Fitting thousands of devices on one disk, and the question for 40,000 |
+| [whole-fleet](whole-fleet.md) | Why 40,000 devices missed three of five checks, and the forecast for 400,000 |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
 
 **Designs that were rejected** after [the hunt for bugs did not converge](not-converging.md)
@@ -727,5 +728,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
 | [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open |
+| [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | open |
+| [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
 | [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

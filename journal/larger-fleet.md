@@ -133,4 +133,4 @@ Its counts of notes and syncs, and the bound of 120 s on the answer's age, are t
 **Do 40,000 real processes of 3 million facts keep every promise and the five targets, while machines lose power at the peak of the surge and in the middle of upgrades, one is destroyed, and the network splits and heals?**
 
 One machine cannot say. They need 500 GB of memory. In a small fleet both floods reach every camp and a large share of the devices are cut off, so it overstates what a thief costs, and the first form of check 2 may be met only at full size.
-And no real disk has yet lost power under the present store.
+And no real disk has yet lost power under the present store. [The run has since answered](whole-fleet.md).

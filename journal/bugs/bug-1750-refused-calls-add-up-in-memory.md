@@ -1,0 +1,20 @@
+# Bug 1750: refused calls add up in memory
+
+**Open.** No answer is wrong, and nothing is lost.
+
+In [the run of 40,000](../whole-fleet.md#the-outliers) four machines had a device above 64 MiB. A sample does not name it. But at each peak a revoked or cut-off device of that machine had refused calls that overlapped.
+
+Nine real processes of `e4c17e1a` show it, with 3 million facts. Eight hold the ninth's revocation, and it runs `meetsync meet` for several at once:
+
+| calls at once | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| its peak in MiB, in two or three tries | 26 | 37 to 44 | **73 to 76** | **131 to 140** |
+
+A refuser stays at 8 MiB, and the caller is back at about 10 after 3 s. Each call also takes it about 0.3 s of processor time, and the refuser 0.2.
+
+The cause is read from the code, with no profile of the heap. To name its revocations fairly, a refused carrier sorts every mark of the store by sponsor (`drawn_marks`), anew in each call.
+It yields its turn meanwhile, so the calls build their lists side by side, and `Handing::memory_bytes` does not count them. Only `max_meetings` bounds how many there are.
+
+It matters for an honest device whose admin was revoked: a phone may kill it while it hands its revocations over. Building one list at a time should end it. That was not tried.
+
+It has no test, since it needs a store of that size.
