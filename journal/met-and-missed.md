@@ -65,8 +65,8 @@ A miss has its reason, and says where that is only argued. An independent check 
 | Each part of a meeting owns its state | **Missed** for `Exchange` and `Meeting`, though six types were taken out of them. See below |
 | Every yes passes one function | Met, by a search: `answer` in `freshness/answers.rs`. Whether a device may itself sign [is decided beside it](layout-tried.md#does-a-yes-bypass-answer) |
 | Every cap that bears on an outcome is in `Caps`, and is shrunk | Met for 77 fields: `every_cap_is_shrunk`. **Missed** for [some others](small-caps.md#every-cap). See below |
-| Tests are filed by promise, and none is lost | Met in three suites, where the move lost no name. **Missed** by choice for `library` and `cli`, which is [argued](layout.md#what-was-not) |
-| A newcomer can follow a revocation with one page | [Tried](layout-tried.md). The page failed at two steps, and was mended and later shortened. Nobody has tried it since |
+| Tests are filed by promise, and none is lost | Met in three suites, where the move lost no name. **Missed** for `library` and `cli`. Of [60 drawn from their 803 tests](layout.md#do-library-and-cli-guard-promises), 35 guard exactly one promise, 5 several and 20 none. 18 of their 131 files are named for an incident (all model-labelled) |
+| A newcomer can follow a revocation with one page | Partly. In [a second trial](layout-tried.md#a-second-trial-of-the-shortened-page), a model found the yes at once, but had to guess the files of the command, the signing and the refusal, and one step misled it. The page is mended, and nobody has tried it since |
 
 ## Honest users get an answer
 
