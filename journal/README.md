@@ -63,6 +63,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [reading-early](reading-early.md) | Announced revocations are taken before their frame's tag |
 | [layout](layout.md) | Modules for what keeps a revocation and for what says yes, and tests filed by promise |
 | [layout-tried](layout-tried.md) | A newcomer follows a revocation with the architecture page alone |
+| [length-of-the-manual](length-of-the-manual.md) | Words by page, how many were only moved, and why the target is missed |
 | [older-words](older-words.md) | The words that early entries use, and what they are called now |
 | [live-thief](live-thief.md) | What a flood costs while it goes round, a second sketch that leaves it out, and why it is not rationed |
 | [many-revocations](many-revocations.md) | Only one side names its keys, and a team's oldest keys keep their places in the list |
