@@ -173,6 +173,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [narrower-judges.md](narrower-judges.md) | The judges' late excuses, cut down to their arguments |
 | [changed-judges-checked](changed-judges-checked.md) | An independent check of the later changes to judges and fault tests: what stood, what was narrowed, and what was taken back |
 | [three-alarms-of-the-checker](three-alarms-of-the-checker.md) | An independent check traces three alarms of the history checker, mends its rules, and runs it again |
+| [last-check-of-0.2.0](last-check-of-0.2.0.md) | An independent check of `215e0d4c` against the promises, with a second judge, and what no record shows |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
 | [release checks](release-checks.md) | Three ways to install, stores of three earlier programs, the manual followed, and all 105 planted bugs |
 | [met-and-missed](met-and-missed.md) | Each requirement of six redesigns: the test that shows it, or why it is missed |
@@ -725,6 +726,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
 | [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | open |
 | [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
+| [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | open |
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |

@@ -21,7 +21,7 @@ A miss has its reason, and says where that is only argued. An independent check 
 | Each known bug of this kind is ended or a limit, and [807](bugs/bug-807-two-seeds-that-stay-open.md) and [809](bugs/bug-809-two-more-seeds.md) are traced | Met, with the rests of [481](bugs/bug-481-a-revoked-thief-plants-revocations.md), [496](bugs/bug-496-a-refusal-without-proof.md) and [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) as limits. **Missed** for [371](bugs/bug-371-an-answer-before-the-remnants.md): the rule that ends it refused about all 24 teams of its test, where none is refused now |
 | The old tests are restated, and that is checked | Met: [the list](home-tests.md), [the check](restated-tests-checked.md) |
 | 30,000 fresh seeds pass | **Missed.** Of the last 20,000, two still fail, by [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md). [The others are traced](failing-seeds.md). Only 4,500 were run since, and one failed on a refusal |
-| The strict check and the history checker find nothing, with disks that fill | **Missed** in [the last run](results/promise-checks.md). The strict check found nothing. The history checker found bugs 1503 and 1561 on partial devices, and raised two alarms that seem to be its own mistakes |
+| The strict check and the history checker find nothing, with disks that fill | Met by all eleven parts in [the last run](last-check-of-0.2.0.md). **Missed** by the strict fleet with `--phones`, where one meeting left honest facts behind (bug 1770) |
 | An independent attack, with two faults in a row | Met: [home-check](home-check.md), `test_two_faults.py`. Later fixes had [smaller checks](check-of-the-last-fixes.md) |
 | The slowest 1% of `meetings` against 0.1.0 | Met: [1.15 round trips, from 1.21](home.md) |
 

@@ -1,6 +1,6 @@
-# The last check against the promises
+# The check of `6f9ce921` against the promises
 
-An independent check recorded what clients sent and got back while devices failed under load, and held that against [the promises](../../docs/promises.md). [The journal](../earlier-promise-checks.md) has the earlier runs.
+An independent check recorded what clients sent and got back while devices failed under load, and held that against [the promises](../../docs/promises.md). [The journal](../earlier-promise-checks.md) has the earlier runs, and [the last](../last-check-of-0.2.0.md).
 
 It was a release build of `6f9ce921`, with `867e3b94` as the earlier release. [Each part](../../checker/README.md#the-frozen-promises) ran once, side by side on one busy machine, and each fleet had 180 s of faults.
 **Four of the nine parts failed.** No judge found a wrong yes or a forgotten revocation outside the limits.
