@@ -31,6 +31,8 @@ A wrong guess: an old file beside a damaged one would hide a loss across an empt
 
 ## The run with 266 keys
 
+Before the home stood in for a lost second copy, five of 35 runs with many harmed files said yes. Four were traced to a lost file of the log on a disk too full to mend it, and a later loss of the second copy. The fifth said yes for 266 keys.
+
 Its record was not kept, so that very run cannot be traced. Its kind was staged again on the library, with a judge that needs no tracing (`home/many_harms.rs`).
 A device takes 45 revocations, is killed, and has one file of the log, the heads, the homes or the second copy lost, put back, flipped, zeroed or cut. That is done 16 times, and two times in three both disks are then full.
 After each harm every file is searched for each acknowledged revocation. A yes is allowed only for one that has at some time had no sound copy.

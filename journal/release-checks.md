@@ -31,6 +31,8 @@ Its 11 stores had opened with the same facts and digests, and the new revocation
 That was the last record of its log, a bulletin, which a root signs by itself after a meeting. Their verdicts had the same digest, and one more meeting of the same folders moved that one fact and left them equal.
 So the script is wrong to expect that nothing is signed after its meeting. It was not run again.
 
+`scripts/fuzz 300` gave each of the 20 fuzzers five minutes of processor time on that commit, from the generated first inputs. None found anything. The slowest, `conversion`, tried about 8,900 inputs, and the fastest 11 million.
+
 ## What was wrong
 
 | found | mended by |
