@@ -175,6 +175,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [three-alarms-of-the-checker](three-alarms-of-the-checker.md) | An independent check traces three alarms of the history checker, mends its rules, and runs it again |
 | [last-check-of-0.2.0](last-check-of-0.2.0.md) | An independent check of `215e0d4c` against the promises, with a second judge, and what no record shows |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
+| [the-last-100000-seeds](the-last-100000-seeds.md) | The long run of the simulator on the frozen code, and the cause of each failure |
 | [release checks](release-checks.md) | Three ways to install, stores of three earlier programs, the manual followed, and all 105 planted bugs |
 | [met-and-missed](met-and-missed.md) | Each requirement of six redesigns: the test that shows it, or why it is missed |
 | [jobs-and-tests-check.md](jobs-and-tests-check.md) | An independent check of the whole-store jobs, and of the tests that changed |
@@ -733,5 +734,9 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open |
 | [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | open |
 | [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
+| [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | open |
+| [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | open |
+| [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | open |
+| [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | open |
 | [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
