@@ -15,6 +15,7 @@ LOAD_OPTIONS = (
     ("--flood-gap", float, 10, "mean seconds between one machine's floods"),
     ("--fault-gap", float, 8, "mean seconds between one device's faults"),
     ("--fill-gap", float, 0, "mean seconds between fillings of the whole file system that holds the data; 0 for none"),
+    ("--handover-gap", float, 0, "with --partial, mean seconds between one machine's handovers; 0 for none"),
 )
 
 

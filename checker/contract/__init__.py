@@ -7,7 +7,7 @@ from ..judge import ending, facts, feeds, freshness, meetings, verdicts
 from ..judge.findings import Findings
 from ..judge.history import Call, History, Run
 from ..judge.items import Owed
-from . import as_whole, keeping, refusals, witnesses
+from . import as_whole, handovers, keeping, refusals, witnesses
 from .lines import ASKED, CONVERGES, FRESH, KEPT, SAME, VERDICTS, FiledUnder
 
 # Of the finished meetings. One that moves thousands of facts under load may leave out what has changed meanwhile.
@@ -31,6 +31,7 @@ def check(history: History, findings: Findings) -> None:
     for run in history.couriers:
         freshness.check_recruit(history, FiledUnder(findings, FRESH, {freshness.FRESH_KEY: None}), run)
     as_whole.check(history, findings)
+    handovers.check(history, findings)
     refusals.check(history, findings)
 
 

@@ -1,6 +1,7 @@
 """Facts come back byte for byte, and only valid ones are ever used."""
 import math
 
+from . import copies
 from .history import SIGNING
 from .revocations import needs_notice
 from .unread import may_have_unread_edit
@@ -40,7 +41,7 @@ def check_view(history, findings, call):
 
 def check_origins(history, findings):
     """Reading a fact back does not make it genuine. If no reply gave it, its author was asked for it and the reply was lost."""
-    for id in history.views.keys() - history.signed_at.keys():
+    for id in history.views.keys() - history.signed_at.keys() - copies.asked_for(history):
         view = history.views[id]
         if history.catalog.is_bulletin(id):
             check_bulletin(history, findings, view)

@@ -8,7 +8,7 @@ from functools import cache
 
 MAX_CHAIN = 8
 MAX_QUORUM = 8
-BULLETIN = 12
+CONSENT, BULLETIN = 5, 12
 MAY_ENROLL = {"admin": {"admin", "device", "subkey"}, "device": {"subkey"}, "subkey": set()}
 
 
@@ -45,7 +45,7 @@ class Catalog:
                 self.enrollments[body["key"]].append(id)
             elif "edit" in body:
                 self.edits.append(id)
-            elif not self.is_bulletin(id):
+            elif not self.is_bulletin(id) and not self.is_consent(id):
                 self.revoked_by[id] = self.body(self.revocation_in(id))["key"]
                 self.revocations[self.revoked_by[id]].append(id)
 
@@ -57,6 +57,9 @@ class Catalog:
 
     def is_bulletin(self, id):
         return self.body(id).get("number") == BULLETIN
+
+    def is_consent(self, id):
+        return self.body(id).get("number") == CONSENT
 
     def signs_bulletins(self, key):
         return key in self.roots or any(self.body(id)["role"] == "admin" and len(self.chain(id)) == 1 for id in self.enrollments.get(key, ()))
@@ -101,6 +104,8 @@ class Catalog:
         chain = (view["author"], *author.above)
         if self.is_bulletin(id):  # nobody else is to sign one
             valid = author.role == "admin" and len(chain) <= 2
+        elif self.is_consent(id):
+            valid = author.role != "subkey"
         elif body["kind"] in ("roster", "unknown"):  # the clients ask for no other unknown kind than a roster's edit
             signed = body.get("edit", body)
             valid = author.role == "admin" and "team" in signed and within(signed["team"], author.scope)

@@ -14,6 +14,7 @@ from .callers import send_outsider, send_recruit
 from .clients import Clients
 from .courier import send_courier
 from .device import PATIENCE_SECONDS, STALE_AFTER_SECONDS, Device
+from .handovers import send_handover
 from .kit import PARTS, SCOPE, TEAM_ALLOWANCE_BYTES, device_name
 from .phones import Phone, send_visitor
 from .recorder import NoAnswer, Recorder
@@ -72,6 +73,8 @@ class Machine:
         work.append((clients.repeat, bring_key_back, 25 * pause, clients))
         if self.kit["keeps"]:
             work.append((clients.repeat, send_visitor, 10 * pause, clients))
+        if self.kit["keeps"] and self.options.handover_gap:
+            work.append((clients.repeat, send_handover, self.options.handover_gap, clients))
         if self.options.fill_gap:
             work.append((clients.repeat, self.fill_disk, self.options.fill_gap))
         work.append((clients.repeat, send_flood, self.options.flood_gap, clients, self.options.flood))
