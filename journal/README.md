@@ -174,6 +174,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [changed-judges-checked](changed-judges-checked.md) | An independent check of the later changes to judges and fault tests: what stood, what was narrowed, and what was taken back |
 | [three-alarms-of-the-checker](three-alarms-of-the-checker.md) | An independent check traces three alarms of the history checker, mends its rules, and runs it again |
 | [last-check-of-0.2.0](last-check-of-0.2.0.md) | An independent check of `215e0d4c` against the promises, with a second judge, and what no record shows |
+| [partial-handovers](partial-handovers.md) | An independent check of handovers among new and partial devices, with floods, full disks, kills and peers of 0.1.0 |
 | [failing-seeds](failing-seeds.md) | Fifteen seeds traced, the rules of the judge that they changed, and scenes for six planted bugs |
 | [the-last-100000-seeds](the-last-100000-seeds.md) | The long run of the simulator on the frozen code, and the cause of each failure |
 | [release checks](release-checks.md) | Three ways to install, stores of three earlier programs, the manual followed, and all 105 planted bugs |
@@ -728,6 +729,8 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | open |
 | [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
 | [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | open |
+| [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | open |
+| [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md) | The judge objects to an export with a revocation that a full disk declined | open |
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |

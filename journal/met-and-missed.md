@@ -21,7 +21,7 @@ A miss has its reason, and says where that is only argued. An independent check 
 | Each known bug of this kind is ended or a limit, and [807](bugs/bug-807-two-seeds-that-stay-open.md) and [809](bugs/bug-809-two-more-seeds.md) are traced | Met, with the rests of [481](bugs/bug-481-a-revoked-thief-plants-revocations.md), [496](bugs/bug-496-a-refusal-without-proof.md) and [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) as limits. **Missed** for [371](bugs/bug-371-an-answer-before-the-remnants.md): the rule that ends it refused about all 24 teams of its test, where none is refused now |
 | The old tests are restated, and that is checked | Met: [the list](home-tests.md), [the check](restated-tests-checked.md) |
 | 30,000 fresh seeds pass | **Missed.** Of the last 20,000, two still fail, by [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md). [The others are traced](failing-seeds.md). Only 4,500 were run since, and one failed on a refusal |
-| The strict check and the history checker find nothing, with disks that fill | Met by all eleven parts in [the last run](last-check-of-0.2.0.md). **Missed** by the strict fleet with `--phones`, where one meeting left honest facts behind (bug 1770) |
+| The strict check and the history checker find nothing, with disks that fill | Met by all eleven parts in [the last run](last-check-of-0.2.0.md). **Missed** by the strict fleet with `--phones`, where one meeting left honest facts behind (bug 1770), and by [a twelfth part](partial-handovers.md) that was added later |
 | An independent attack, with two faults in a row | Met: [home-check](home-check.md), `test_two_faults.py`. Later fixes had [smaller checks](check-of-the-last-fixes.md) |
 | The slowest 1% of `meetings` against 0.1.0 | Met: [1.15 round trips, from 1.21](home.md) |
 
@@ -88,11 +88,11 @@ A miss has its reason, and says where that is only argued. An independent check 
 | Revocations go to all at once, and a thief cannot drain a battery by that | Met for listed peers: `converging/radio_budget.rs`. **Missed** on Bluetooth ([1541](bugs/bug-1541-beacons-pass-the-quota.md)), and past 43 a day in a region ([1542](bugs/bug-1542-an-honest-region-uses-up-its-quota.md)), where a larger quota gave a thief 3,632 dials |
 | A metered link has a daily cap, and a low battery is heeded | `test_metered_link.py`. **Missed** by up to 1.8 times during a backlog ([1543](bugs/bug-1543-a-backlog-on-a-metered-link.md)) |
 | A new device answers for its team after a meeting or two | [Met](early-answers.md#measured). **Missed** for the busiest team's subkeys, which take more than four |
-| A partial device answers as a whole one, or refuses | Met but for limit H ([1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md)): `partial_devices.rs`, `test_partial_devices.py`. Bugs [1503](bugs/bug-1503-stranded-by-a-move.md), [1504](bugs/bug-1504-own-scope-not-kept.md) and [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) are ended. [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) holds back a notice but no revocation, and [1761](bugs/bug-1761-revoked-during-a-meeting.md) was one refusal in 5,898 answers |
+| A partial device answers as a whole one, or refuses | Met but for limit H ([1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md)): `partial_devices.rs`, `test_partial_devices.py`. Bugs [1503](bugs/bug-1503-stranded-by-a-move.md), [1504](bugs/bug-1504-own-scope-not-kept.md) and [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) are ended. [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) holds back a notice but no revocation, and [1761](bugs/bug-1761-revoked-during-a-meeting.md) was one refusal in 5,898 answers. [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) is a lasting refusal with a false reason |
 | 80 MB for a region and 30 for a team; an idle meeting costs the same | Met: [74.6 and 25.4 MB](partial-devices.md#measured). **Missed** by the busiest team (40.8 MB), under a flood ([1508](bugs/bug-1508-a-thiefs-share-of-a-phone.md)), and by 50 bytes and half a round trip when it dials |
 | An app can do an admin's day, and move to a faster link | Met: `test_an_admins_day.py`, `test_links.py` |
 | The Android library is linked with 16 KB alignment | Met [with a stand-in for the NDK](android-library.md). Nothing has run on a phone |
-| The simulator, the history checker and the lab have new and partial devices, under every fault | Met only together. The simulator has no peer of 0.1.0, the history checker no handover, and the lab neither a handover nor a full disk. **No reason was measured** |
+| The simulator, the history checker and the lab have new and partial devices, under every fault | Met by the history checker, thinly: [six handovers completed](partial-handovers.md), each with a partial device, and one under all four other faults. No answer was wrong, but one of the two runs **failed**, by bugs [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) and [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md). **Missed** by the lab for a full disk: the home's room measures 21 MB, so 5.6 GB on a machine of 267. Also **missed** by the lab for a handover, and by the simulator for a peer of 0.1.0: [both are only argued](partial-handovers.md#what-is-still-lacking) |
 | 20,000 fresh seeds with partial devices pass | [Two of 20,000 failed](failing-seeds.md), by bugs [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) and [1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md). Both are fixed, and those 20,000 were not run again |
 | With only drivers and depots whole, revocations spread as fast and no backlog grows | Met [in the model](results/fleet/README.md), which assumes that partial devices carry them all |
 | An independent attack before the code lands | **Missed:** [it came within the hour after](partial-check.md), and found eight bugs, which are fixed |

@@ -1,0 +1,17 @@
+# Bug 1850: a revoked member on a roster stops a partial device's denials
+
+**Found by** [an independent check](../partial-handovers.md) of `215e0d4c`, twice in one run. **Open.** It breaks promises 10 and 12: the refusal is safe, but meetings do not end it, and its reason is false.
+
+It needs no fault and no handover. Staged on real processes:
+
+1. A phone keeps `north`. The roster of `north/a` lists it and another device of that team. A third is trusted, and not listed.
+2. The root revokes the second device, and leaves the roster as it is.
+3. The phone restarts, and meets the root three times.
+4. Asked whether the third may act for `north/a`, it refuses each time as `not_kept`. The right answer is no.
+
+The phone itself still got its yes, and the revoked key its no. Before the restart it answered, presumably on an agreement from before the revocation. **A roster without the revoked key ended it.**
+
+From reading the code: a denial must rule out that the key is a subkey of a member. `with_no_subkey_of_members` in `freshness/support.rs` needs a slot below each member with a live enrollment, revoked or not.
+But `kept_below` in `trust/kept.rs` keeps nothing below a revoked key, so no meeting agrees on that slot.
+
+A revoked member's subkeys are cut off, so the fix should be to pass over such a member. That was not tried, since the code was frozen.
