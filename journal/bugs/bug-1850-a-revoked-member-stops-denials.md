@@ -14,4 +14,7 @@ The phone itself still got its yes, and the revoked key its no. Before the resta
 From reading the code: a denial must rule out that the key is a subkey of a member. `with_no_subkey_of_members` in `freshness/support.rs` needs a slot below each member with a live enrollment, revoked or not.
 But `kept_below` in `trust/kept.rs` keeps nothing below a revoked key, so no meeting agrees on that slot.
 
-A revoked member's subkeys are cut off, so the fix should be to pass over such a member. That was not tried, since the code was frozen.
+A revoked member's subkeys are cut off, so the fix is to pass over such a member. It is on the branch `tried/revoked-member`, where the marked test and the other tests of partial devices pass.
+It is not merged, since there was no time to repeat the last checks, the seeds and the benchmarks with it.
+
+It needs a sponsor whose scope is wider than `keep`. Our first test had the team's own admin enroll the member, and passed: all below a kept admin is kept.

@@ -81,6 +81,16 @@ fn it_denies_no_key_that_may_be_a_subkey_elsewhere() {
 }
 
 #[test]
+#[should_panic(expected = "NotKept")] // Known issue: bug 1850.
+fn it_denies_an_unlisted_key_while_the_roster_lists_a_revoked_one() {
+    let net = Network::new();
+    let (team, stolen) = (&net.teams[0], [net.admin(&net.root, "r0/t0")]);
+    let facts = [stolen[0].enrollment(), net.roster(&team[0], 1, &stolen), net.revoke(&net.root, &stolen[0])];
+    let phone = caught_up(&net, &team[2], &["r0"], &net.device(&net.root, &facts));
+    assert!(!phone.is_allowed(&team[3].key(), &team[0].scope).unwrap());
+}
+
+#[test]
 fn a_witness_that_holds_a_revocation_in_another_scope_gives_no_yes_for_its_key() {
     both_ways(|order| {
         let net = Network::new();
