@@ -8,7 +8,7 @@
 
 [The leaver, the successor and the member are visitors](../checker/README.md#new-and-partial-devices), which the judge knew already. Handing over the fleet's lasting devices would have changed the kit and the ending of every run, and allowed only one handover on a machine.
 
-The judge now knows a consent, and excuses a copy where a handover was asked for. A record with no such request is judged as strictly as before. It did not read handovers at all until now, and nobody else has checked this addition.
+The judge now knows a consent, and excuses a copy where a handover was asked for. A record with no such request is judged as strictly as before. It did not read handovers at all until now. Someone else has read this addition, and agrees.
 
 ## Every run
 
