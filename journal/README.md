@@ -741,5 +741,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | open |
 | [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | open |
 | [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | open |
+| [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) | A subkey with two sponsors is refused for the wrong reason | open |
 | [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |

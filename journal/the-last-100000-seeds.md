@@ -40,3 +40,13 @@ The causes were read from the traces, with prints and switches in a scratch buil
 | 1800063780 | passes | Who pays for a fact has changed | A failed compaction left its old log, and a fact that it had dropped was handed in again. A flipped bit in the manifest then caused a repair, which keeps both logs. The judge allows that after damage, but had forgotten the flip, which shows only at the next start. **Partly traced:** the old record and the judge's forgetting were read from the code |
 | 1800046810 | line 11 | An answer lapses with no cause | Limit B. The only witness lies, and takes back its word. The judge excuses that if exactly one meeting counts, and here the same liar had also had an earlier one, which was cut |
 | 1800037119 `--bulletins` | line 10 | A device does not answer again | It awaits a declined fact, which it gives up after a period with room. The simulator lets that period pass only if two members are confirmed, and here one is. With the period, the seed passes both judges. The device then still refuses about one branch, under limit C |
+
+## 16,000 more with `--partial`
+
+These ran afterwards, from 1810000000 on the same commit, and make 20,000 in that mode. All 160 batches ended, and three seeds failed. None shows a wrong answer.
+
+| seed | contract | cause |
+| --- | --- | --- |
+| 1810002040 | line 1 | Bug 1802: a root enrolls one of its admins as a subkey too |
+| 1810006616 | line 1 | The same |
+| 1810007704 | line 12 | [Bug 1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md): a subkey with two sponsors is refused as `not_kept`, although one is kept. **Partly traced:** the enrollments were printed, but the choice of the reason was read from the code |
