@@ -80,3 +80,12 @@ Release builds, with `867e3b94` as the earlier release, 180 s of faults or 20 ki
 | | `strict` | | no violation. Under limit B: 2 alarms. Under C: 17. Under E: 7 |
 | | `spot`, `partial` | | all 27 held; all 5 passed |
 | | `phones_full` and `phones_mixed` side by side, after `cd5446f1` had narrowed the judge | 108,476 and 112,094 | no violation |
+
+## A fourth: a bulletin after the last audit
+
+`test_endings` failed once in the whole suite, on a very busy machine. A device's last audit counted 45 facts, and the listing after it had one more. The record was not kept.
+
+That device is a coordinator which is confirmed only at the end, and then signs its first bulletin. In 11 of 12 quiet runs a bulletin left it only in the very last meeting. So we infer that the signing came after the audit.
+Staged so, with a restart and a short `bulletin_every`, two of three runs gave the same two messages with the same numbers. The third gave them with one more fact, and also ended in camps. We put that down to the staged restart, and did not trace it.
+
+The recorder now audits again if it has read a new bulletin since the audit began. The judge is unchanged, and still judges every audit. Three staged runs then passed, and one with a roster signed after the audit still failed.

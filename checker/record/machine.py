@@ -190,8 +190,12 @@ class Machine:
         device.api().follow()
         for id in set(device.api().ids) - set(peer.api().ids):  # cut-off facts stay where they are
             device.api().get("fact", id=id)
-        device.api().post("audit")
-        device.api().follow()
+        # The judge holds the last audit against the last listing. A coordinator that has just been confirmed signs a bulletin at any time.
+        bulletins = None
+        while bulletins != device.api().bulletins:
+            bulletins = set(device.api().bulletins)
+            device.api().post("audit")
+            device.api().follow()
         device.note("final")
 
 
