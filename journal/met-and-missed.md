@@ -20,7 +20,7 @@ A miss has its reason, and says where that is only argued. An independent check 
 | Formats 12 to 14 open whole, under faults, and validity is checked again | Met: `frozen/migration.rs`, `old_stores.rs`, `test_upgrading.py`, `test_invalid_pending.py` |
 | Each known bug of this kind is ended or a limit, and [807](bugs/bug-807-two-seeds-that-stay-open.md) and [809](bugs/bug-809-two-more-seeds.md) are traced | Met, with the rests of [481](bugs/bug-481-a-revoked-thief-plants-revocations.md), [496](bugs/bug-496-a-refusal-without-proof.md) and [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) as limits. **Missed** for [371](bugs/bug-371-an-answer-before-the-remnants.md): the rule that ends it refused about all 24 teams of its test, where none is refused now |
 | The old tests are restated, and that is checked | Met: [the list](home-tests.md), [the check](restated-tests-checked.md) |
-| 30,000 fresh seeds pass | **Missed.** Of the last 20,000, two still fail, by [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md). [The others are traced](failing-seeds.md). Only 4,500 were run since, and one failed on a refusal |
+| 30,000 fresh seeds pass | **Missed.** [16 of the last 100,000 fail](the-last-100000-seeds.md), and none by a wrong yes. Seven are the home's alarm after two disk errors and a power cut ([1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md)), whose obvious remedy brings back a wrong yes. One loses enrollments after five faults ([1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md)) |
 | The strict check and the history checker find nothing, with disks that fill | Met by all eleven parts in [the last run](last-check-of-0.2.0.md). **Missed** by the strict fleet with `--phones`, where one meeting left honest facts behind (bug 1770), and by [a twelfth part](partial-handovers.md) that was added later |
 | An independent attack, with two faults in a row | Met: [home-check](home-check.md), `test_two_faults.py`. Later fixes had [smaller checks](check-of-the-last-fixes.md) |
 | The slowest 1% of `meetings` against 0.1.0 | Met: [1.15 round trips, from 1.21](home.md) |
@@ -93,7 +93,7 @@ A miss has its reason, and says where that is only argued. An independent check 
 | An app can do an admin's day, and move to a faster link | Met: `test_an_admins_day.py`, `test_links.py` |
 | The Android library is linked with 16 KB alignment | Met [with a stand-in for the NDK](android-library.md). Nothing has run on a phone |
 | The simulator, the history checker and the lab have new and partial devices, under every fault | Met by the history checker, thinly: [six handovers completed](partial-handovers.md), each with a partial device, and one under all four other faults. No answer was wrong, but one of the two runs **failed**, by bugs [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) and [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md). **Missed** by the lab for a full disk: the home's room measures 21 MB, so 5.6 GB on a machine of 267. Also **missed** by the lab for a handover, and by the simulator for a peer of 0.1.0: [both are only argued](partial-handovers.md#what-is-still-lacking) |
-| 20,000 fresh seeds with partial devices pass | [Two of 20,000 failed](failing-seeds.md), by bugs [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) and [1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md). Both are fixed, and those 20,000 were not run again |
+| 20,000 fresh seeds with partial devices pass | **Missed.** [Four of the last 20,000 fail](the-last-100000-seeds.md), by bugs [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) and [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) |
 | With only drivers and depots whole, revocations spread as fast and no backlog grows | Met [in the model](results/fleet/README.md), which assumes that partial devices carry them all |
 | An independent attack before the code lands | **Missed:** [it came within the hour after](partial-check.md), and found eight bugs, which are fixed |
 
