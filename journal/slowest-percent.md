@@ -72,3 +72,20 @@ The slowest 1% fell from 1.32 to 1.03, and with the flash from 1.44 to 1.22, whi
 
 They do not show that this change alone did it, since 105 commits lie between the two.
 Nor do they show that only the wire and the disk are left. The air and a slow sync add up to about 0.8, and the slowest 1% is 11 ms above that. With the flash it is 11 ms above the median. That rest was not traced.
+
+## Every row
+
+The rows that [`215e0d4c` misses](../results/README.md#revocations). Each reason was measured on earlier code, and mostly on a busy machine.
+
+| | target | runs | what was measured | what was not |
+| --- | --- | --- | --- | --- |
+| `meetings` | 0.8 | 1.01 to 1.09 | The air takes 0.71, and a slow sync 0.1: [above](#what-is-left) | the last 0.2 or more |
+| on a phone's flash | 1.1 | 1.21 to 1.31 | The same, with 10.7 ms for the syncs, which explains the median of 1.0 | the slowest 1% |
+| `meetings-weak` | 0.9 | 1.01 to 1.05 | The air takes 0.83 | the last 0.15 or more |
+| `week-behind` | 0.8 | 0.86; 0.89 | | It was not traced by itself. Its slowest meeting is about the median of `meetings` |
+| 25 at once | 2.1 | 2.49; 2.55 | | **It was not traced** |
+| 200; 300 at once | 4.5; 6.5 | 7.1; 8.2 to 9.5 | With half on each side, [naming the keys and an idle link](many-revocations.md#what-is-left) take 0.9. The receiver needs up to 0.7 ms for each, against 0.58 of airtime | the rest of the gap between one side and both, which is about 1.5 to 2.5 |
+| `harder-floods` | 4 | 4.44; 4.82 | In a meeting of 4.0, [the carrier first had to hear of the key's second sponsor](many-revocations.md) | what lies above 4.0 |
+| during a backlog | 1.5 | 1.19; 1.57 | [The syncs of the backlog's commit, and its own](waiting-for-turns.md#beside-a-merge-or-a-backlog-and-after-a-start) | |
+| 200 carriers | 8 | 6.46; 8.24 | [The wait for a first turn](waiting-for-turns.md#200-carriers-at-one-depot) | |
+| a sync on a phone's flash, in floors | 1.4 | 1.41 to 1.44 | The same meetings take 1.29 without the flash | **which of their syncs are waited for** |

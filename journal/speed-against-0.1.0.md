@@ -1,11 +1,11 @@
 # Speed against 0.1.0
 
 `867e3b94` (0.1.0) and `c36e6ad0` in turn, with 3 million facts and no warm-up, on a virtual machine of 32 cores (AMD EPYC, ext4) that ran nothing else.
-Most rows gained, and **most targets are missed**. The everyday rows were measured [again at `2ba068df`](#again-at-2ba068df).
+Most rows gained, and **most targets are missed**. The everyday rows were measured [again at `2ba068df`](#again-at-2ba068df), and all rows [on the last code](#at-c588430d-and-215e0d4c).
 
 **`harder-floods` failed on `c36e6ad0`,** in its only run, and passed on 0.1.0. The report was cut short:
 "harder-floods-2, line 9: expected partial, but got cut: d6485 lacks 500051 fact". That is the second meeting of 2 s beside 500,000 sybil facts, in which all honest facts must cross. Its history was not kept, and the cause is not known. Every other group that ended passed its checks.
-At `ae546e76`, which mends two ways for a flood to turn a partial meeting into a cut one (bug 1242), it passed all three runs, with 3.52, 3.72 and 3.65 round trips. Those ran on another machine, and not in turn with 0.1.0.
+At `ae546e76`, which mends two ways for a flood to turn a partial meeting into a cut one (bug 1242), it passed all three runs, with 3.52, 3.72 and 3.65 round trips. Those ran on another machine, and not in turn with 0.1.0. It has since failed again, and is [bug 1900](bugs/bug-1900-reviews-beside-a-flood.md).
 
 Each cell lists every run, in order. **Rows with one figure ran once,** for lack of time. The ratio is the new median over the old, and "met" judges the median of the runs.
 
@@ -82,7 +82,7 @@ The folder is 2% larger, and a backlog, an empty device and `export` take more m
 
 ## How it ran
 
-In each checkout, with the newer one's [script](../docs/costs.md):
+In each checkout, with the newer one's script, as it was then:
 
     sed -i 's/while enough + 1 < too_many/while false/' crates/meetsync-lab/src/bench/costs/depot/mod.rs
     python3 ../new/scripts/speed prepare .
@@ -154,3 +154,69 @@ The checkouts were prepared as above, which took 9 minutes. A run was these line
     python3 ../new/scripts/speed costs . --only depot
 
 They take about 235, 80 and 170 s, and on 0.1.0 235, 140 and 180 s. Over a whole run, the machine's cores waited for its host's for 1.7, 11.9 and 0.7 s on 0.1.0, and for 7.7, 1.1 and 0.5 s on `2ba068df`.
+
+## At `c588430d` and `215e0d4c`
+
+Two benchmarks of under an hour each, on two more machines of that kind. [The results](../results/README.md) are the second, with the first's runs of 0.1.0 for the slow rows.
+Three runs in turn of every row take about two hours, so only the everyday rows of `215e0d4c` had them. No run is left out, and [the first's raw data](results/runs-of-c588430d.jsonl) is kept. Revocations are in round trips, median/slowest 1%.
+
+| | first: 0.1.0 | `c588430d` | second: 0.1.0 | `215e0d4c` | target |
+| --- | --- | --- | --- | --- | --- |
+| `meetings` |  | 0.88/11.1 | 1.01/1.29; 1.03/1.42; 1.03/1.34 | 0.87/1.09; 0.84/1.01; 0.86/1.05 | 0.8 |
+| `meetings`, on a phone's flash |  | 1.05/8.78 | 2.14/2.39; 2.14/2.42; 2.13/2.39 | 1.01/1.31; 1.00/1.21; 1.00/1.23 | 1.1 |
+| `meetings-weak` |  | 0.90/3.84 | 1.11/1.27; 1.12/1.25; 1.12/1.32 | 0.87/1.03; 0.87/1.01; 0.87/1.05 | 0.9 |
+| `week-behind` | 0.98/1.17; 0.97/1.08 | 0.81/0.89; 0.80/1.02 |  | 0.81/0.86; 0.83/0.89 | 0.8 |
+| 25 at once | 2.15/2.84; 2.10/2.95 | 1.92/2.54; 1.99/2.62 |  | 2.03/2.49; 2.01/2.55 | 2.1 |
+| 200 at once | 7.08/7.68; 7.12/8.33 | 4.76/6.86; 4.91/7.71 |  | 4.86/7.05; 5.11/7.14 | 4.5 |
+| 300 at once | 15.1/19.6; 15/22.6 | 6.19/9.00; 6.48/9.21 |  | 6.04/8.16; 6.21/9.52 | 6.5 |
+| beside `floods` | 0.94/12.1; 0.96/12.2 | 0.78/2.02; 0.77/2.08 |  | 0.79/2.10; 0.80/2.50 | 4 |
+| beside `harder-floods` | 0.97/5.30; 1.18/6.00 **failed** | 0.84/4.42; 0.85/4.64 **failed** |  | 0.80/4.82; 0.95/4.44 **failed** | 4 |
+| beside the worst saved flood, simulated |  | 1.81 | 25.8; 25.8; 25.8 | 1.81; 1.81; 1.81 | 8 |
+| in the first meeting after a start | 1.88/2.51; 1.82/2.31 | 0.79/0.95; 0.79/0.91 |  | 0.81/1.03; 0.80/0.94 | 1.5 |
+| during a merge | 2.35/2.74; 2.58/2.94 | 0.81/1.11; 0.80/1.00 |  | 0.79/1.23; 0.81/1.27 | 1.5 |
+| during a backlog from another peer | 0.97/1.12; 0.98/1.29 | 0.89/1.12; 0.86/1.69 |  | 0.90/1.19; 0.89/1.57 | 1.5 |
+| 200 carriers at one depot | 13.3/34.7; 9.28/25.8 | 4.41/6.92; 4.41/8.19 |  | 3.80/6.46; 3.86/8.24 | 8 |
+| a sync of 100 or more facts, in floors |  | 1.32 | 1.30; 1.30; 1.30 | 1.29; 1.28; 1.29 | 1.3 |
+| a sync on a phone's flash, in floors |  | 1.50 | 2.01; 2.00; 2.01 | 1.44; 1.41; 1.42 | 1.4 |
+| a sync on the weak link, in floors |  | 1.28 | 1.27; 1.27; 1.27 | 1.27; 1.27; 1.27 | 1.3 |
+| an idle meeting, bytes |  | 2,496 | 2,496; 2,496; 2,496 | 2,496; 2,496; 2,496 | 2500 |
+| a meeting of 0 facts, CPU ms |  | 2.97 | 2.51; 3.04; 3.62 | 3.47; 2.66; 3.75 | 2 |
+| a meeting of 30 facts, CPU ms |  | 10.7 | 12.0; 12.2; 18.6 | 12.9; 11.9; 12.6 | 6 |
+| a meeting of 300 facts, CPU ms |  | 45.7 | 66.5; 61.6; 92.8 | 49.5; 52.3; 55.9 | 28 |
+| a meeting of 300 facts, fsyncs |  | 6 | 42; 42; 42 | 6; 6; 6 | 6 |
+| a depot's core, meetings a second | 31; 26.7 | 48.7; 37.7 |  | 45; 34.7 | 100 |
+| a depot's core, CPU ms a meeting | 31.9; 36.9 | 20.4; 26.4 |  | 22.1; 28.7 |  |
+| a week's backlog, s |  | 6.81 | 20.3; 18.9; 19.0 | 6.72; 7.85; 9.08 | 3 |
+| a week's backlog on a phone's flash, s |  | 9.08 | 48.5; 41.1; 53.5 | 8.84; 9.17; 9.29 | 4 |
+| a week's backlog on one core, s |  | 14.5 | 23.3; 22.9; 30 | 13.2; 15.6; 16.8 | 8 |
+| a start and its first meeting, ms |  | 86.5 | 504; 624; 243 | 62.5; 78.8; 83.2 | 60 |
+| a start until idle, CPU ms |  | 147 | 507; 698; 937 | 130; 134; 147 |  |
+| a cold start and its first meeting, ms |  | 493 | 1,478; 980; 1,378 | 470; 528; 524 |  |
+| a cold start and its first meeting, MiB read |  | 17.6 | 106; 99.1; 98 | 17.6; 17.6; 17.6 | 16 |
+| a cold start until idle, MiB read |  | 88.9 | 182; 182; 182 | 88.9; 88.9; 88.9 | 16 |
+| a question to the library, CPU µs |  | 3.85 | 37.8; 43.8; 73 | 4.25; 3.57; 5.51 | 20 |
+| a question by the local API, CPU µs |  | 150 | 211; 276; 306 | 159; 148; 191 | 60 |
+| `status` after new facts, ms |  | 6.10 | 74.6; 76.7; 105 | 6.09; 7.71; 7.73 |  |
+| the whole folder, bytes a fact |  | 313 | 317; 317; 317 | 313; 313; 313 | 260 |
+| filling an empty device by a meeting, s | 206 | 99.6 |  | 103 | 55 |
+| `provision`, s | 256 | 83.5 |  | 78.8 | 45 |
+| `import`, s | 261 | 112 |  | 106 | 55 |
+| `audit`, s | 82.0 | 42.4 |  | 45.2 | 40 |
+| `export`, s | 72.2 | 13.5 |  | 14.9 | 15 |
+| `compact` with nothing to drop, s | 352 | 5.61 |  | 5.96 | 45 |
+| `compact` after 50 revocations, s | 369 | 55.1 |  | 60.1 | 45 |
+| idle, after a backlog, MiB |  | 12.4 | 12.4; 12.4; 12.2 | 12.9; 12.2; 11.9 | 16 |
+| a week's backlog, MiB |  | 37.3 | 23.1; 20.8; 21.7 | 36.9; 37.8; 37.0 | 64 |
+| filling an empty device, MiB | 25.6 | 41.5 |  | 40.9 | 64 |
+| `provision`, MiB | 65.6 | 48.5 |  | 51.3 | 64 |
+| `import`, MiB | 71.0 | 40.8 |  | 44.6 | 64 |
+| `audit`, MiB | 167 | 62.7 |  | 61.0 | 128 |
+| `export`, MiB | 27.1 | 42.5 |  | 39.3 | 64 |
+| `compact` with nothing to drop, MiB | 35.5 | 14.6 |  | 14.8 | 64 |
+| `compact` after 50 revocations, MiB | 88.3 | 62.6 |  | 58.2 | 64 |
+
+- **`harder-floods` failed in one run of two, for each of the three commits.** That is [bug 1900](bugs/bug-1900-reviews-beside-a-flood.md).
+- **The first three rows of `c588430d` are far worse than any other run.** During that run the host kept the machine's cores waiting for 283 s, against at most 16 s in the other eleven. We take that for the cause, but did not trace the meetings. The script now records that wait for each group.
+- A meeting of 0 or 30 facts costs no less than in 0.1.0. The slowest revocation during a backlog is worse, and a backlog, an empty device and `export` take more memory.
+- A week's backlog took 6.7 to 9.1 s, and 6.2 to 7.1 at `2ba068df`. Both commits used more CPU in the third pair, so the machine may explain it. It was not traced.
+- The depot now runs beside the crowd and the comparison with negentropy, on 12 cores, and with no change to the lab.
