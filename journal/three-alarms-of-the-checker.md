@@ -86,6 +86,6 @@ Release builds, with `867e3b94` as the earlier release, 180 s of faults or 20 ki
 `test_endings` failed once in the whole suite, on a very busy machine. A device's last audit counted 45 facts, and the listing after it had one more. The record was not kept.
 
 That device is a coordinator which is confirmed only at the end, and then signs its first bulletin. In 11 of 12 quiet runs a bulletin left it only in the very last meeting. So we infer that the signing came after the audit.
-Staged so, with a restart and a short `bulletin_every`, two of three runs gave the same two messages with the same numbers. The third gave them with one more fact, and also ended in camps. We put that down to the staged restart, and did not trace it.
+Staged so, with a restart and a short `bulletin_every`, two of three runs gave the same two messages with the same numbers. The third gave them with one more fact, and also ended in camps. That was the staging: one restart in five has the device enroll a newcomer, and forcing that gave the same.
 
-The recorder now audits again if it has read a new bulletin since the audit began. The judge is unchanged, and still judges every audit. Three staged runs then passed, and one with a roster signed after the audit still failed.
+The recorder now audits again if it has read a new bulletin since the audit began. The judge is unchanged, and still judges every audit. Three staged runs then passed, and one with a roster signed after the audit still failed. An independent check repeated that, and found the test as strict.
