@@ -75,17 +75,18 @@ Nor do they show that only the wire and the disk are left. The air and a slow sy
 
 ## Every row
 
-The rows that [`215e0d4c` misses](../results/README.md#revocations). Each reason was measured on earlier code, and mostly on a busy machine.
+The rows that [`215e0d4c` misses](../results/README.md#revocations). What follows a † is from one run of that commit, with 3 million facts, on a busy machine. The other reasons were measured on earlier code, and mostly on a busy machine too.
+After a †, the time on the air counts all bytes that had crossed, both ways, when the revocation was in force. So it can hide flights and work that overlap with them.
 
 | | target | runs | what was measured | what was not |
 | --- | --- | --- | --- | --- |
 | `meetings` | 0.8 | 1.01 to 1.09 | The air takes 0.71, and a slow sync 0.1: [above](#what-is-left) | the last 0.2 or more |
 | on a phone's flash | 1.1 | 1.21 to 1.31 | The same, with 10.7 ms for the syncs, which explains the median of 1.0 | the slowest 1% |
 | `meetings-weak` | 0.9 | 1.01 to 1.05 | The air takes 0.83 | the last 0.15 or more |
-| `week-behind` | 0.8 | 0.86; 0.89 | | It was not traced by itself. Its slowest meeting is about the median of `meetings` |
-| 25 at once | 2.1 | 2.49; 2.55 | | **It was not traced** |
-| 200; 300 at once | 4.5; 6.5 | 7.1; 8.2 to 9.5 | With half on each side, [naming the keys and an idle link](many-revocations.md#what-is-left) take 0.9. The receiver needs up to 0.7 ms for each, against 0.58 of airtime | the rest of the gap between one side and both, which is about 1.5 to 2.5 |
+| `week-behind` | 0.8 | 0.86; 0.89 | † Flight takes 0.5, and the 1.0 to 2.0 KB that have crossed by then 0.16 to 0.32. In 19 of 20 meetings, of 0.70 to 0.83, that leaves at most 0.06, whatever the backlog | 0.13 in the slowest, of 0.94 |
+| 25 at once | 2.1 | 2.49; 2.55 | † The first flight holds five, and more cost another round trip: up to three on a side took 0.73 to 0.83, and six 1.8. So 25 took 2.02 to 2.27 in 12 meetings: 0.7 on the air (4.3 KB), and 1.33 to 1.58 with the air free | the last 0.25 of the benchmark's slowest, which did not recur |
+| 200; 300 at once | 4.5; 6.5 | 7.1; 8.2 to 9.5 | With half on each side, [naming the keys and an idle link](many-revocations.md#what-is-left) take 0.9. The receiver needs up to 0.7 ms for each, against 0.58 of airtime. † Of 200 on one side, the air takes 2.8 and is free for 1.8 to 2.1; on both, 3.2 to 3.4 and 2.5. Of 300, 3.9 to 4.0 and 1.8 to 2.3; on both, 4.5 to 4.7 and 2.4 to 3.6 | how the free air divides between flights and work; what lies above this run's slowest, 6.0 and 8.0 |
 | `harder-floods` | 4 | 4.44; 4.82 | In a meeting of 4.0, [the carrier first had to hear of the key's second sponsor](many-revocations.md) | what lies above 4.0 |
 | during a backlog | 1.5 | 1.19; 1.57 | [The syncs of the backlog's commit, and its own](waiting-for-turns.md#beside-a-merge-or-a-backlog-and-after-a-start) | |
 | 200 carriers | 8 | 6.46; 8.24 | [The wait for a first turn](waiting-for-turns.md#200-carriers-at-one-depot) | |
-| a sync on a phone's flash, in floors | 1.4 | 1.41 to 1.44 | The same meetings take 1.29 without the flash | **which of their syncs are waited for** |
+| a sync on a phone's flash, in floors | 1.4 | 1.41 to 1.44 | The same meetings take 1.29 without the flash. † The median of the first 23 took 387, 448 and 616 ms with fsyncs of 0, 10 and 30 ms. By that slope a sync waits for six to eight flushes in a row, which is enough to account for the miss | which files' syncs those are |
