@@ -50,8 +50,10 @@ impl Keeps {
         let spans = |keep: Option<&Keep>| {
             keep.map(|keep| host.ledger.trust()?.kept_spans(keep).map(Arc::unwrap_or_clone)).transpose()
         };
-        progress.limit_to(spans(host.ledger.store().keep())?, spans(self.peers.as_ref())?);
-        progress.peer_lacks_scope = !Keep::covers(self.peers.as_ref(), host.ledger.store().keep());
+        let (own, peers) = (host.ledger.store().keep(), self.peers.as_ref());
+        progress.limit_to(spans(own)?, spans(peers)?);
+        progress.peer_lacks_scope = !Keep::covers(peers, own);
+        progress.each_lacks_scope = progress.peer_lacks_scope && !Keep::covers(own, peers);
         Ok(())
     }
 

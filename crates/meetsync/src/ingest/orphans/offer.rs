@@ -3,6 +3,9 @@
 //! They are grouped by the highest revoked key above them, or else by their signer. Each group has a cap, so a revoked
 //! thief's flood costs a meeting little, and the groups share the list down the tree. A group that is over
 //! its cap is offered whole besides, in pages of which a peer hears only a few in vain.
+//!
+//! To a partial store every revoked subkey of another scope is an orphan, though a peer may trust it. If they are too
+//! many for the list, it names the latest besides.
 
 use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
@@ -12,13 +15,13 @@ use itertools::Itertools;
 
 use super::Orphan;
 use super::list::Known;
-use super::pages::{self, NAMES_IN_PAGE, Page};
+use super::pages::{self, MAX_ORPHAN_PAGES, NAMES_IN_PAGE, Page};
 use super::table::OrphanTable;
 use crate::fact::Key;
 use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
 
 /// So many of a long offer are named at once, so that no flood makes a lone orphan wait for the pages.
-const NAMED_FIRST: usize = 32;
+pub(super) const NAMED_FIRST: usize = 32;
 /// Of a group that does not fit, the most needed are offered. The second figure fits whatever keys a thief has chosen.
 const PARTS_OF_GROUP: [usize; 2] = [4096, 2048];
 
@@ -64,7 +67,7 @@ impl Placed<'_> {
         let start = |key: &Key| std::array::from_fn(|index| key.0[index]);
         let signer = match &self.orphan.known {
             Known::Enrollment(enrolled) => enrolled.signer,
-            Known::Signer(signer) | Known::SignerOfQuiet(signer) => start(signer),
+            Known::Signer(signer, _) | Known::SignerOfQuiet(signer) => start(signer),
         };
         Offered { key: start(self.key), signer }
     }
@@ -80,7 +83,7 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
     for (key, orphan) in offered(orphans) {
         let above = match &orphan.known {
             Known::Enrollment(enrolled) => enrolled.sponsor.clone(),
-            Known::Signer(signer) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {
+            Known::Signer(signer, _) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {
                 Entry::Occupied(known) => Subtree::clone(known.get()),
                 Entry::Vacant(new) => new.insert(view.first_subtree(signer)?.unwrap_or_default()).clone(),
             },
@@ -113,6 +116,15 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
             offer.chosen.extend(pages);
         }
     }
+    if view.keep().is_some() && fair.len() < groups.values().map(Vec::len).sum() {
+        let latest = latest_unenrolled(groups.values().flatten(), view.caps().orphans_per_offer.div_ceil(2));
+        let first = latest.iter().take(NAMED_FIRST).chain(&offer.first);
+        offer.first = first.unique_by(|name| name.key).copied().collect();
+        let named: BTreeSet<_> =
+            fair.iter().map(|(.., name)| name).chain(&offer.first).map(|name| name.key).collect();
+        let others = latest.into_iter().filter(|name| !named.contains(&name.key)).collect_vec();
+        offer.chosen.extend(pages::cut_to_fit(&others, MAX_ORPHAN_PAGES.saturating_sub(offer.chosen.len())));
+    }
     let large = groups.iter().filter(|(group, all)| all.len() > most(group)).collect();
     let mut left = view.caps().orphan_pages;
     for (_, all) in in_fair_order(large, 1, |(group, _)| (group, 1)) {
@@ -132,6 +144,27 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
     let in_part = groups.iter().filter(|(group, all)| chosen.get(group) != Some(&all.len()));
     offer.digest = super::digest_of(in_part.flat_map(|(_, all)| all).map(|placed| placed.key).sorted());
     Ok(offer)
+}
+
+/// The last to arrive take turns with the last to be signed, since a bundle brings old ones late, and clocks can be wrong.
+/// A thief's can be the latest in both ways, so half are shared down the tree.
+fn latest_unenrolled<'a>(all: impl Iterator<Item = &'a Placed<'a>>, most: usize) -> Vec<Offered> {
+    let dated = all.filter_map(|placed| match placed.orphan.known {
+        Known::Signer(_, date) => Some((date, placed)),
+        _ => None,
+    });
+    let by_arrival = dated.sorted_by_key(|(_, placed)| placed.orphan.revoked_at).collect_vec();
+    let by_date = by_arrival.iter().sorted_by_key(|(date, _)| Reverse(*date));
+    let latest = by_arrival.iter().rev().interleave(by_date).map(|(_, placed)| *placed);
+    let latest = latest.unique_by(|placed| placed.key).collect_vec();
+    let shared = in_fair_order(latest.clone(), 1, |placed| (&placed.above, 1));
+    latest
+        .into_iter()
+        .interleave(shared)
+        .unique_by(|placed| placed.key)
+        .take(most)
+        .map(Placed::name)
+        .collect()
 }
 
 /// Half are the admins and devices that have been known longest, which a thief's new keys cannot push out. The others

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use super::Offered;
 
 pub(crate) const NAMES_IN_PAGE: usize = 64;
+/// In each list of an offer.
+pub(crate) const MAX_ORPHAN_PAGES: usize = 256;
 /// A thief can choose its keys, and would otherwise get a page for each.
 const LEAST_IN_PAGE: usize = 16;
 /// The longest offer that one peer can make, in 0.5 MB.
@@ -69,6 +71,17 @@ pub(super) fn cut(names: impl IntoIterator<Item = Offered>) -> Vec<Page> {
         }
     }
     pages
+}
+
+/// The pages of all `names`, or else of their first half, quarter and so on.
+pub(super) fn cut_to_fit(mut names: &[Offered], most_pages: usize) -> Vec<Page> {
+    loop {
+        let pages = cut(names.iter().copied());
+        if pages.len() <= most_pages {
+            return pages;
+        }
+        names = &names[..names.len() / 2];
+    }
 }
 
 #[cfg(test)]

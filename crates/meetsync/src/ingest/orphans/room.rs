@@ -50,7 +50,7 @@ impl<'a> Room<'a> {
         let Some(held) = self.uncounted.take() else { return Ok(()) };
         let unpaid = held.by_key.iter().filter_map(|(_, orphan)| match orphan.known {
             Known::Enrollment(_) => None,
-            Known::Signer(signer) => Some((signer, false)),
+            Known::Signer(signer, _) => Some((signer, false)),
             Known::SignerOfQuiet(signer) => Some((signer, true)),
         });
         let later = held.taken_since.iter().map(|(_, signer, is_quiet)| (*signer, *is_quiet));

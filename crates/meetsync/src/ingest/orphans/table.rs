@@ -89,7 +89,10 @@ mod tests {
             let mut changes = Changes::default();
             for _ in 0..count {
                 let (key, at) = (Key([random.u8(..); 32]), random.bool().then(|| random.u64(..)));
-                changes.insert(key, at.map(|revoked_at| Orphan { revoked_at, known: Known::Signer(key) }));
+                changes.insert(
+                    key,
+                    at.map(|revoked_at| Orphan { revoked_at, known: Known::SignerOfQuiet(key) }),
+                );
                 assert_eq!(changes.get(&key).unwrap().as_ref().map(|orphan| orphan.revoked_at), at);
                 map.insert(key, at);
             }

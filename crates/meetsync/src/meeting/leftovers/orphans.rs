@@ -14,11 +14,11 @@ use itertools::Itertools;
 use super::orphan_inquiry::{self, Inquiry};
 use super::orphan_pages::{self, Lot, Reserve, pack, tag, unpack};
 use crate::fact::{Fact, Key, file};
-use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page};
+use crate::ingest::{NAMES_IN_PAGE, Offered, OrphanOffer, OrphansTaken, Page, RevokedSubkeys};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{
     KEYS_IN_INQUIRY, LEAST_LISTING_READS, LISTING_READS, LISTING_READS_PER_FACT, MAX_INQUIRIES,
-    ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE,
+    MAX_ORPHAN_PAGES, ORPHANS_AT_ONCE, ORPHANS_MESSAGE_BYTES, PAGES_AT_ONCE,
 };
 use crate::meeting::message::{Message, MoreOrphans, OrphanMessage};
 use crate::meeting::parameters::{KeysDigest, Parameters};
@@ -62,6 +62,10 @@ pub struct OrphanSwap {
     /// This side's, as of the last round, and those of its pages that the peer has yet to ask for.
     offer: Arc<OrphanOffer>,
     unserved: Vec<(ShortId, Page)>,
+    /// Whether this side names its revoked subkeys too, whether in pages, and those of the last round.
+    pub names_subkeys: bool,
+    may_page_subkeys: bool,
+    subkeys: Arc<RevokedSubkeys>,
     /// What the peer has said ahead of its next offer.
     more: Option<MoreOrphans>,
     /// The keys that either side has named outside a page.
@@ -132,6 +136,9 @@ impl OrphanSwap {
             round: None,
             offer: Arc::default(),
             unserved: Vec::new(),
+            names_subkeys: false,
+            may_page_subkeys: parameters.knows_revoked_subkeys,
+            subkeys: Arc::default(),
             more: None,
             named: BTreeSet::new(),
             asked: BTreeSet::new(),
@@ -190,12 +197,14 @@ impl OrphanSwap {
         if !self.is_needless && self.rounds == 0 && (self.held.is_some() || is_due) {
             let digest =
                 self.list_a_little(|reads| host.ledger.orphan_list.digest(host.ledger.store(), reads))?;
+            let digest = digest.filter(|_| !self.names_subkeys);
             self.held = Some(digest.map_or_else(|| self.unlisted(), |digest| self.salted(&digest)));
         }
         Ok(())
     }
 
-    /// Stands for a list that is behind. It takes back what was told before, and matches nothing that the peer tells.
+    /// Stands for a list that is behind, or is not all that will be named. It takes back what was told before, and
+    /// matches nothing that the peer tells.
     fn unlisted(&self) -> Fingerprint {
         self.salted(&[u8::from(self.side == Side::Listener); 32])
     }
@@ -378,13 +387,21 @@ impl OrphanSwap {
     fn begin_round(&mut self, host: &Host, rest: Rest) -> Result<Vec<OrphanMessage>> {
         (self.rounds, self.round) = (self.rounds + 1, Some(Round::default()));
         self.offer = host.offered_orphans()?;
+        if self.names_subkeys {
+            // Release 0.2.0 asks for all that are named.
+            let room = if self.may_page_subkeys { MAX_ORPHAN_PAGES } else { 0 };
+            self.subkeys =
+                host.ledger.revoked_subkeys(room.saturating_sub(self.offer.chosen.len()), &host.pause())?;
+        }
         let tag = |page| tag(&self.salt, page);
-        self.unserved = self.offer.pages().map(|page| (tag(page), page.clone())).collect();
-        let new = self.offer.first.iter().filter(|name| self.named.insert(name.key)).copied().collect_vec();
+        self.unserved =
+            self.offer.pages().chain(&self.subkeys.pages).map(|page| (tag(page), page.clone())).collect();
+        let first = self.offer.first.iter().chain(&self.subkeys.first);
+        let new = first.filter(|name| self.named.insert(name.key)).copied().collect_vec();
         self.useful_bytes += ((new.len() + self.unserved.len()) * size_of::<ShortId>()) as u64;
         let ((signers, keys), groups) = (pack(&new), self.offer.further.iter().zip(0..=u8::MAX));
         let further = groups.flat_map(|(pages, group)| pages.iter().map(move |page| (tag(page), group)));
-        let chosen = self.offer.chosen.iter().map(tag).collect();
+        let chosen = self.offer.chosen.iter().chain(&self.subkeys.pages).map(tag).collect();
         let names = OrphanMessage::Names { signers, keys, chosen, further: further.collect() };
         let is_agreed = matches!(rest, Rest::Complete);
         let more = orphan_inquiry::announce(host, &self.salt, &self.offer, is_agreed)?;
@@ -460,9 +477,10 @@ impl OrphanSwap {
 
     /// Each orphan is served once, so a peer cannot ask without end.
     fn serve(&mut self, host: &Host, keys: &[ShortId]) -> Result<Vec<OrphanMessage>> {
+        let is_offered = |key| self.offer.keys.contains(key) || self.subkeys.keys.contains(key);
         if keys.is_empty()
             || keys.len() > ORPHANS_AT_ONCE
-            || !keys.iter().all(|key| self.offer.keys.contains(key) && self.served.insert(*key))
+            || !keys.iter().all(|key| is_offered(key) && self.served.insert(*key))
         {
             return Err(Failure::Protocol("it asks for orphans that were not offered"));
         }

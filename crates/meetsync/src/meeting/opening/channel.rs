@@ -53,7 +53,10 @@ pub struct Offer {
 
 impl Default for Offer {
     fn default() -> Self {
-        Self { versions: VERSIONS, features: Self::FULL_MEETINGS | Self::SUMMED_KEYS | Self::CROWDS_APART }
+        Self {
+            versions: VERSIONS,
+            features: Self::FULL_MEETINGS | Self::SUMMED_KEYS | Self::CROWDS_APART | Self::REVOKED_SUBKEYS,
+        }
     }
 }
 
@@ -68,6 +71,8 @@ impl Offer {
     pub const SUMMED_KEYS: u32 = 1 << 3;
     /// The sender answers a sketch that leaves out crowds with one of its own.
     pub const CROWDS_APART: u32 = 1 << 5;
+    /// Of the keys that are named with no signer, the sender asks only for those that it has an enrollment of.
+    pub const REVOKED_SUBKEYS: u32 = 1 << 6;
 
     const FEATURE_BITS: u32 = 12;
 

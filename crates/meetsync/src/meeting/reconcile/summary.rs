@@ -18,8 +18,11 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// `None` if it would take long.
+    /// `None` if it would take long, or if the two must name their revoked subkeys in any case.
     pub fn take(context: &ExchangeContext) -> Result<Option<Self>> {
+        if context.progress.names_revoked_subkeys(&context.view()?)? {
+            return Ok(None);
+        }
         let (view, parameters, spans) =
             (context.view()?, context.parameters, context.progress.kept_by_both());
         let besides_items = if context.progress.is_limited() {

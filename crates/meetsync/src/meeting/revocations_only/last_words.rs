@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use itertools::Itertools;
 
 use crate::fact::{Fact, Key, file};
+use crate::ingest::draw_marks;
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{
     FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED, MAX_HANDED_BEYOND,
@@ -17,8 +18,8 @@ use crate::meeting::message::{LastWords, Message};
 use crate::meeting::opening::{admission, eager};
 use crate::meeting::transfer::prefix;
 use crate::meeting::{Host, Result};
-use crate::store::address::{self, Tier};
-use crate::store::{Item, Position, Subtree};
+use crate::store::Item;
+use crate::store::address::Tier;
 use crate::trust::{Standing, Trust};
 
 /// What may be read for the list of orphans while trusted keys wait.
@@ -91,46 +92,16 @@ impl Handing {
     fn choose_earlier(&mut self, host: &Host) -> Result<VecDeque<ShortId>> {
         let (view, offer) = (host.view()?, host.offered_orphans()?);
         let orphans = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
-        let by_sponsor = drawn_marks(host, &self.salt)?;
-        let marked = in_turns(&by_sponsor, 0)
-            .map(|(_, at)| Ok(view.read(at)?.fact.subject().map(|key| prefix(&key.0))));
+        // Each call draws other lots, and so names other keys.
+        let lot =
+            |mark: &Item| u64::from_be_bytes(prefix(blake3::keyed_hash(&self.salt, &mark.id.0).as_bytes()));
+        let tiers = [Tier::RevokedMembers, Tier::RevokedSubkeys];
+        let drawn = draw_marks(&view, &tiers, FURTHER_IN_ALL, lot, || host.yield_turn())?;
+        let marked = drawn.into_iter().map(|at| Ok(view.read(at)?.fact.subject().map(|key| prefix(&key.0))));
         let most = FURTHER_IN_ALL.saturating_sub(self.told.len());
         let all = marked.flatten_ok().interleave(orphans.map(|name| Ok(name.key)));
         all.filter_ok(|key| self.told.insert(*key)).take(most).collect()
     }
-}
-
-/// The marks of each sponsor, both in order. Each call draws other lots, and so names other keys.
-fn drawn_marks(host: &Host, salt: &[u8; 32]) -> Result<Vec<(Subtree, Vec<Drawn>)>> {
-    let draw =
-        |mark: &Item| (u64::from_be_bytes(prefix(blake3::keyed_hash(salt, &mark.id.0).as_bytes())), mark.at);
-    let (view, mut by_sponsor) = (host.view()?, BTreeMap::<Subtree, Vec<_>>::new());
-    for mut span in [Tier::RevokedMembers.span(), Tier::RevokedSubkeys.span()] {
-        while let marks @ [_, ..] = &view.next_marks(&mut span)?[..] {
-            for (sponsor, marks) in &marks.iter().chunk_by(|mark| address::chain_at(&mark.address)) {
-                by_sponsor.entry(sponsor).or_default().extend(marks.map(draw));
-            }
-            host.yield_turn()?;
-        }
-    }
-    let mut by_sponsor = Vec::from_iter(by_sponsor);
-    for (_, marks) in &mut by_sponsor {
-        marks.sort_unstable();
-        marks.truncate(FURTHER_IN_ALL);
-    }
-    Ok(by_sponsor)
-}
-
-/// A mark's lot, and where it is recorded.
-type Drawn = (u64, Position);
-
-/// The subtrees take turns at every level from `depth` down. It is lazy, since few of a large store's marks are named.
-fn in_turns(sponsors: &[(Subtree, Vec<Drawn>)], depth: usize) -> Box<dyn Iterator<Item = Drawn> + '_> {
-    if let [(_, marks)] = sponsors {
-        return Box::new(marks.iter().copied());
-    }
-    let children = sponsors.chunk_by(|(a, _), (b, _)| a.get(depth) == b.get(depth));
-    Box::new(children.map(|child| in_turns(child, depth + 1).enumerate()).kmerge().map(|(_, mark)| mark))
 }
 
 /// The refuser's part. Only what the peer sends in vain is bounded: an enrolled key can be revoked just once.

@@ -3,5 +3,6 @@
 pub mod datagrams;
 pub mod early_reading;
 pub mod many_at_once;
+pub mod partial_carriers;
 pub mod reach;
 pub mod surveys;

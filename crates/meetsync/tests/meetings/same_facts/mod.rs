@@ -2,7 +2,7 @@
 
 pub mod busy;
 pub mod no_room;
-mod partial_devices;
+pub mod partial_devices;
 pub mod reports;
 pub mod slots;
 pub mod syncing;

@@ -16,7 +16,7 @@ use meetsync_testkit::{Member, Network, scope};
 use crate::witnesses::answers::why;
 
 /// Teams 0 and 3 are in the region `r0`, and teams 1 and 4 in `r1`.
-fn keeping(scopes: &[&str]) -> Settings {
+pub fn keeping(scopes: &[&str]) -> Settings {
     Settings { keep: scopes.iter().map(|it| scope(it)).collect(), ..settings() }
 }
 
@@ -24,7 +24,7 @@ fn join(net: &Network, member: &Member, scopes: &[&str]) -> Device {
     Device::join(net.platform(), member.identity(), keeping(scopes)).unwrap()
 }
 
-fn caught_up(net: &Network, member: &Member, scopes: &[&str], depot: &Device) -> Device {
+pub fn caught_up(net: &Network, member: &Member, scopes: &[&str], depot: &Device) -> Device {
     let device = join(net, member, scopes);
     reconcile([&device, depot]);
     assert!(device.status().unwrap().confirmed);
@@ -32,7 +32,7 @@ fn caught_up(net: &Network, member: &Member, scopes: &[&str], depot: &Device) ->
 }
 
 #[track_caller]
-fn reconcile([dialer, listener]: [&Device; 2]) {
+pub fn reconcile([dialer, listener]: [&Device; 2]) {
     for report in meet(dialer, listener) {
         assert!(report.outcome == Outcome::Partial && report.unsettled.is_empty(), "{report:?}");
     }
@@ -160,7 +160,9 @@ fn an_idle_meeting_costs_what_it_does_between_whole_devices() {
             meeting.assert_both(Outcome::Partial);
             assert!(meeting.reports.iter().all(|report| report.witnessed));
             // One frame more, if the leader has to hear first what the follower keeps.
-            assert!(meeting.bytes <= usual + 32, "{} bytes against {usual}", meeting.bytes);
+            // If each lacks the other's scope, they also name their revoked subkeys.
+            let names = if peer.key() == stranger.key() { 1024 } else { 0 };
+            assert!(meeting.bytes <= usual + 32 + names, "{} bytes against {usual}", meeting.bytes);
         }
     });
 }

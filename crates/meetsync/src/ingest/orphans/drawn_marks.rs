@@ -1,0 +1,78 @@
+//! Draws some of a store's marks, in equal shares down the tree.
+//!
+//! It passes over every mark once, and a thief decides how many there are. So it holds only those that can still be drawn.
+
+use itertools::Itertools;
+
+use crate::store::address::{self, Tier};
+use crate::store::{Item, Position, StoreError, Subtree, View};
+
+const MARKS_PER_PAUSE: usize = 1024;
+
+/// A mark's turn among those of its subtree, its lot, and where it is recorded.
+type Drawn = (usize, u64, Position);
+
+/// The positions of up to `most` marks. The subtrees take turns at every level, and within a turn the lowest `lot` is first.
+pub(crate) fn draw_marks<E: From<StoreError>>(
+    view: &View,
+    tiers: &[Tier],
+    most: usize,
+    lot: impl Fn(&Item) -> u64,
+    pause: impl Fn() -> Result<(), E>,
+) -> Result<Vec<Position>, E> {
+    let marks_in = |tier: &Tier| {
+        let mut span = tier.span();
+        let batches = std::iter::repeat_with(move || view.next_marks(&mut span));
+        batches.take_while(|batch| !batch.as_ref().is_ok_and(Vec::is_empty)).flatten_ok()
+    };
+    let by_sponsor = tiers.iter().map(marks_in).kmerge_by(|a, b| match (a, b) {
+        (Ok(a), Ok(b)) => a.address[1..] < b.address[1..],
+        (a, _) => a.is_err(),
+    });
+    let (mut draw, mut sponsor) = (Draw { most, levels: vec![Vec::new(); 2] }, Subtree::default());
+    for (count, mark) in (1..).zip(by_sponsor) {
+        let mark = mark?;
+        let next = address::chain_at(&mark.address);
+        if next != sponsor {
+            draw.close_below(next.iter().zip(sponsor.iter()).take_while(|(a, b)| a == b).count());
+            draw.levels.resize(next.len() + 2, Vec::new());
+            sponsor = next;
+        }
+        draw.add([(0, lot(&mark), mark.at)]);
+        if count % MARKS_PER_PAUSE == 0 {
+            pause()?;
+        }
+    }
+    draw.close_below(0);
+    Ok(draw.close().map(|(.., at)| at).collect())
+}
+
+struct Draw {
+    most: usize,
+    /// What has been drawn in each subtree from the whole network down to the present sponsor's, and last of its own marks.
+    levels: Vec<Vec<Drawn>>,
+}
+
+impl Draw {
+    fn add(&mut self, marks: impl IntoIterator<Item = Drawn>) {
+        let level = self.levels.last_mut().expect("the whole network is closed last");
+        level.extend(marks);
+        if level.len() >= 2 * self.most {
+            level.sort_unstable();
+            level.truncate(self.most);
+        }
+    }
+
+    fn close_below(&mut self, depth: usize) {
+        while self.levels.len() > depth + 1 {
+            let marks = self.close();
+            self.add(marks);
+        }
+    }
+
+    /// The marks of the lowest level, with their turns in the one above.
+    fn close(&mut self) -> impl Iterator<Item = Drawn> + use<> {
+        let in_order = self.levels.pop().into_iter().flatten().sorted_unstable().take(self.most);
+        in_order.enumerate().map(|(turn, (_, lot, at))| (turn, lot, at))
+    }
+}

@@ -1,0 +1,103 @@
+//! A partial device hands a revocation to a peer that trusts the key in a scope which the carrier does not keep.
+
+use meetsync::fact::{Fact, Role};
+use meetsync::{Caps, Device, Settings};
+use meetsync_testkit::link::both_ways;
+use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+use meetsync_testkit::{Member, Network};
+
+use crate::same_facts::partial_devices::{caught_up, keeping, reconcile};
+
+/// The enrollments and the revocations of so many subkeys.
+fn replaced(net: &Network, sponsor: &Member, count: usize, date: u32) -> (Vec<Fact>, Vec<Fact>) {
+    let subkeys = (0..count).map(|_| net.enroll(sponsor, Role::Subkey));
+    subkeys.map(|subkey| (subkey.enrollment(), sponsor.revoke_on(date, &subkey, &[]))).unzip()
+}
+
+/// Two phones that keep the regions of the first two teams.
+fn unlike_phones(net: &Network) -> [Device; 2] {
+    let depot = net.device(&net.root, &[]);
+    [(0, "r0"), (1, "r1")].map(|(team, kept)| caught_up(net, &net.teams[team][1], &[kept], &depot))
+}
+
+/// Revokes a subkey of the first region, and returns the same key as one of the second.
+fn revoke_shared(net: &Network, revoker: &Device) -> Member {
+    let (north, south) = (&net.teams[0][1], &net.teams[1][1]);
+    let shared = net.enroll(north, Role::Subkey);
+    give(revoker, &[shared.enrollment(), net.revoke(north, &shared)]);
+    net.enroll_again(south, &shared, Role::Subkey)
+}
+
+/// Whether such a revocation crosses, with so many later ones by that device of the first team.
+fn crosses_behind(later: usize, signer: usize, order: fn([&Device; 2]) -> [&Device; 2]) -> bool {
+    let net = Network::new();
+    let [revoker, peer] = unlike_phones(&net);
+    let shared = revoke_shared(&net, &revoker);
+    give(&peer, &[shared.enrollment()]);
+    let (enrolled, revoked) = replaced(&net, &net.teams[0][signer], later, 0);
+    give(&revoker, &[&enrolled[..], &revoked].concat());
+    reconcile(order([&revoker, &peer]));
+    assert_eq!(count_held(&peer, &revoked), 0);
+    is_revoked(&peer, &shared)
+}
+
+#[test]
+fn a_subkey_with_a_sponsor_in_the_scope_of_each_is_revoked_on_both_and_no_other_crosses() {
+    both_ways(|order| assert!(crosses_behind(0, 1, order) && crosses_behind(200, 1, order)));
+}
+
+#[test]
+fn a_teammates_flood_of_revoked_subkeys_does_not_hide_it() {
+    assert!(crosses_behind(8200, 2, |pair| pair));
+}
+
+#[test]
+#[should_panic(expected = "crosses_behind")] // Known issue: bug 2400.
+fn nor_does_a_flood_by_its_own_sponsor() {
+    assert!(crosses_behind(8200, 1, |pair| pair));
+}
+
+#[test]
+fn names_that_were_heard_in_vain_count_again_once_the_key_is_enrolled() {
+    both_ways(|order| {
+        let net = Network::new();
+        let [revoker, peer] = unlike_phones(&net);
+        let shared = revoke_shared(&net, &revoker);
+        let (enrolled, revoked) = replaced(&net, &net.teams[0][1], 200, 0);
+        give(&revoker, &[enrolled, revoked].concat());
+        reconcile(order([&revoker, &peer]));
+        give(&peer, &[shared.enrollment()]);
+        assert!(!is_revoked(&peer, &shared));
+        reconcile(order([&revoker, &peer]));
+        assert!(is_revoked(&peer, &shared));
+    });
+}
+
+#[test]
+fn new_revocations_cross_beside_more_old_ones_of_other_scopes_than_a_meeting_names() {
+    const OLD: u32 = 1000;
+    both_ways(|order| {
+        // The new ones come last from a signer whose clock is behind, or between two bundles.
+        for (date, is_last) in [(0, true), (OLD + 1, false)] {
+            let net = Network::new();
+            let (sponsor, thief) = (&net.teams[1][1], &net.teams[2][1]);
+            let stolen = [(); 2].map(|()| net.enroll(sponsor, Role::Subkey));
+            let depot = net.device(&net.root, &stolen.each_ref().map(Member::enrollment));
+            let small =
+                Settings { caps: Caps { orphans_per_offer: 96, ..settings().caps }, ..keeping(&["r0"]) };
+            let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
+            reconcile([&phone, &depot]);
+            let import =
+                || net.teams[1][1..3].iter().for_each(|it| give(&phone, &replaced(&net, it, 60, OLD).1));
+
+            import();
+            give(&phone, &stolen.each_ref().map(|subkey| sponsor.revoke_on(date, subkey, &[])));
+            if !is_last {
+                import();
+            }
+            give(&phone, &replaced(&net, thief, 100, u32::MAX).1);
+            reconcile(order([&phone, &depot]));
+            assert!(stolen.iter().all(|subkey| is_revoked(&depot, subkey)));
+        }
+    });
+}
