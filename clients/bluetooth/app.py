@@ -37,17 +37,19 @@ class App:
         try:
             with contextlib.suppress(ConnectionError):
                 async with self.radio.dial(address, psm) as stream:
-                    report = await self._meet(stream, Side.DIALER)
+                    report = await self._meet(stream, Side.DIALER, address)
         finally:
             self.schedule.ended(address, report)
 
-    async def _meet(self, stream, side):
+    async def _meet(self, stream, side, address=None):
         async def listen():
             while data := await stream.receive():
                 meeting.receive(data)
             meeting.link_closed()
 
         meeting = await in_thread(lambda: self.device.meet(side, PACKET_BYTES))
+        if side == Side.DIALER:
+            self.schedule.began(address, meeting)
         listening = asyncio.create_task(listen())
         self.under_way.add(meeting)
         try:
@@ -55,8 +57,11 @@ class App:
             while packet := await in_thread(meeting.next_packet):
                 if not peer and (peer := meeting.progress().peer) and side == Side.DIALER:
                     # A second meeting with one peer would send the same facts again.
-                    if any(other.progress().peer == peer for other in self.under_way - {meeting}):
+                    others = [other for other in self.under_way - {meeting} if other.progress().peer == peer]
+                    if not all(self.schedule.replaces(address, other.progress()) for other in others):
                         break
+                    for other in others:
+                        await in_thread(other.finish)
                 await stream.send(packet)
         except ConnectionError:
             # What arrived before the link went is worth keeping.

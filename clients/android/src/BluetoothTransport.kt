@@ -5,6 +5,7 @@ import android.bluetooth.BluetoothManager
 import android.bluetooth.le.*
 import android.content.Context
 import android.os.ParcelUuid
+import android.os.SystemClock
 import android.util.Log
 import android.util.LruCache
 import java.util.Base64
@@ -22,8 +23,6 @@ private const val MAX_NEIGHBOURS = 256
 private const val BEACON_NAME_LENGTH = 18
 /** Android demotes a scan that goes on for long. */
 private const val RESCAN_MINUTES = 4L
-/** The profile's 300 seconds, in Android's units of 10 ms. The radio counts them also while the schedule's thread sleeps. */
-private const val LONGEST_ADVERTISEMENT = 30_000
 
 /**
  * Finds neighbours over Bluetooth LE and meets them, until it is closed. Make it while Bluetooth is on, and make
@@ -37,10 +36,11 @@ class BluetoothTransport(
     private val manager = checkNotNull(context.getSystemService(BluetoothManager::class.java))
     private val schedule = device.schedule()
     private val places = Semaphore(MAX_CALLERS)
-    private val listener = Listener(context, manager, ::meetCaller)
+    @Volatile private var advertisement: Advertisement? = null
+    private val listener: Listener = Listener(context, manager, ::resumeAdvertising, ::meetCaller)
     // Only the scan's own object knows that an address is a private one.
     private val neighbours = LruCache<String, BluetoothDevice>(MAX_NEIGHBOURS)
-    private var advertising: AdvertisingSetCallback? = null
+    @Volatile private var advertising: AdvertisingSetCallback? = null
 
     private val scan = object : ScanCallback() {
         override fun onScanResult(type: Int, result: ScanResult) {
@@ -81,7 +81,7 @@ class BluetoothTransport(
 
     private fun meetNeighbour(address: String, psm: Int?) {
         var report: Report? = null
-        logFailure { neighbours[address]?.let { peer -> dial(context, peer, psm) { report = meet(it, Side.DIALER) } } }
+        logFailure { neighbours[address]?.let { peer -> dial(context, peer, psm) { report = meet(it, Side.DIALER, Try(schedule, address)) } } }
         schedule.ended(address, report)
     }
 
@@ -94,7 +94,8 @@ class BluetoothTransport(
     }
 
     // Without a peer it was no meeting: any stranger can connect.
-    private fun meet(link: Link, side: Side) = device.meetOver(link, side).also { if (it.peer != null) onMeeting(it) }
+    private fun meet(link: Link, side: Side, dialed: Try? = null) =
+        device.meetOver(link, side, dialed).also { if (it.peer != null) onMeeting(it) }
 
     private fun startScan() {
         stopScan()
@@ -116,6 +117,8 @@ class BluetoothTransport(
         advertising = object : AdvertisingSetCallback() {
             override fun onAdvertisingSetStarted(set: AdvertisingSet?, power: Int, status: Int) {
                 if (status != ADVERTISE_SUCCESS) Log.w(TAG, "cannot advertise: error $status")
+                if (set == null || advertising !== this) return
+                advertisement = Advertisement(SystemClock::elapsedRealtime) { set.enableAdvertising(true, it, 0) }
             }
 
             override fun onAdvertisingEnabled(set: AdvertisingSet?, isOn: Boolean, status: Int) {
@@ -125,7 +128,12 @@ class BluetoothTransport(
         manager.adapter.bluetoothLeAdvertiser?.startAdvertisingSet(parameters, data, response, null, null, LONGEST_ADVERTISEMENT, 0, advertising)
     }
 
+    private fun resumeAdvertising(): Unit = logFailure {
+        if (advertisement?.resume() == false) schedule.advertise(listener.psm?.toUByte())
+    }
+
     private fun stopAdvertising() {
+        advertisement = null
         advertising?.let { manager.adapter.bluetoothLeAdvertiser?.stopAdvertisingSet(it) }
     }
 }

@@ -10,6 +10,7 @@ import kotlin.concurrent.thread
 import org.meetsync.Device
 import org.meetsync.Meeting
 import org.meetsync.Report
+import org.meetsync.Schedule
 import org.meetsync.Side
 
 internal const val GIVE_UP_SECONDS = 30L
@@ -30,9 +31,13 @@ internal val timer = ScheduledThreadPoolExecutor(1) { task -> thread(start = fal
 
 private val underWay = ConcurrentHashMap<Meeting, Device>()
 
+/** A try that a schedule has asked for. */
+internal class Try(val schedule: Schedule, val address: String)
+
 /** Holds one meeting, and closes the link. */
-internal fun Device.meetOver(link: Link, side: Side): Report = link.use {
+internal fun Device.meetOver(link: Link, side: Side, dialed: Try? = null): Report = link.use {
     val meeting = meet(side, WRITE_BYTES)
+    dialed?.run { schedule.began(address, meeting) }
     val reader = thread {
         untilClosed { while (true) meeting.receive(link.read()) }
         meeting.linkClosed()
@@ -42,9 +47,9 @@ internal fun Device.meetOver(link: Link, side: Side): Report = link.use {
         var peer: String? = null
         while (true) {
             val bytes = meeting.nextPacket() ?: break
-            if (peer == null && side == Side.DIALER) {
+            if (peer == null && dialed != null) {
                 peer = meeting.progress().peer
-                if (peer != null && hasAnotherMeeting(meeting, peer)) break
+                if (peer != null && !becomesOnlyMeeting(meeting, peer, dialed)) break
             }
             link.withDeadline { link.write(bytes) }
         }
@@ -57,8 +62,12 @@ internal fun Device.meetOver(link: Link, side: Side): Report = link.use {
 }
 
 /** Two meetings with one peer would send the same facts. */
-private fun Device.hasAnotherMeeting(meeting: Meeting, peer: String) =
-    underWay.any { (other, device) -> device === this && other !== meeting && other.progress().peer == peer }
+private fun Device.becomesOnlyMeeting(meeting: Meeting, peer: String, dialed: Try): Boolean {
+    val others = underWay.filter { (other, device) -> device === this && other !== meeting && other.progress().peer == peer }.keys
+    if (!others.all { dialed.schedule.replaces(dialed.address, it.progress()) }) return false
+    others.forEach { it.finish() }
+    return true
+}
 
 /** A peer that stops answering must not hold a thread for good. */
 internal fun Closeable.withDeadline(wait: () -> Unit) {

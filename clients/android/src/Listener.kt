@@ -8,9 +8,13 @@ import java.io.IOException
 import java.util.concurrent.ConcurrentHashMap
 import kotlin.concurrent.thread
 
-/** `onCaller` must not wait. */
-internal class Listener(context: Context, manager: BluetoothManager, private val onCaller: (Link) -> Unit) :
-    BluetoothGattServerCallback(), AutoCloseable {
+/** `onConnection` is called when any peer connects, even one that never speaks. Neither it nor `onCaller` may wait. */
+internal class Listener(
+    context: Context,
+    manager: BluetoothManager,
+    private val onConnection: () -> Unit,
+    private val onCaller: (Link) -> Unit,
+) : BluetoothGattServerCallback(), AutoCloseable {
 
     private class Caller(val link: GattLink, val notifications: Operations)
 
@@ -35,7 +39,7 @@ internal class Listener(context: Context, manager: BluetoothManager, private val
 
     /** One caller who fails must not end it. Nothing tells that from a socket that has gone, so it pauses. */
     private fun takeCalls(channels: BluetoothServerSocket) {
-        while (!isClosed) untilClosed { onCaller(L2capLink(channels.accept())) } ?: Thread.sleep(1000)
+        while (!isClosed) untilClosed { onCaller(L2capLink(channels.accept().also { onConnection() })) } ?: Thread.sleep(1000)
     }
 
     override fun close() {
@@ -91,6 +95,7 @@ internal class Listener(context: Context, manager: BluetoothManager, private val
     }
 
     override fun onConnectionStateChange(peer: BluetoothDevice, status: Int, state: Int) {
+        if (state == BluetoothProfile.STATE_CONNECTED) onConnection()
         if (state != BluetoothProfile.STATE_DISCONNECTED) return
         mtus.remove(peer)
         callers[peer]?.link?.close()

@@ -13,7 +13,8 @@ fun main() {
     creditFollowsTheProfile()
     aPeerBeyondItsCreditIsDisconnected()
     theEndStopsAWaitForCredit()
-    println("android: 7 passed, 0 failed")
+    anAdvertisementGoesOnAfterEachCallerUntilItsLifeIsOver()
+    println("android: 8 passed, 0 failed")
 }
 
 fun factsAndARevocationCross(mtu: Int) = Network().use {
@@ -58,6 +59,14 @@ fun theEndStopsAWaitForCredit() {
     link.write(ByteArray(8192))
     GattLink(517, link::onPacket, {}).end()
     check(untilClosed { link.write(ByteArray(1)) } == null)
+}
+
+fun anAdvertisementGoesOnAfterEachCallerUntilItsLifeIsOver() {
+    var now = 5000L
+    val durations = mutableListOf<Int>()
+    val advertisement = Advertisement({ now }) { durations.add(it) }
+    val resumed = listOf(1000, 298_999, 1, 60_000).map { now += it; advertisement.resume() }
+    check(resumed == listOf(true, true, false, false) && durations == listOf(29_900, 1)) { durations }
 }
 
 /** An admin that holds 300 rosters and a revocation, and a phone that lacks them. */

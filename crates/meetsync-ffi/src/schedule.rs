@@ -1,7 +1,8 @@
 //! Whom to meet and when. The library's schedule never waits, so this adds the waiting, and a thread that tells
 //! it of new facts.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use meetsync::Report;
@@ -9,14 +10,15 @@ use meetsync::platform::Process;
 use meetsync::transport::{self, Hint, Meter, Next};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::Meeting;
 use crate::background::{Background, Bell};
 use crate::error::{Result, check_process};
 
 /// What the app's transport is to do now.
 #[derive(uniffi::Enum)]
 pub enum TransportTask {
-    /// Meet this peer as the dialer, on another thread, and then call `Schedule.ended` whatever happened.
-    /// `psm` is that of the L2CAP channel which its beacon names.
+    /// Meet this peer as the dialer, on another thread. Give the meeting to `Schedule.began`, and call `Schedule.ended`
+    /// whatever happened. `psm` is that of the L2CAP channel which its beacon names.
     Dial { address: String, psm: Option<u8> },
     /// Stop advertising, and start again from a new address with this beacon, or with none.
     Advertise { beacon: Option<Vec<u8>> },
@@ -38,6 +40,8 @@ struct Shared {
     /// Likewise, so that it does not keep the folder locked.
     device: Mutex<Option<meetsync::Device>>,
     changed: Condvar,
+    /// Those of the tries under way, by address. It is locked last.
+    meetings: Mutex<HashMap<String, Weak<Meeting>>>,
 }
 
 #[uniffi::export]
@@ -52,6 +56,9 @@ impl Schedule {
             match schedule.as_mut()?.next_task() {
                 Next::Dial { address, psm } => return Some(TransportTask::Dial { address, psm }),
                 Next::Advertise { beacon } => return Some(TransportTask::Advertise { beacon }),
+                Next::HangUp { address } => {
+                    MutexGuard::unlocked(&mut schedule, || self.shared.hang_up(&address))
+                }
                 Next::SaveMeter { meter } => MutexGuard::unlocked(&mut schedule, || self.shared.save(&meter)),
                 Next::Wait { time: Some(time) } => drop(self.shared.changed.wait_for(&mut schedule, time)),
                 Next::Wait { time: None } => self.shared.changed.wait(&mut schedule),
@@ -112,9 +119,29 @@ impl Schedule {
         self.shared.change(|schedule| schedule.metered_bytes_left()).flatten()
     }
 
+    /// A try has its meeting. Call it before `next_packet`. The schedule then ends a long meeting when there is news for its
+    /// peer, or another peer needs its place, and dials again. Without this call, those wait for as long as it lasts.
+    pub fn began(&self, address: String, meeting: Arc<Meeting>) {
+        if !self.shared.opener.is_current() {
+            return;
+        }
+        self.shared.meetings.lock().insert(address.clone(), Arc::downgrade(&meeting));
+        let shared = self.shared.clone();
+        meeting.on_admit(move || _ = shared.change(|schedule| schedule.admitted(&address)));
+    }
+
+    /// A try by radio has reached a peer with which another meeting is under way, whose `progress` is `other`. If this is
+    /// true, `finish` that one, since it began before the news that the try brings. Otherwise end the try.
+    pub fn replaces(&self, address: String, other: Report) -> bool {
+        self.shared.change(|schedule| schedule.replaces(&address, &other)).unwrap_or(false)
+    }
+
     /// A try has ended: with the meeting's report, or with none if there was no connection.
     pub fn ended(&self, address: String, report: Option<Report>) {
-        self.shared.change(|schedule| schedule.ended(&address, report.as_ref()));
+        self.shared.change(|schedule| {
+            self.shared.meetings.lock().remove(&address);
+            schedule.ended(&address, report.as_ref());
+        });
     }
 
     /// Makes `next_task` give nothing, now and from now on.
@@ -132,6 +159,7 @@ impl Schedule {
             schedule,
             device: Mutex::new(Some(device.clone())),
             changed: Condvar::new(),
+            meetings: Mutex::default(),
         });
         // Here too, so that what is heard straight away can be compared.
         shared.update(&device);
@@ -167,6 +195,13 @@ impl Shared {
         // A damaged store has no news, and announces its repair.
         if let Ok(holdings) = device.holdings() {
             self.change(|schedule| schedule.update(holdings));
+        }
+    }
+
+    fn hang_up(&self, address: &str) {
+        let meeting = self.meetings.lock().get(address).and_then(Weak::upgrade);
+        if let Some(meeting) = meeting {
+            meeting.hang_up();
         }
     }
 

@@ -13,7 +13,7 @@ use std::task::Wake;
 use std::time::Duration;
 
 use meetsync::platform::Process;
-use meetsync::transport::{Driver, DriverStep};
+use meetsync::transport::{Driver, DriverStep, Next};
 use meetsync::{CallerError, Fault, Outcome, Report, Session};
 use parking_lot::{Condvar, Mutex};
 
@@ -43,6 +43,7 @@ struct Running {
     driver: Driver,
     /// Why the driver stopped, once it has.
     why_over: Option<&'static str>,
+    on_admit: Option<Box<dyn FnOnce() + Send>>,
 }
 
 /// What `next_packet` waits for.
@@ -76,11 +77,24 @@ impl Meeting {
         Self {
             opener: Process::current(),
             packet_bytes,
-            running: Mutex::new(Some(Running { driver, why_over: None })),
+            running: Mutex::new(Some(Running { driver, why_over: None, on_admit: None })),
             input,
             report: Mutex::default(),
             slower: Mutex::default(),
         }
+    }
+
+    pub(crate) fn on_admit(&self, call: impl FnOnce() + Send + 'static) {
+        if self.opener.is_current()
+            && let Some(running) = self.running.lock().as_mut()
+        {
+            running.on_admit = Some(Box::new(call));
+        }
+    }
+
+    /// It gives no more packets. This returns at once.
+    pub(crate) fn hang_up(&self) {
+        self.end_input(Next::HANG_UP_REASON);
     }
 
     fn end_input(&self, why: &'static str) {
@@ -169,16 +183,19 @@ impl Meeting {
         }
         loop {
             let mut running = self.running.lock();
-            let Running { driver, why_over } =
+            let Running { driver, why_over, on_admit } =
                 running.as_mut().filter(|running| running.why_over.is_none())?;
             // It would otherwise send all that its window allows, and the peer would get that twice.
-            if self.input.inbox.lock().ended == Some(MOVED) {
+            if matches!(self.input.inbox.lock().ended, Some(MOVED | Next::HANG_UP_REASON)) {
                 return None;
             }
             let mut packets = Packets { meeting: self, written: None };
             let step = driver.step(&mut packets);
             *self.report.lock() = driver.session().report();
             self.end_slower(driver.session());
+            if let Some(call) = on_admit.take_if(|_| driver.session().is_admitted()) {
+                call();
+            }
             if let DriverStep::Over(why) = step {
                 *why_over = Some(self.input.inbox.lock().ended.unwrap_or(why));
             }
@@ -216,7 +233,7 @@ impl Meeting {
         }
         self.end_input("this side ended it");
         let mut running = self.running.lock();
-        if let Some(Running { driver, why_over }) = running.take() {
+        if let Some(Running { driver, why_over, .. }) = running.take() {
             let mut session = driver.into_session();
             let mut unread = std::mem::take(&mut self.input.inbox.lock().bytes);
             if !unread.is_empty() {

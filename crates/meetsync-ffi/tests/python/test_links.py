@@ -65,6 +65,26 @@ class Links(NetworkTest):
         self.assertEqual(slow.facts_received + fast[0].facts_received, BACKLOG)
         self.assertLess(fast[1].facts_sent, BACKLOG, "what had crossed is not sent again")
 
+    def test_the_schedule_ends_a_long_meeting_for_a_revocation_and_dials_again(self):
+        schedule = self.phone.schedule()
+        schedule.listed("root")
+        self.assertEqual(schedule.next_task().address, "root")
+        slow, other = self.phone.meet(Side.DIALER, PACKET_BYTES), self.root.meet(Side.LISTENER, PACKET_BYTES)
+        schedule.began("root", slow)
+        revocation = self.lost.revoke(self.lost.plan_revocation(self.lost.key()))
+        with ThreadPoolExecutor() as threads:
+            sending = threads.submit(carry, slow, other)
+            for _ in range(300):
+                slow.receive(other.next_packet())
+            self.eventually(lambda: slow.progress().facts_received > 0)
+            self.phone.add_facts([revocation.encoded])
+            sending.result()
+        other.finish()
+        self.assertIn("to make way", slow.finish().reason)
+        schedule.ended("root", slow.finish())
+        self.assertEqual(schedule.next_task().address, "root")
+        self.assertTrue(schedule.replaces("root", slow.finish()))
+
     def test_it_stays_if_the_faster_link_fails_or_leads_to_another_device(self):
         stranger = self.join()
 

@@ -46,7 +46,7 @@ pub fn hear(input: &[u8]) {
                 schedule.ended(&address, None);
                 false
             }
-            Next::Advertise { .. } | Next::SaveMeter { .. } => false,
+            Next::HangUp { .. } | Next::Advertise { .. } | Next::SaveMeter { .. } => false,
             Next::Wait { time } => time != Some(Duration::ZERO),
         });
         assert!(comes_to_rest, "the schedule spins");

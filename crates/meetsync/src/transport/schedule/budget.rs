@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::entry::{AddressEntry, AddressSource};
 use super::meter::{Meter, Ration};
 use super::routine::{Account, RoutineBudget};
+use super::tries::Ending;
 use crate::meeting::Report;
 
 pub struct Budget {
@@ -13,7 +14,7 @@ pub struct Budget {
     pub meter: Option<Meter>,
     metered: BTreeSet<String>,
     /// No peer is kept waiting for longer, so that neither of the two goes stale.
-    longest_wait: Duration,
+    pub longest_wait: Duration,
     /// The one whose turn it is comes first.
     paths: [Path; 4],
 }
@@ -77,18 +78,27 @@ impl Budget {
         }
     }
 
+    /// Calling a peer that is out of reach is free, but not on a metered link that connects and then proves no key.
+    fn account(&self, address: &str, entry: &AddressEntry) -> Option<Account> {
+        let is_in_vain =
+            entry.ending == Some(Ending::Unproved) && !entry.is_urgent && self.is_metered(address);
+        entry.account().or(is_in_vain.then_some(Account::Admitted))
+    }
+
+    /// From when an address is owed a try, whatever that costs.
+    pub fn owed_at(&self, entry: &AddressEntry) -> Duration {
+        (entry.connected_at + self.longest_wait).min(entry.debt.map_or(Duration::MAX, |debt| debt.free_at))
+    }
+
     pub fn allows_at(&self, address: &str, entry: &AddressEntry, is_stale: bool) -> Duration {
-        let routine = entry.account().map(|account| self.routine.allows_at(account, is_stale));
+        let routine = self.account(address, entry).map(|account| self.routine.allows_at(account, is_stale));
         let meter = self.meter.as_ref().filter(|_| !entry.is_urgent && self.is_metered(address));
-        routine
-            .max(meter.map(Meter::allows_at))
-            .unwrap_or_default()
-            .min(entry.connected_at + self.longest_wait)
+        routine.max(meter.map(Meter::allows_at)).unwrap_or_default().min(self.owed_at(entry))
     }
 
     pub fn pay(&mut self, address: &str, entry: &AddressEntry, now: Duration) -> Payment {
-        let can_wait = !entry.is_urgent && now < entry.connected_at + self.longest_wait;
-        let account = entry.account().filter(|_| can_wait);
+        let can_wait = !entry.is_urgent && now < self.owed_at(entry);
+        let account = self.account(address, entry).filter(|_| can_wait);
         if let Some(account) = account {
             self.routine.charge(account, now);
         }
@@ -111,6 +121,6 @@ impl Budget {
     }
 }
 
-fn moved_bytes(report: &Report) -> u64 {
+pub fn moved_bytes(report: &Report) -> u64 {
     report.bytes_sent.saturating_add(report.bytes_received)
 }

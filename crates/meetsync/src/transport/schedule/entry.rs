@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use super::Attempt;
+use super::debt::Debt;
+use super::hanging_up::Patience;
 use super::routine::Account;
+use super::tries::Ending;
 use crate::fact::Key;
 use crate::transport::Hint;
 use crate::transport::beacon::Beacon;
@@ -14,6 +17,8 @@ const NEAR_FOR: Duration = Duration::from_secs(15);
 const HEAD_START_IF_REVOCATIONS_DIFFER: Duration = Duration::from_secs(10);
 const TIME_FOR_THE_CARRIER_TO_CALL: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IN_A_TIE: Duration = Duration::from_millis(500);
+/// After so many broken meetings in a row, further tries are routine. Or a peer could have tries without end by cutting each.
+const FREE_RETRIES: u32 = 3;
 
 pub struct AddressEntry {
     pub source: AddressSource,
@@ -22,13 +27,20 @@ pub struct AddressEntry {
     pub due: Option<Duration>,
     pub pause: Duration,
     pub last: Option<Attempt>,
-    /// It is owed a try that no budget holds back.
+    /// Only this device's own news and clock make one.
+    pub debt: Option<Debt>,
+    /// No budget holds back its next try, because of an announcement or a beacon. Anyone can forge or replay those.
     pub is_urgent: bool,
     pub rumor: Option<Rumor>,
-    /// When a try last got a connection, or else when the address was added.
+    /// When the last try that got a connection began, since agreements have that date. At first, when it was added.
     pub connected_at: Duration,
-    /// The last meeting was cut, so more is waiting to cross.
-    pub was_cut: bool,
+    /// The try under way, or else the last, reached a member, however it ended.
+    pub has_answered: bool,
+    /// How many meetings have broken since one finished.
+    pub breaks: u32,
+    /// Of the last try that got a connection.
+    pub ending: Option<Ending>,
+    pub patience: Patience,
     /// It was cut at its limit of bytes.
     pub has_backlog: bool,
     /// The key that was admitted at this address. A key is recorded for one address only, since a thief can
@@ -67,10 +79,10 @@ pub struct Sighting {
     pub hint: Hint,
 }
 
-/// Each queue has its own limit on concurrent tries, so that neither false announcements nor absent peers
-/// hold up a revocation.
+/// Each queue has its own limit on concurrent tries, so that one kind of address holds up no other.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum DialQueue {
+    Listed,
     Present,
     Absent,
     Unproven,
@@ -81,17 +93,30 @@ pub enum DialQueue {
 impl DialQueue {
     pub fn places(self) -> usize {
         match self {
+            // Only the operator adds to them.
+            Self::Listed => usize::MAX,
             Self::Present | Self::Absent | Self::Unproven => 16,
             // A phone holds about seven connections, callers among them, and they share the air.
             Self::HeardWithBeacon | Self::HeardWithout => 2,
         }
+    }
+
+    /// Each of these addresses has a key of its own, and any number of them may have just gone out of range.
+    pub fn always_has_room_for_debts(self) -> bool {
+        matches!(self, Self::Present | Self::Absent)
+    }
+
+    pub fn is_radio(self) -> bool {
+        matches!(self, Self::HeardWithBeacon | Self::HeardWithout)
     }
 }
 
 impl AddressEntry {
     pub fn new(source: AddressSource, now: Duration, due: Duration) -> Self {
         Self {
-            is_urgent: !matches!(source, AddressSource::Heard(_)),
+            // A restart forgets what was owed.
+            debt: (source == AddressSource::Listed).then(Debt::default),
+            is_urgent: matches!(source, AddressSource::Found(_)),
             source,
             since: now,
             due: Some(due),
@@ -99,22 +124,35 @@ impl AddressEntry {
             last: None,
             rumor: None,
             connected_at: now,
-            was_cut: false,
+            has_answered: false,
+            breaks: 0,
+            ending: None,
+            patience: Patience::default(),
             has_backlog: false,
             key: None,
             said_goodbye: false,
         }
     }
 
-    /// What pays for the next try, if that is routine. It is not where a revocation may be waiting: at a peer that is
-    /// new or back in range, unless its beacon says otherwise.
+    /// What pays for the next try, if that is routine.
     pub fn account(&self) -> Option<Account> {
         match self.last {
-            _ if self.is_urgent || self.was_cut => None,
-            None | Some(Attempt::Unreachable) => (self.hint() == Hint::Same).then_some(Account::Admitted),
-            Some(Attempt::News | Attempt::NothingNew) => Some(Account::Admitted),
+            _ if self.may_lack_revocations() || self.has_free_retry() => None,
+            // This side ended it, so more is waiting to cross.
+            _ if matches!(self.ending, Some(Ending::HungUp | Ending::AtByteLimit)) => None,
             Some(Attempt::Refused) => Some(Account::Refused),
+            _ => Some(Account::Admitted),
         }
+    }
+
+    pub fn has_free_retry(&self) -> bool {
+        (1..=FREE_RETRIES).contains(&self.breaks)
+    }
+
+    /// A peer that is new or back in range may, or may carry one, unless its beacon says otherwise.
+    pub fn may_lack_revocations(&self) -> bool {
+        let was_away = matches!(self.last, None | Some(Attempt::Unreachable)) && !self.has_answered;
+        self.is_urgent || (was_away && self.hint() != Hint::Same)
     }
 
     pub fn sighting(&self) -> Option<&Sighting> {
@@ -131,13 +169,16 @@ impl AddressEntry {
 
     /// The news may be the enrollment of a peer that was refused. But on a radio a refusal may be a stranger's bait.
     pub fn may_take_news(&self) -> bool {
-        !self.has_failed() || (self.last == Some(Attempt::Refused) && self.sighting().is_none())
+        self.has_answered
+            || !self.has_failed()
+            || (self.last == Some(Attempt::Refused) && self.sighting().is_none())
     }
 
     pub fn queue(&self) -> DialQueue {
         match self.source {
             AddressSource::Heard(Sighting { beacon: Some(_), .. }) => DialQueue::HeardWithBeacon,
             AddressSource::Heard(_) => DialQueue::HeardWithout,
+            AddressSource::Listed => DialQueue::Listed,
             AddressSource::Found(_) if self.key.is_none() => DialQueue::Unproven,
             _ if self.has_failed() => DialQueue::Absent,
             _ => DialQueue::Present,
@@ -151,6 +192,11 @@ impl AddressEntry {
     /// How long after it is due others may still overtake it.
     pub fn yields_for(&self) -> Duration {
         if self.hint().shows_a_difference() { Duration::ZERO } else { HEAD_START_IF_REVOCATIONS_DIFFER }
+    }
+
+    pub fn owe(&mut self, now: Duration) {
+        self.debt = Some(Debt::default());
+        self.bring_forward(now);
     }
 
     pub fn hurry(&mut self, to: Duration) {

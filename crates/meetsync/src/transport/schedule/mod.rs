@@ -2,21 +2,24 @@
 //! transport tells it what was heard and what happened.
 //!
 //! Each address is due at some time of its own. Urgent news makes all due at once ([`urgency`]), and other tries wait
-//! for the [`budget`].
+//! for the [`budget`]. What an address is then owed is its [`debt`], and no long meeting holds that up ([`hanging_up`]).
 
 mod bucket;
 mod budget;
+mod debt;
 mod entry;
+mod hanging_up;
 mod meter;
 mod rounds;
 mod routine;
 mod tasks;
 #[cfg(test)]
 mod tests;
+mod tries;
 mod urgency;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,10 +33,13 @@ use crate::fact::Key;
 use crate::meeting::{Outcome, Report};
 use crate::platform::Clock;
 use crate::{Device, Error};
-use budget::{Budget, Payment};
+use budget::{Budget, moved_bytes};
+use debt::Debt;
 use entry::{AddressEntry, AddressSource, DialQueue, Rumor};
+use hanging_up::Patience;
 pub use meter::Meter;
 pub use tasks::{Attempt, Next, Peer};
+use tries::{Ending, Stage, Try};
 use urgency::{Round, Urgency};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -45,6 +51,8 @@ const LONGEST_PAUSE_IF_UNREACHABLE: Duration = Duration::from_secs(30);
 const LONGEST_PAUSES: (Duration, Duration) = (Duration::from_millis(100), DAY);
 /// Two, since one may be the peer that the rumor came from.
 const RUMOR_FANOUT: usize = 2;
+/// A rumor that is still being told after this long goes to all, or slow and absent peers would hold it up in turn.
+const LONGEST_RUMOR: Duration = Duration::from_secs(5);
 /// Anyone can announce any number of addresses.
 const MAX_FOUND: usize = 256;
 /// The longest that one address and beacon are advertised. No system changes the address by itself so soon.
@@ -61,19 +69,13 @@ pub struct Schedule {
     longest_pause: Duration,
     holdings: Option<Holdings>,
     urgency: Urgency,
+    rumor_ends: Option<Duration>,
     budget: Budget,
     is_battery_low: bool,
     beacon_key: Option<BeaconKey>,
     advertising: Option<Advertising>,
     clock: Arc<dyn Clock>,
     random: ChaCha8Rng,
-}
-
-struct Try {
-    queue: DialQueue,
-    payment: Payment,
-    was_urgent: bool,
-    tells_rumor: bool,
 }
 
 struct Advertising {
@@ -108,6 +110,7 @@ impl Schedule {
             longest_pause,
             holdings: None,
             urgency: Urgency::new(own_key),
+            rumor_ends: None,
             budget: Budget::new(longest_pause, longest_wait),
             is_battery_low: false,
             beacon_key: None,
@@ -121,7 +124,7 @@ impl Schedule {
     /// answers. Listing it again makes it due at once, as when its name has come to mean another host.
     pub fn listed(&mut self, address: String) {
         if let Some(entry) = self.entries.get_mut(&address) {
-            entry.hurry(self.clock.uptime());
+            entry.owe(self.clock.uptime());
         }
         self.add(address, AddressSource::Listed);
     }
@@ -146,7 +149,11 @@ impl Schedule {
     /// An announcement was withdrawn. A peer that has been met there is tried once more, to see if that is so.
     pub fn lost(&mut self, name: &str) {
         let (source, now) = (AddressSource::Found(name.into()), self.clock.uptime());
-        self.entries.retain(|_, entry| entry.source != source || entry.key.is_some());
+        self.entries.retain(|address, entry| {
+            entry.source != source
+                || entry.key.is_some()
+                || self.dialing.get(address).is_some_and(Try::is_admitted)
+        });
         for entry in self.entries.values_mut().filter(|entry| entry.source == source) {
             (entry.said_goodbye, entry.is_urgent, entry.due) = (true, true, Some(now));
         }
@@ -215,7 +222,7 @@ impl Schedule {
     }
 
     /// Tells the schedule what the device now holds. After a revocation, every peer that may lack it is due at once,
-    /// and again after any try that is under way. After an enrollment or a change to a roster, they are due soon.
+    /// and a long meeting with it is begun anew. After an enrollment or a change to a roster, they are due soon.
     /// Other facts wait for the budget, so that several share a meeting.
     pub fn update(&mut self, holdings: Holdings) {
         let (now, before) = (self.clock.uptime(), self.holdings.take());
@@ -258,7 +265,8 @@ impl Schedule {
         self.entries
             .retain(|_, entry| entry.sighting().is_none_or(|last| now < last.at + ADVERTISEMENT_LIFE));
         self.begin_round(now);
-        if let Some(next) = self.advertisement(now).or_else(|| self.dial(now)) {
+        self.end_rumor(now);
+        if let Some(next) = self.advertisement(now).or_else(|| self.dial(now)).or_else(|| self.hang_up(now)) {
             return next;
         }
         // After the dialing, so that no revocation waits for the disk.
@@ -266,15 +274,21 @@ impl Schedule {
             return Next::SaveMeter { meter };
         }
         let advertising = self.advertising.iter().filter(|_| self.holdings.is_some()).map(|own| own.due);
-        let due =
-            self.waiting(now).map(|(due, ..)| due).chain(advertising).chain(self.urgency.next_due()).min();
+        let timers = [self.urgency.next_due(), self.rumor_ends, self.next_hang_up(now).map(|(at, _)| at)];
+        let due = self
+            .waiting(now)
+            .map(|(due, ..)| due)
+            .chain(advertising)
+            .chain(timers.into_iter().flatten())
+            .min();
         Next::Wait { time: due.map(|due| due.saturating_sub(now)) }
     }
 
     /// A try has ended: with the meeting's report, or with none if there was no connection.
     pub fn ended(&mut self, address: &str, report: Option<&Report>) {
-        let (attempt, jitter) = (report.map_or(Attempt::Unreachable, Attempt::of), self.jitter());
-        self.settle(address, report);
+        let ending = Ending::of(report, self.dialing.get(address));
+        let (attempt, jitter) = (ending.attempt(report), self.jitter());
+        self.settle(address, ending, report);
         self.entries
             .retain(|at, entry| !(at == address && entry.said_goodbye && attempt == Attempt::Unreachable));
         // A radio address soon changes, so no key is recorded for it.
@@ -284,7 +298,7 @@ impl Schedule {
         // A key stays with an address that still answers, since anyone can relay its meetings from another
         // address.
         for (_, other) in self.entries.iter_mut().filter(|(at, _)| *at != address) {
-            if other.key == admitted && other.queue() == DialQueue::Present {
+            if other.key == admitted && !other.has_failed() {
                 admitted = None;
             }
             other.key.take_if(|key| Some(*key) == admitted);
@@ -294,6 +308,10 @@ impl Schedule {
         entry.said_goodbye &= entry.due.is_some();
         let doubled = entry.pause.saturating_mul(2).max(SHORTEST_PAUSE);
         let pause = match attempt {
+            _ if ending == Ending::HungUp || (ending == Ending::Hindered && entry.debt.is_some()) => {
+                Duration::ZERO
+            }
+            _ if ending == Ending::Broken && entry.has_free_retry() => SHORTEST_PAUSE,
             Attempt::News => SHORTEST_PAUSE,
             // Its beacon will tell of a revocation, and it will call with other news.
             Attempt::NothingNew if entry.hint() == Hint::Same => self.longest_pause,
@@ -304,6 +322,7 @@ impl Schedule {
         entry.bring_forward(self.clock.uptime() + shortened(entry.pause, jitter));
         entry.key = admitted.or(entry.key);
         entry.last = Some(attempt);
+        entry.has_answered = attempt != Attempt::Refused && report.is_some_and(|it| it.peer.is_some());
         if let AddressSource::Heard(sighting) = &mut entry.source {
             sighting.is_since_last_try = false;
         }
@@ -325,20 +344,21 @@ impl Schedule {
     fn begin_round(&mut self, now: Duration) {
         let Some(round) = self.urgency.begin_round(now) else { return };
         for (address, entry) in &mut self.entries {
-            let is_owed = match round {
-                Round::UnstoredRevocation => true,
-                Round::Revocation => entry.hint() != Hint::Same,
-                Round::OwnDecision | Round::OthersDecision => {
-                    entry.may_take_news() && !self.budget.is_metered(address)
+            match round {
+                Round::Revocation if entry.hint() == Hint::Same => {}
+                Round::Revocation | Round::UnstoredRevocation => entry.owe(now),
+                _ if self.budget.is_metered(address) => {}
+                // It is tried again soon in any case, and must then have a place.
+                _ if !entry.may_take_news() && entry.sighting().is_none() => {
+                    entry.debt = Some(Debt::default())
                 }
-            };
-            if is_owed && round == Round::OthersDecision {
-                entry.rumor = Some(Rumor::Untold);
-            } else if is_owed {
-                entry.hurry(now);
+                _ if !entry.may_take_news() => {}
+                Round::OwnDecision => entry.owe(now),
+                Round::OthersDecision => entry.rumor = Some(Rumor::Untold),
             }
         }
         if round == Round::OthersDecision {
+            self.rumor_ends.get_or_insert(now + LONGEST_RUMOR);
             return self.spread_rumor(RUMOR_FANOUT, now);
         }
         if let Some(advertising) = self.advertising.as_mut().filter(|advertising| advertising.is_outdated) {
@@ -350,14 +370,26 @@ impl Schedule {
         let untold = self.entries.values_mut().filter(|entry| entry.rumor == Some(Rumor::Untold));
         for entry in untold.k_smallest_by_key(peers, |entry| entry.connected_at) {
             entry.rumor = Some(Rumor::ToBeTold);
-            entry.hurry(now);
+            entry.owe(now);
         }
     }
 
-    /// Ends a try. If it broke before a key was proved, whatever it was owed for is still owed.
-    fn settle(&mut self, address: &str, report: Option<&Report>) {
+    fn end_rumor(&mut self, now: Duration) {
+        if self.rumor_ends.take_if(|at| *at <= now).is_some()
+            && (self.dialing.values().any(|under_way| under_way.tells_rumor)
+                || self.entries.values().any(|entry| entry.rumor == Some(Rumor::ToBeTold)))
+        {
+            self.spread_rumor(self.entries.len(), now);
+        }
+    }
+
+    /// Ends a try: what it cost, and what is still owed.
+    fn settle(&mut self, address: &str, ending: Ending, report: Option<&Report>) {
         let now = self.clock.uptime();
-        let Some(Try { payment, was_urgent, tells_rumor, .. }) = self.dialing.remove(address) else { return };
+        let Some(Try { payment, began, debt, was_urgent, tells_rumor, .. }) = self.dialing.remove(address)
+        else {
+            return;
+        };
         self.budget.settle(payment, report, now);
         if tells_rumor {
             match report.filter(|report| matches!(report.outcome, Outcome::Complete | Outcome::Partial)) {
@@ -367,11 +399,24 @@ impl Schedule {
             }
         }
         let Some(entry) = self.entries.get_mut(address) else { return };
-        entry.has_backlog = report.is_some_and(|report| payment.is_used_up_by(report));
-        entry.is_urgent |=
-            was_urgent && report.is_none_or(|it| it.outcome == Outcome::Cut && it.peer.is_none());
-        if let Some(report) = report {
-            (entry.connected_at, entry.was_cut) = (now, report.outcome == Outcome::Cut);
+        entry.debt = entry.debt.or_else(|| debt?.after(ending, report.map_or(0, moved_bytes), now));
+        let Some(report) = report else {
+            entry.is_urgent |= was_urgent;
+            return;
+        };
+        if let Some(debt) = entry.debt {
+            entry.bring_forward(debt.free_at.max(now));
+        }
+        entry.connected_at = began;
+        entry.ending = Some(ending);
+        entry.has_backlog = ending == Ending::AtByteLimit || (entry.has_backlog && ending == Ending::HungUp);
+        match ending {
+            Ending::HungUp => {
+                entry.patience = entry.patience.after_hanging_up(report, self.budget.longest_wait)
+            }
+            Ending::Broken => entry.breaks = entry.breaks.saturating_add(1),
+            Ending::Finished | Ending::Hindered => (entry.breaks, entry.patience) = (0, Patience::default()),
+            Ending::NoConnection | Ending::Unproved | Ending::AtByteLimit => {}
         }
     }
 
@@ -392,10 +437,13 @@ impl Schedule {
         if found().count() >= MAX_FOUND {
             // From the longest queue without a proved key, so that false addresses push out only their own kind.
             let lengths = found().map(|(_, entry)| entry.queue()).counts();
-            let worth = |entry: &AddressEntry| {
-                (entry.key.is_some(), Reverse(lengths[&entry.queue()]), entry.last_seen())
+            let worth = |address: &str, entry: &AddressEntry| {
+                let is_meeting = self.dialing.get(address).is_some_and(Try::is_admitted);
+                (entry.key.is_some(), is_meeting, Reverse(lengths[&entry.queue()]), entry.last_seen())
             };
-            let least = found().min_by_key(|(_, entry)| worth(entry)).map(|(address, _)| address.clone());
+            let least = found()
+                .min_by_key(|(address, entry)| worth(address, entry))
+                .map(|(address, _)| address.clone());
             self.entries.retain(|address, _| Some(address) != least.as_ref());
         }
         self.entries.insert(address, entry);
@@ -420,9 +468,14 @@ impl Schedule {
         });
         let address = first?.1.clone();
         let entry = self.entries.get_mut(&address).expect("a waiting address has an entry");
+        let is_owed = self.budget.owed_at(entry) <= now;
         let under_way = Try {
             queue: entry.queue(),
             payment: self.budget.pay(&address, entry, now),
+            began: now,
+            stage: Stage::Opening,
+            patience: entry.patience,
+            debt: entry.debt.take().or(is_owed.then(Debt::default)),
             was_urgent: std::mem::take(&mut entry.is_urgent),
             tells_rumor: entry.rumor.take() == Some(Rumor::ToBeTold),
         };
@@ -440,16 +493,29 @@ impl Schedule {
 
     /// The addresses that can be dialed as soon as it is time for their next try.
     fn waiting(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &AddressEntry)> {
-        let busy = self.dialing.values().map(|under_way| under_way.queue).counts();
-        self.entries.iter().filter_map(move |(address, entry)| {
-            let has_room = busy.get(&entry.queue()).is_none_or(|busy| *busy < entry.queue().places());
-            let is_near = entry.sighting().is_none_or(|sighting| sighting.is_near(now));
-            (has_room && is_near && !self.dialing.contains_key(address)).then_some((
-                self.next_try(address, entry)?,
-                address,
-                entry,
-            ))
+        let busy = self.busy();
+        self.idle(now).filter_map(move |(due, address, entry)| match entry.queue() {
+            queue if busy.get(&queue).is_none_or(|busy| *busy < queue.places()) => {
+                Some((due, address, entry))
+            }
+            queue if queue.always_has_room_for_debts() => {
+                Some((due.max(self.budget.owed_at(entry)), address, entry))
+            }
+            _ => None,
         })
+    }
+
+    /// The addresses in reach that have no try under way, each with the time for its next.
+    fn idle(&self, now: Duration) -> impl Iterator<Item = (Duration, &String, &AddressEntry)> {
+        let idle = self.entries.iter().filter(move |(address, entry)| {
+            entry.sighting().is_none_or(|sighting| sighting.is_near(now))
+                && !self.dialing.contains_key(*address)
+        });
+        idle.filter_map(|(address, entry)| Some((self.next_try(address, entry)?, address, entry)))
+    }
+
+    fn busy(&self) -> HashMap<DialQueue, usize> {
+        self.dialing.values().map(|under_way| under_way.queue).counts()
     }
 
     /// A random number from 0 to 1.

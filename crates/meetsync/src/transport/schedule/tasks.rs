@@ -5,18 +5,24 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Meter;
-use crate::meeting::{Outcome, Report};
 
 /// What a transport is to do next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
 pub enum Next {
-    /// Meet this peer, and then call [`Schedule::ended`](super::Schedule::ended). `psm` is that of its beacon.
+    /// Meet this peer. Call [`Schedule::admitted`](super::Schedule::admitted) once it is admitted, and
+    /// [`Schedule::ended`](super::Schedule::ended) at the end. `psm` is that of its beacon.
     Dial {
         /// As the transport gave it.
         address: String,
         /// The L2CAP channel that it listens on, if it has one.
         psm: Option<u8>,
+    },
+    /// Cut the meeting of the try at this address, and call [`Schedule::ended`](super::Schedule::ended) with its report
+    /// as usual. The peer is then dialed again.
+    HangUp {
+        /// As the transport gave it.
+        address: String,
     },
     /// Stop advertising, and start again from a new address with this beacon, or with none.
     Advertise {
@@ -33,6 +39,12 @@ pub enum Next {
         /// `None` if nothing is planned.
         time: Option<Duration>,
     },
+}
+
+impl Next {
+    /// For the report of a meeting that was cut for a [`Next::HangUp`].
+    pub const HANG_UP_REASON: &str =
+        "this side ended it to make way for newer facts or another peer; the next meeting goes on from there";
 }
 
 /// An address that the device dials by itself.
@@ -58,23 +70,10 @@ pub struct Peer {
 pub enum Attempt {
     /// Facts crossed.
     News,
-    /// The two devices held the same already.
+    /// The two devices met, and neither took anything new.
     NothingNew,
     /// One side does not admit the other.
     Refused,
     /// There was no connection, or it broke before anything crossed.
     Unreachable,
-}
-
-impl Attempt {
-    pub(super) fn of(report: &Report) -> Self {
-        match report.outcome {
-            Outcome::Refused => Self::Refused,
-            _ if report.facts_received > 0 => Self::News,
-            // A peer that will not take what is sent, as when a subtree is full, must not keep the pauses short.
-            Outcome::Complete if report.facts_sent > 0 => Self::News,
-            Outcome::Complete | Outcome::Partial => Self::NothingNew,
-            Outcome::Cut => Self::Unreachable,
-        }
-    }
 }

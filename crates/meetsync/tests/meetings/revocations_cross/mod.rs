@@ -3,6 +3,7 @@
 pub mod datagrams;
 pub mod early_reading;
 pub mod many_at_once;
+pub mod meanwhile;
 pub mod partial_carriers;
 pub mod reach;
 pub mod surveys;

@@ -3,11 +3,12 @@
 use std::io::{ErrorKind, Read};
 use std::net::Shutdown;
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use meetsync::fact::Key;
-use meetsync::transport::Driver;
-use meetsync::{Outcome, Report, Session, Side};
+use meetsync::transport::{Driver, Next};
+use meetsync::{Fault, Outcome, Report, Session, Side};
 use meetsync_cli::api::OpenMeeting;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -36,6 +37,7 @@ pub struct Link {
     side: Side,
     up_since: Instant,
     so_far: Mutex<Option<Report>>,
+    is_interrupted: AtomicBool,
 }
 
 impl PartialEq for Link {
@@ -46,7 +48,14 @@ impl PartialEq for Link {
 
 impl Link {
     pub fn new(stream: Socket, address: String, side: Side) -> Self {
-        Self { stream, address, side, up_since: Instant::now(), so_far: Mutex::default() }
+        Self {
+            stream,
+            address,
+            side,
+            up_since: Instant::now(),
+            so_far: Mutex::default(),
+            is_interrupted: AtomicBool::new(false),
+        }
     }
 
     pub fn address(&self) -> &str {
@@ -88,18 +97,28 @@ impl Link {
         let _ = self.stream.shutdown(Shutdown::Both);
     }
 
+    /// Cuts it for the sake of another meeting.
+    pub fn interrupt(&self) {
+        self.is_interrupted.store(true, SeqCst);
+        self.cut();
+    }
+
     /// Moves bytes both ways until the session is over, the link goes, or a limit is reached.
     pub fn carry(&self, session: Session, limits: Limits, on_admit: impl FnOnce(Vec<Key>)) -> Report {
         let mut on_admit = Some(on_admit);
         let limit = limits.time.map(|limit| limit.saturating_sub(self.up_since.elapsed()));
-        let report = Driver::new(session, limit).with_byte_limit(limits.bytes).run(&self.stream, |session| {
-            if let Some(chain) = session.peer_chain()
-                && let Some(on_admit) = on_admit.take()
-            {
-                on_admit(chain);
-            }
-            *self.so_far.lock() = Some(session.report());
-        });
+        let mut report =
+            Driver::new(session, limit).with_byte_limit(limits.bytes).run(&self.stream, |session| {
+                if let Some(chain) = session.peer_chain()
+                    && let Some(on_admit) = on_admit.take()
+                {
+                    on_admit(chain);
+                }
+                *self.so_far.lock() = Some(session.report());
+            });
+        if self.is_interrupted.load(SeqCst) && report.fault == Some(Fault::Link) {
+            report.reason = Some(Next::HANG_UP_REASON.into());
+        }
         if report.outcome == Outcome::Cut {
             self.cut();
         }

@@ -4,6 +4,7 @@ mod connecting;
 mod fair_cap;
 mod link;
 mod lobby;
+mod turns;
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,13 +15,14 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use itertools::Itertools;
 use meetsync::fact::Key;
+use meetsync::transport::Schedule;
 use meetsync::{Report, Side};
 use meetsync_cli::Address;
 use meetsync_cli::api::{ApiError, ErrorCode, MeetRequest, OpenMeeting, PastMeeting};
 use parking_lot::Mutex;
 use socket2::Socket;
 use tokio::net::TcpListener;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::Node;
 pub use connecting::resolve;
@@ -29,6 +31,7 @@ pub use link::Limits;
 use link::Link;
 pub use lobby::MAX_WAITING;
 use lobby::{Caller, Lobby};
+use turns::{Turn, Turns};
 
 const MEETINGS_REMEMBERED: usize = 100;
 
@@ -37,8 +40,8 @@ const MEETINGS_REMEMBERED: usize = 100;
 pub struct Meetings {
     strangers: Arc<Lobby>,
     admitted: Mutex<FairCap<Key, Arc<Link>>>,
-    dialed: Mutex<Vec<Arc<Link>>>,
-    dial_turns: Semaphore,
+    dialed: Mutex<Vec<(Dialed, Arc<Link>)>>,
+    dial_turns: Turns,
     /// The latest first.
     past: Mutex<VecDeque<PastMeeting>>,
 }
@@ -49,16 +52,20 @@ impl Meetings {
             strangers: Arc::new(Lobby::new()),
             admitted: Mutex::new(FairCap::new(max_meetings.get())),
             dialed: Mutex::default(),
-            dial_turns: Semaphore::new(max_meetings.get().min(Semaphore::MAX_PERMITS)),
+            dial_turns: Turns::new(max_meetings),
             past: Mutex::default(),
         }
     }
 
     /// The meetings under way, strangers aside.
     pub fn open(&self) -> Vec<OpenMeeting> {
-        let mut links = self.dialed.lock().clone();
+        self.links().iter().filter_map(|link| link.describe()).collect()
+    }
+
+    fn links(&self) -> Vec<Arc<Link>> {
+        let mut links = self.dialed.lock().iter().map(|(_, link)| link.clone()).collect_vec();
         links.extend(self.admitted.lock().entries().cloned());
-        links.iter().filter_map(|link| link.describe()).collect()
+        links
     }
 
     pub fn past(&self) -> Vec<PastMeeting> {
@@ -76,7 +83,16 @@ impl Meetings {
     pub fn cut_all(&self) {
         self.strangers.cut_all();
         self.admitted.lock().entries().for_each(|link| link.cut());
-        self.dialed.lock().iter().for_each(|link| link.cut());
+        self.dialed.lock().iter().for_each(|(_, link)| link.cut());
+    }
+
+    /// Ends the meeting that the schedule has dialed at an address.
+    pub fn interrupt(&self, address: &str) {
+        for (dialed, link) in self.dialed.lock().iter() {
+            if *dialed != Dialed::OnRequest && link.address() == address {
+                link.interrupt();
+            }
+        }
     }
 
     fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
@@ -101,7 +117,7 @@ impl Drop for Registration {
         self.link.cut();
         meetings.strangers.leave(&self.link);
         meetings.admitted.lock().leave(|link| *link == self.link);
-        meetings.dialed.lock().retain(|link| *link != self.link);
+        meetings.dialed.lock().retain(|(_, link)| *link != self.link);
     }
 }
 
@@ -159,7 +175,7 @@ pub async fn dial(
     let found =
         found.map_err(|error| ErrorCode::Unreachable.because(format!("cannot find {host}: {error}")))?;
     let limits = Limits { time: limit_ms.map(Duration::from_millis), bytes: None };
-    dial_any(&node, &host.to_string(), found, limits).await
+    dial_any(&node, &host.to_string(), found, limits, Dialed::OnRequest).await
 }
 
 /// As [`dial`], for a host that has been looked up. It goes through the addresses until a key is proved at one.
@@ -168,20 +184,44 @@ pub async fn dial_any(
     name: &str,
     mut untried: Vec<SocketAddr>,
     limits: Limits,
+    dialed: Dialed,
 ) -> Result<Report, ApiError> {
-    let _turn = node.meetings.dial_turns.acquire().await.map_err(|error| failed(&error))?;
     let mut unproved = None;
     loop {
-        let socket = match connecting::connect(&mut untried).await {
-            Ok(socket) => socket,
+        let (socket, _turn) = match connect_in_turn(node, name, &mut untried, dialed).await {
+            Ok(connected) => connected,
             Err(error) => return unproved.ok_or_else(|| unreachable(name, &untried, &error)),
         };
-        let report = dial_over(node, socket, name.into(), limits, IfMeetingAlready::GoOn).await?;
+        let report = dial_over(node, socket, name.into(), limits, dialed).await?;
         if report.peer.is_some() {
             return Ok(report);
         }
         unproved = Some(report);
     }
+}
+
+/// Only a peer that answers takes a turn, so absent ones hold up nobody.
+async fn connect_in_turn<'a>(
+    node: &'a Node,
+    name: &str,
+    untried: &mut Vec<SocketAddr>,
+    dialed: Dialed,
+) -> io::Result<(Socket, Turn<'a>)> {
+    let (turns, addresses) = (&node.meetings.dial_turns, untried.clone());
+    let socket = {
+        let _turn = turns.to_connect().await;
+        connecting::connect(untried).await?
+    };
+    if let Some(turn) = turns.to_meet_now(dialed) {
+        return Ok((socket, turn));
+    }
+    // The peer would give up on a caller that says nothing.
+    drop(socket);
+    *untried = addresses;
+    dialed.tell_schedule(node, |schedule| schedule.set_awaiting_turn(name, true));
+    let turn = turns.to_meet(dialed).await;
+    dialed.tell_schedule(node, |schedule| schedule.set_awaiting_turn(name, false));
+    Ok((connecting::connect(untried).await?, turn))
 }
 
 fn unreachable(name: &str, tried: &[SocketAddr], error: &io::Error) -> ApiError {
@@ -191,13 +231,22 @@ fn unreachable(name: &str, tried: &[SocketAddr], error: &io::Error) -> ApiError 
         .because(format!("cannot reach {place}: {error}; see that the peer is in range and serving"))
 }
 
-/// What a dialer does if its peer proves a key with which another meeting is under way.
+/// Why a peer is dialed. All but the first are the schedule's tries, and go by the name that it has for the address.
 #[derive(Clone, Copy, PartialEq)]
-pub enum IfMeetingAlready {
-    GoOn,
-    /// Both meetings would send the same facts, and a radio has no time for that.
+pub enum Dialed {
+    OnRequest,
+    Listed,
+    Found,
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
-    HangUp,
+    Heard,
+}
+
+impl Dialed {
+    fn tell_schedule(self, node: &Node, change: impl FnOnce(&mut Schedule)) {
+        if self != Self::OnRequest {
+            node.peers.reschedule(change);
+        }
+    }
 }
 
 /// As [`dial`], on a socket that is connected already and does not block.
@@ -206,29 +255,36 @@ pub async fn dial_over(
     socket: Socket,
     address: String,
     limits: Limits,
-    if_meeting: IfMeetingAlready,
+    dialed: Dialed,
 ) -> Result<Report, ApiError> {
     let link = Arc::new(Link::new(socket, address, Side::Dialer));
-    node.meetings.dialed.lock().push(link.clone());
+    node.meetings.dialed.lock().push((dialed, link.clone()));
     let _registration = Registration { node: node.clone(), link: link.clone() };
 
     let (ended, report) = oneshot::channel();
     let meeting = node.clone();
     spawn(move || {
         let admit = |chain: Vec<Key>| {
-            let is_with_key = |other: &OpenMeeting| other.report.peer.as_ref() == chain.last();
-            // This one may be listed too, if the key was proved a step before it was admitted.
-            let is_another = |other: &&OpenMeeting| other.address != link.address() || !other.dialed;
-            if if_meeting == IfMeetingAlready::HangUp
-                && meeting.meetings.open().iter().filter(is_another).any(is_with_key)
-            {
-                link.cut();
+            dialed.tell_schedule(&meeting, |schedule| schedule.admitted(link.address()));
+            if matches!(dialed, Dialed::Heard) {
+                keep_one_meeting(&meeting, &link, chain.last());
             }
         };
         drop(ended.send(run_meeting(&meeting, &link, limits, admit)));
     })
     .map_err(|error| failed(&error))?;
     Ok(report.await.map_err(|error| failed(&error))??)
+}
+
+/// Two meetings with one peer would send the same facts, and a radio has no time for that.
+fn keep_one_meeting(node: &Node, new: &Arc<Link>, peer: Option<&Key>) {
+    for link in node.meetings.links().iter().filter(|link| *link != new) {
+        match link.describe().filter(|other| other.report.peer.as_ref() == peer) {
+            Some(other) if node.peers.replaces(new.address(), &other.report) => link.interrupt(),
+            Some(_) => new.cut(),
+            None => {}
+        }
+    }
 }
 
 fn failed(error: &dyn std::error::Error) -> ApiError {

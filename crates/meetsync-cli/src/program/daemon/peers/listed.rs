@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::daemon::Node;
-use crate::daemon::meetings::{self, Limits};
+use crate::daemon::meetings::{self, Dialed, Limits};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
@@ -123,7 +123,7 @@ impl ListedPeer {
         self.is_dialed.notify_one();
         let addresses = self.state.lock().addresses.clone();
         let limits = Limits { time: None, bytes: node.peers.schedule.lock().byte_limit(&self.text) };
-        let met = meetings::dial_any(node, &self.text, addresses, limits).await;
+        let met = meetings::dial_any(node, &self.text, addresses, limits, Dialed::Listed).await;
         match met.as_ref().map_or_else(|error| Some(error.message.clone()), problem_of) {
             Some(problem) => self.note_problem(problem),
             None => {

@@ -9,16 +9,17 @@ mod listed;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use meetsync::Device;
 use meetsync::transport::{Meter, Next, Schedule};
+use meetsync::{Device, Report};
 use meetsync_cli::Config;
-use meetsync_cli::api::{self, ErrorCode, MeetRequest};
+use meetsync_cli::api::{self, ErrorCode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{Node, meetings, threads};
+use super::meetings::{self, Dialed, Limits};
+use super::{Node, threads};
 use bluetooth::Bluetooth;
 use listed::ListedPeers;
 
@@ -52,6 +53,10 @@ impl PeerFinder {
             low_battery: schedule.is_battery_low(),
             metered_bytes_left: schedule.metered_bytes_left(),
         }
+    }
+
+    pub fn replaces(&self, address: &str, other: &Report) -> bool {
+        self.schedule.lock().replaces(address, other)
     }
 
     pub fn reschedule(&self, change: impl FnOnce(&mut Schedule)) {
@@ -101,6 +106,7 @@ async fn dial_when_due(node: &Arc<Node>, bluetooth: &Arc<Bluetooth>, unsaved: wa
             Next::Dial { address, psm } => {
                 drop(tokio::spawn(dial(node.clone(), bluetooth.clone(), address, psm)))
             }
+            Next::HangUp { address } => node.meetings.interrupt(&address),
             Next::Advertise { beacon } => bluetooth.advertise(beacon),
             Next::SaveMeter { meter } => drop(unsaved.send_replace(Some(meter))),
             Next::Wait { time } => tokio::select! {
@@ -120,7 +126,10 @@ async fn dial(node: Arc<Node>, bluetooth: Arc<Bluetooth>, address: String, psm: 
             }
             match bluetooth.dial(&node, &address, psm).await {
                 Some(report) => report,
-                None => meetings::dial(node, MeetRequest { address, limit_ms: None }).await,
+                None => {
+                    let found = address.parse().map_err(|error| ErrorCode::BadRequest.because(error))?;
+                    meetings::dial_any(&node, &address, vec![found], Limits::default(), Dialed::Found).await
+                }
             }
         }
     };

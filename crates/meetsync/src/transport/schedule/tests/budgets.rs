@@ -97,7 +97,7 @@ impl Phone {
                     );
                 }
                 Next::SaveMeter { .. } => self.saves += 1,
-                Next::Advertise { .. } => {}
+                Next::HangUp { .. } | Next::Advertise { .. } => {}
                 Next::Wait { time } => {
                     assert_ne!(time, Some(Duration::ZERO), "it spins");
                     return self.moved.len() - before;

@@ -1,4 +1,5 @@
 mod budgets;
+mod histories;
 
 use parking_lot::Mutex;
 

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::channel::{Packets, RadioChannel, l2cap_socket};
 use super::{Error, PSM, Result, SERVICE, TO_DIALER, TO_LISTENER, name_of};
 use crate::daemon::Node;
-use crate::daemon::meetings::{self, IfMeetingAlready, Limits};
+use crate::daemon::meetings::{self, Dialed, Limits};
 
 const CONNECT_TIME: Duration = Duration::from_secs(15);
 
@@ -32,9 +32,7 @@ pub async fn meet(
     let meeting = async {
         let channel = timeout(CONNECT_TIME, open(adapter, &device, psm)).await??;
         let (name, limits) = (name_of(address), Limits::default());
-        channel
-            .carry(|socket| Ok(meetings::dial_over(node, socket, name, limits, IfMeetingAlready::HangUp)))
-            .await
+        channel.carry(|socket| Ok(meetings::dial_over(node, socket, name, limits, Dialed::Heard))).await
     };
     let report = meeting.await;
     if !was_connected && let Err(error) = device.disconnect().await {

@@ -1,0 +1,85 @@
+//! What reaches a device from elsewhere while it is in a long meeting.
+
+use itertools::Itertools;
+use meetsync::fact::{Fact, Role};
+use meetsync::transport::{Next, Schedule};
+use meetsync::{Device, Outcome, Report};
+use meetsync_testkit::Network;
+use meetsync_testkit::link::{Meeting, both_ways};
+use meetsync_testkit::network::{count_held, give};
+
+/// The enrollments and the revocations of new devices of a team.
+fn lost_devices(net: &Network, team: usize, count: usize) -> (Vec<Fact>, Vec<Fact>) {
+    let admin = &net.teams[team][0];
+    let devices = (0..count).map(|_| net.enroll(admin, Role::Device));
+    devices.map(|device| (device.enrollment(), net.revoke(admin, &device))).unzip()
+}
+
+#[test]
+fn revocations_that_come_together_all_overtake_a_backlog_even_among_a_thiefs() {
+    let net = Network::new();
+    let (enrollments, honest) = lost_devices(&net, 2, 30);
+    let (minted, junk) = lost_devices(&net, 20, 400);
+    let backlog = net.filler_in(10..20, 6000);
+    both_ways(|order| {
+        let (depot, phone) = net.pair(&[&enrollments[..], &minted].concat());
+        give(&depot, &backlog);
+        let mut news = Some([&junk[..200], &honest, &junk[200..]].concat());
+        let ([dialer, listener], start) = (order([&depot, &phone]), net.clock.now());
+        net.meet_until(dialer, listener, 4.0, || {
+            news.take_if(|_| (net.clock.now() - start).as_secs() >= 1)
+                .inspect(|news| give(&depot, news))
+                .is_some()
+        });
+        assert!(count_held(&phone, &backlog) < backlog.len());
+        assert_eq!(count_held(&phone, &honest), honest.len());
+    });
+}
+
+/// While a tablet takes a backlog from a depot, another meeting brings it 300 revoked subkeys of one device.
+fn overlapping_meetings(net: &Network) -> (Device, Device, Meeting) {
+    let sponsor = &net.teams[12][3];
+    let subkeys = (0..300).map(|_| net.enroll(sponsor, Role::Subkey));
+    let mut news =
+        Some(subkeys.flat_map(|subkey| [net.revoke(sponsor, &subkey), subkey.enrollment()]).collect_vec());
+    let (tablet, depot) = net.pair(&[]);
+    give(&depot, &net.filler_in(10..20, 2000));
+    let start = net.clock.now();
+    let meeting = net.meet_until(&tablet, &depot, 60.0, || {
+        news.take_if(|_| (net.clock.now() - start).as_millis() >= 300)
+            .inspect(|news| give(&tablet, news))
+            .is_some()
+    });
+    (tablet, depot, meeting)
+}
+
+#[test]
+#[should_panic(expected = "too much changed")] // Known issue: bug 1770.
+fn a_meeting_is_complete_although_another_brings_many_revoked_keys_meanwhile() {
+    let [report, _] = overlapping_meetings(&Network::new()).2.reports;
+    assert_eq!(report.outcome, Outcome::Complete, "{:?}", report.reason);
+}
+
+fn dial_when_due(net: &Network, schedule: &mut Schedule) {
+    while let Next::Wait { time } = schedule.next_task() {
+        net.clock.advance(time.unwrap());
+    }
+}
+
+#[test]
+fn a_meeting_in_which_too_much_changed_is_followed_by_another_whatever_the_budget() {
+    let net = Network::new();
+    let (tablet, depot, Meeting { reports: [report, _], .. }) = overlapping_meetings(&net);
+    let mut schedule = tablet.schedule(std::time::Duration::from_secs(300)).unwrap();
+    schedule.listed("depot".into());
+    // More than it can have saved up.
+    for _ in 0..20 {
+        dial_when_due(&net, &mut schedule);
+        schedule.ended("depot", Some(&Report { outcome: Outcome::Complete, reason: None, ..report.clone() }));
+    }
+    dial_when_due(&net, &mut schedule);
+    schedule.ended("depot", Some(&report));
+    net.clock.advance(std::time::Duration::from_secs(2));
+    assert!(matches!(schedule.next_task(), Next::Dial { .. }), "{report:?}");
+    net.meet(&tablet, &depot, 60.0).assert_both(Outcome::Complete);
+}
