@@ -1,6 +1,6 @@
 # Bug 1770: a device that is filled in one meeting leaves honest facts out of another
 
-**Found by** [an independent check](../last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Open.** No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
+**Found by** [an independent check](../last-check-of-0.2.0.md), in the strict fleet with `--phones`. **Partly fixed.** No answer is wrong, and nothing is lost. Release 0.1.0 does it too.
 
 | seconds | what the record shows |
 | --- | --- |
@@ -29,4 +29,9 @@ No revoked key got a yes, and the next meeting was complete all 18 times. Both r
 The report's reason is true and its cure works, so it breaks none of [the twelve promises](../../docs/promises.md). The contract's judge allows such meetings, and the five fleets of the same check had 14.
 The strict check asks for more: under B10, a partial meeting may leave honest facts behind only in a full subtree. So its fleet can fail, with or without `--phones`, as one of these two did. That rule stands, and the run was not repeated.
 
-It was found after the library was frozen. One more sweep of the subtrees that were left out, on a newer view, may be all that it needs. It has no marked test.
+A further sweep in the same meeting would need a new message: both sides keep the subtree out until the end, and the peer has withdrawn its agreement there.
+
+## What is fixed
+
+The schedule now takes the report's advice. It counts such a meeting as broken, so it dials again after 2 s, outside the routine budget, and what the peer was owed stays owed. The meeting itself still ends as partial.
+`revocations_cross/meanwhile.rs` has a test of the first, and a marked test of the second.
