@@ -101,7 +101,9 @@ impl From<Error> for MeetsyncError {
             Error::Stale(why) => Self::Stale { why, reason },
             Error::Disk(DiskError::Damaged(_)) => Self::Damaged { reason },
             Error::Disk(DiskError::Full) => Self::DiskFull { reason },
-            Error::Disk(DiskError::Io(_)) | Error::Entropy(_) => Self::Platform { reason },
+            Error::Disk(DiskError::Io(_) | DiskError::FolderReplaced) | Error::Entropy(_) => {
+                Self::Platform { reason }
+            }
             Error::Disk(DiskError::FormatTooNew(format) | DiskError::FormatTooOld(format)) => {
                 Self::StoreFormat { format, reason }
             }

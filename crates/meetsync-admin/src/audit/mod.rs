@@ -79,6 +79,8 @@ impl Audit {
 }
 
 pub fn audit(device: &Device, progress: &mut dyn FnMut(u64, u64)) -> Result<Audit, Error> {
+    device.trust()?;
+    device.ledger().store().notice_replaced_files();
     let trust = device.trust()?;
     let (view, threads) = (trust.view(), device.settings().verify_threads.max(1));
     let mut set = ValidSet::new(device.charter()).ok_or(CallerError::BadCharter)?;

@@ -107,7 +107,8 @@ impl From<Error> for ApiError {
                 | CallerError::TooManyScopes
                 | CallerError::OtherProcess,
             )
-            | Error::Disk(DiskError::Io(_) | DiskError::FormatTooNew(_) | DiskError::FormatTooOld(_))
+            | Error::Disk(DiskError::Io(_) | DiskError::FolderReplaced)
+            | Error::Disk(DiskError::FormatTooNew(_) | DiskError::FormatTooOld(_))
             | Error::Sign(meetsync::fact::SignError::KeyStore(_))
             | Error::Entropy(_) => ErrorCode::Failed,
         };

@@ -22,6 +22,7 @@ use failure::{Exit, Failure};
 use output::Output;
 
 fn main() -> ExitCode {
+    daemon::survive_file_size_limit();
     if std::env::args_os().nth(1).is_some_and(|first| first == picture::DECODER) {
         return picture::decode_standard_input();
     }

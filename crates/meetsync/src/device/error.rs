@@ -6,7 +6,7 @@ use super::{ConsentRefusal, Staleness};
 use crate::fact::{Key, Scope, SignError};
 use crate::freshness::NoAnswer;
 use crate::ingest::Refusal;
-use crate::store::{STORE_FORMAT, StoreError};
+use crate::store::{FOLDER_REPLACED, STORE_FORMAT, StoreError};
 use crate::trust::Standing;
 
 /// Why a device gave no answer. None of these means yes or no.
@@ -165,6 +165,9 @@ pub enum DiskError {
     /// A read or a write failed. That is not damage, and nothing was dropped.
     #[error("the disk failed ({0}); check the disk and its permissions, and try again")]
     Io(#[source] io::Error),
+    /// The store's folder is no longer the one that was opened. The device answers nothing until it is opened again.
+    #[error("{FOLDER_REPLACED}; start the device again")]
+    FolderReplaced,
     /// The store has this format, which is later than [`STORE_FORMAT`].
     #[error(
         "the store has format {0}, from a later release, and this one reads up to {STORE_FORMAT}; upgrade meetsync. Nothing was changed"
@@ -196,6 +199,7 @@ impl From<ConsentRefusal> for Error {
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         match error {
+            StoreError::Damaged(what) if what == FOLDER_REPLACED => DiskError::FolderReplaced.into(),
             StoreError::Damaged(what) => DiskError::Damaged(what).into(),
             StoreError::Rewritten => DiskError::Io(std::io::Error::other(StoreError::REWRITTEN)).into(),
             StoreError::Full => DiskError::Full.into(),
@@ -203,7 +207,6 @@ impl From<StoreError> for Error {
             StoreError::TooNew(format) => DiskError::FormatTooNew(format).into(),
             StoreError::TooOld(format) => DiskError::FormatTooOld(format).into(),
             StoreError::Foreign => CallerError::ForeignStore.into(),
-            StoreError::NotEmpty => CallerError::NotEmpty.into(),
             StoreError::KeepsMore(held) => CallerError::KeepsMore(held).into(),
             StoreError::TooManyScopes => CallerError::TooManyScopes.into(),
         }

@@ -78,7 +78,7 @@ impl SecondFolder {
 
 impl Disk for SecondFolder {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let own = self.held().open(name)?;
+        let own = self.current().open(name)?;
         let Some(start) = self.shared_start(name) else { return Ok(own) };
         Ok(Arc::new(WithSharedStart::new(self.held().open(&start)?, own)?))
     }
@@ -96,7 +96,7 @@ impl Disk for SecondFolder {
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
-        self.held().list()
+        self.current().list()
     }
 
     fn sync_names(&self) -> io::Result<()> {

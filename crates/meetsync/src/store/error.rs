@@ -19,8 +19,6 @@ pub enum StoreError {
     TooNew(u32),
     #[error("the store has format {0}, which is from before the first release")]
     TooOld(u32),
-    #[error("the folder is not empty")]
-    NotEmpty,
     #[error("the store keeps more than it is to keep")]
     KeepsMore(Vec<crate::fact::Scope>),
     #[error("too many scopes are to be kept")]
@@ -45,7 +43,6 @@ impl Clone for StoreError {
             Self::Foreign => Self::Foreign,
             Self::TooNew(format) => Self::TooNew(*format),
             Self::TooOld(format) => Self::TooOld(*format),
-            Self::NotEmpty => Self::NotEmpty,
             Self::KeepsMore(held) => Self::KeepsMore(held.clone()),
             Self::TooManyScopes => Self::TooManyScopes,
         }

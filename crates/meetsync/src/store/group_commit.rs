@@ -189,7 +189,8 @@ impl Commit<'_> {
         let mut appender = MutexGuard::try_map(self.store.appender.lock(), Option::as_mut)
             .map_err(|_| damaged("the log is not open"))?;
         self.view.check()?;
-        let written = self.with_reserve(|| appender.append_after_tail(&self.view.log, &self.bytes))?;
+        let written = self.with_reserve(|| appender.append_after_tail(&self.view.log, &self.bytes));
+        let written = self.store.watch_files(written)?;
         Ok(Appended { commit: self, appender, written })
     }
 
@@ -201,7 +202,7 @@ impl Commit<'_> {
             .try_lock()
             .filter(|_| !self.store.needs_reserve_for(self.bytes.len() as u64))?;
         let mut appender = MutexGuard::try_map(free, Option::as_mut).ok()?;
-        let written = appender.append_after_tail(&self.view.log, &self.bytes).ok()?;
+        let written = self.store.watch_files(appender.append_after_tail(&self.view.log, &self.bytes)).ok()?;
         Some(Appended { commit: self, appender, written })
     }
 

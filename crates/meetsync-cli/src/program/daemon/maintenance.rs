@@ -44,6 +44,7 @@ pub async fn run(node: Arc<Node>) {
                 node.maintainers.fetch_sub(1, SeqCst);
                 node.worked.notify_one();
                 let result: Result<(), Box<dyn Error>> = match ended {
+                    Ok(Some(Err(meetsync::Error::Disk(DiskError::FolderReplaced)))) => return node.stop(),
                     Ok(Some(work)) => work.map_err(Box::from),
                     Ok(None) | Err(_) => Err("it panicked".into()),
                 };

@@ -29,6 +29,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use meetsync::{DiskError, Error};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::Ready;
 use meetsync_cli::folder::AtPath;
 use meetsync_cli::{Address, DeviceFolder, FolderError};
@@ -42,6 +44,7 @@ pub use console::local_addresses;
 pub use embedded::Embedded;
 pub use memory::{HEAPS_FOR_JOBS, limit_retention};
 use node::Node;
+pub use signals::survive_file_size_limit;
 
 /// How long requests under way get to finish at exit. The store survives being stopped at any point.
 const GRACE: Duration = Duration::from_secs(2);
@@ -87,6 +90,9 @@ pub fn serve(
         }
         node.device.prepare_to_stop();
         ran.map_err(|panic| Failure::System(io::Error::other(panic)))?;
+        if let Err(error @ Error::Disk(DiskError::FolderReplaced)) = node.device.inspect() {
+            return Err(error.into());
+        }
         if node.restarts.load(Ordering::SeqCst) && signals::may_restart() {
             crate::log::flush();
             Err(Failure::System(start_again(&node, listen)))

@@ -7,13 +7,19 @@ use std::{io, mem, ptr};
 use tokio::signal::unix::{SignalKind, signal};
 
 const STOP_SIGNALS: [libc::c_int; 2] = [libc::SIGTERM, libc::SIGINT];
-/// None of these asks for an end: a terminal closes or objects to output, a log is rotated, or a file is at its limit.
-const IGNORED_SIGNALS: [libc::c_int; 5] =
-    [libc::SIGHUP, libc::SIGTTOU, libc::SIGUSR1, libc::SIGUSR2, libc::SIGXFSZ];
+/// None of these asks for an end: a terminal closes or objects to output, or a log is rotated.
+const IGNORED_SIGNALS: [libc::c_int; 4] = [libc::SIGHUP, libc::SIGTTOU, libc::SIGUSR1, libc::SIGUSR2];
 
 /// While it is set, there are meetings to cut and requests to finish before the process ends.
 static IS_SERVING: AtomicBool = AtomicBool::new(false);
 static IS_STOP_ASKED: AtomicBool = AtomicBool::new(false);
+
+/// For every command. A write past the limit on a file's size then fails with an error, and does not end the process.
+#[expect(unsafe_code, reason = "no safe wrapper exists")]
+pub fn survive_file_size_limit() {
+    // SAFETY: it installs no handler.
+    unsafe { libc::signal(libc::SIGXFSZ, libc::SIG_IGN) };
+}
 
 /// Call it before any thread is started. Until [`stop_signal`], a signal ends the process at once. The store survives that at any point.
 #[expect(unsafe_code, reason = "no safe wrapper exists")]

@@ -224,9 +224,12 @@ impl Disk for BadSectors {
         self.0.disk.free_bytes()
     }
 
-    /// A snapshot must copy the stand-ins, and not share the bad sectors.
+    fn is_in_place(&self) -> io::Result<bool> {
+        self.0.disk.is_in_place()
+    }
+
     fn path(&self) -> Option<&Path> {
-        self.0.disk.path().filter(|_| !self.0.has_any_aside.load(Ordering::Acquire))
+        self.0.disk.path()
     }
 
     fn mount(&self) -> Option<Vec<u8>> {
@@ -307,6 +310,10 @@ impl File for Segment {
             sectors.insert((self.name.clone(), sector), Sector::Aside(stand_in));
         }
         self.disk.save(sectors).map_err(io::Error::other)
+    }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        self.file.is_in_place()
     }
 
     fn size(&self) -> io::Result<u64> {

@@ -1,7 +1,7 @@
 //! Repairs a damaged store: keeps every intact record where it is, and rebuilds the index.
 //!
-//! It first [restores](super::restoring) what it can. No other byte of a segment changes, since a snapshot may share the
-//! file. If any acknowledged fact is gone, the store no longer counts as caught up, so the device answers nothing
+//! It first [restores](super::restoring) what it can. No other byte of a segment changes.
+//! If any acknowledged fact is gone, the store no longer counts as caught up, so the device answers nothing
 //! until a complete meeting has brought the fact back. A failed read aborts the repair, which is tried again
 //! later: only bytes that were read and found wrong, or [set aside](super::bad_sectors), are given up.
 //! It notes its [progress](super::progress) as it
@@ -29,6 +29,7 @@ use crate::store::{ManifestCache, Store, files, opening};
 
 impl Store {
     pub(in crate::store) fn repair(&self) -> Result<()> {
+        self.check_folder()?;
         let attempt = || match self.go_on_repairing() {
             // What an earlier run had done may have been damaged since.
             Err(error @ StoreError::Damaged(_)) => Progress::remove(&*self.disk).and(Err(error)),

@@ -65,7 +65,7 @@ fn a_snapshot_of_a_device_that_has_not_caught_up_does_not_pass_for_one() {
 }
 
 #[test]
-fn devices_on_one_machine_share_its_files_and_never_change_them() {
+fn a_labs_devices_share_its_files_and_never_change_them() {
     let ((root, facts), top) = (history(30), tempfile::tempdir().unwrap());
     let folder = |name: &str| Arc::new(Folder::lock(&top.path().join(name)).unwrap());
     let source = fill(Phone::on(folder("source"), &root, settings()), &facts[..40]);
@@ -77,7 +77,7 @@ fn devices_on_one_machine_share_its_files_and_never_change_them() {
         provision(
             &Platform::on(folder(name)),
             snapshot.clone(),
-            Provenance::ThisMachine,
+            Provenance::Lab,
             &settings(),
             &mut |_, _| {},
         )
@@ -93,7 +93,16 @@ fn devices_on_one_machine_share_its_files_and_never_change_them() {
         assert_holds(&fill(phone, &facts[40..]).restart(), &facts);
     }
     assert!(tamper::contents(&*snapshot) == before);
-    assert_holds(&untouched.restart(), &facts[..40]);
+    let untouched = untouched.restart();
+    assert_holds(&untouched, &facts[..40]);
+    assert!(shared.iter().all(|name| inode("untouched", name) == inode("snapshot", name)));
+
+    // Nothing that is made from a lab's store counts as one.
+    untouched.snapshot(&*folder("later")).unwrap();
+    let copy = Platform::on(folder("copy"));
+    provision(&copy, folder("later"), Provenance::ThisMachine, &settings(), &mut |_, _| {}).unwrap();
+    let is_a_labs = |name| top.path().join(name).join("linked-by-a-lab").exists();
+    assert_eq!(["untouched", "later", "copy"].map(is_a_labs), [true, false, false]);
 }
 
 #[test]
