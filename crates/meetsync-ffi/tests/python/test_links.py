@@ -73,16 +73,18 @@ class Links(NetworkTest):
         schedule.began("root", slow)
         revocation = self.lost.revoke(self.lost.plan_revocation(self.lost.key()))
         with ThreadPoolExecutor() as threads:
-            sending = threads.submit(carry, slow, other)
-            for _ in range(300):
-                slow.receive(other.next_packet())
-            self.eventually(lambda: slow.progress().facts_received > 0)
-            self.phone.add_facts([revocation.encoded])
-            sending.result()
-        other.finish()
+            sending, task = threads.submit(carry, slow, other), threads.submit(schedule.next_task)
+            try:
+                for _ in range(300):
+                    slow.receive(other.next_packet())
+                self.eventually(lambda: slow.progress().facts_received > 0)
+                self.phone.add_facts([revocation.encoded])
+                sending.result()
+            finally:
+                other.finish()
+                schedule.ended("root", slow.finish())
         self.assertIn("to make way", slow.finish().reason)
-        schedule.ended("root", slow.finish())
-        self.assertEqual(schedule.next_task().address, "root")
+        self.assertEqual(task.result().address, "root")
         self.assertTrue(schedule.replaces("root", slow.finish()))
 
     def test_it_stays_if_the_faster_link_fails_or_leads_to_another_device(self):
