@@ -1,6 +1,6 @@
 # Bug 1720: the second copy is left behind, and the store is old or lost
 
-**Found by:** [an independent check](../check-of-the-last-fixes.md), which ran what the fix of [bug 1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) had left. It is open.
+**Found by:** [an independent check](../check-of-the-last-fixes.md), which ran what the fix of [bug 1580](bug-1580-a-moved-second-copy-and-a-lost-store.md) had left. **Partly fixed.**
 
 A depot acknowledged a revocation and was stopped, and `never_restored` was changed. In each case below it then met a device that had not heard, and said yes for the thief.
 
@@ -15,14 +15,21 @@ The pointer is rewritten even then, so a former folder that comes back is not re
 With the pointer lost or the folder absent, the device has lost every copy that it can find, which is limit C. So is a restore of its whole folder from before the change, which takes the setting back too, and gave the same yes.
 The others are no limit: the device knows, or could read, where the later copy is.
 
-## Why it stays
+## The fix
 
-A refusal to start after any failed move would stop a whole store on a full disk. The cure for the first case is to read both copies and take in every revocation, since each proves itself.
-That is a new path into the store, which runs before anything else at a start, and there was no time to have it checked.
+A start unites every copy that it can find into the new place, syncs that, and only then moves the pointer (`revocations/moving.rs`). Entries that the second copy lacked get a checkpoint that no store has passed, so the usual restore verifies them and takes them in. The home's records and losses are united too.
 
-The marked tests are in `test_moved_second_copy.py`.
+- If that fails, or the pointer cannot be read or written, the device does not start, and says what to do. A failed read used to count as no pointer.
+- The former folder is read without a lock, so a renamed or copied device follows its pointer too.
+- If neither the former nor the new folder has a copy, the device waits for that volume, or for the pointer to be deleted.
 
-## Measured
+**Cost.** A changed setting on a full disk stops the start until there is room or the setting is put back. A bad sector under the pointer stops it until the file is deleted. A name or an alarm from an earlier stay comes back with that folder.
+
+**What is left.** With a changed setting and an old or lost store, the copy is still missed if the pointer is lost too. So it is if the former folder is not mounted, and either the device's folder was renamed or the new folder has an earlier copy. That looks the same as a move to another machine, or a folder that the host has moved itself.
+
+The tests are in `test_moved_second_copy.py` and `seals/moving.rs`.
+
+## Measured before the fix
 
 On real daemons of `215e0d4c`, a whole, old or lost store was combined with each of: nothing else, an earlier copy in the new place, a renamed folder, a lost pointer.
 

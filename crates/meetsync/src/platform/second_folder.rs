@@ -14,7 +14,7 @@ pub(crate) const SEAL: &str = "seal";
 
 /// A [`Folder`] that is made again if it is removed while the device runs. All that it held can be written again, and
 /// without it no later revocation would be kept outside the store.
-pub(super) struct SecondFolder {
+pub(crate) struct SecondFolder {
     path: PathBuf,
     folder: Mutex<Arc<Folder>>,
 }

@@ -1,7 +1,8 @@
-//! Has the second copy follow when the host names another folder for it.
+//! Where the second copy was at the last start.
 //!
-//! The former folder may hold revocations that the store has lost since the last start. So unless the copy lies beside
-//! the store, a **pointer** there says where it is.
+//! Unless it lies beside the store, a **pointer** says where it is. That file has the name of the folder that it stands
+//! for, so that no program can begin an empty second copy there. While the folder exists too, the pointer is **set aside**
+//! under another name.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -10,119 +11,106 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use super::second_folder::beside;
-use super::{Disk, Folder, SEAL};
 
-/// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
-const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
-const MOVING: &str = "moving";
-
-/// Brings the second copy to `place`, unless it was there at the last start. The caller has locked both folders.
-pub(super) fn follow(store: &Path, second: &dyn Disk, place: &Path) -> io::Result<()> {
-    let pointer = Pointer::of(store)?;
-    let (former, place) = (resolved(&pointer.read()), resolved(place));
-    if former == place {
-        return Ok(());
-    }
-    // Any other folder may have been given to another device since.
-    let is_own = former == resolved(&pointer.default);
-    if let Err(error) = take_files(&former, is_own, second, &place) {
-        let why = format!(
-            "could not move the second copy from {} to {}: {error}",
-            former.display(),
-            place.display()
-        );
-        if fs::read_dir(store)?.next().is_none() {
-            let cure = "The store is lost, so the latest copy is needed. Mend that, or remove the folder that was not used last";
-            return Err(io::Error::other(format!("{why}. {cure}")));
-        }
-        tracing::warn!("{why}. It is written again from the store");
-    }
-    // A full disk must not stop the start.
-    if let Err(error) = pointer.write(&place) {
-        tracing::warn!(%error, "could not note where the second copy is");
-    }
-    Ok(())
+/// A folder that a pointer names.
+pub(crate) struct FormerPlace {
+    pub folder: PathBuf,
+    pub pointer: PathBuf,
+    /// False if the device's folder has been copied or renamed since, perhaps to a machine that never had that folder.
+    pub is_expected: bool,
 }
 
-fn resolved(path: &Path) -> PathBuf {
+pub(crate) struct Pointer {
+    /// Where the copy is if there is no pointer.
+    pub default: PathBuf,
+    aside: PathBuf,
+}
+
+pub(crate) fn resolved(path: &Path) -> PathBuf {
     fs::canonicalize(path).unwrap_or_else(|_| path.into())
 }
 
-/// Overwrites nothing, since a pointer from a backup may name the older of two copies. Empties `former` only if it
-/// `is_own`, and once all has arrived, so that the former setting still works after a failure.
-fn take_files(former: &Path, is_own: bool, second: &dyn Disk, place: &Path) -> io::Result<()> {
-    if !former.try_exists()? {
-        return Ok(());
-    }
-    let from = Folder::lock(former)?;
-    let mut names = from.list()?;
-    names.retain(|name| has_revocations(name));
-    let (present, missing): (Vec<_>, Vec<_>) = names.iter().partition(|name| place.join(name).exists());
-    for name in present {
-        if hash(&former.join(name))? != hash(&place.join(name))? {
-            return Err(io::Error::new(ErrorKind::AlreadyExists, "each folder has a copy, and they differ"));
-        }
-    }
-    // One from an earlier stay must not vouch for these files.
-    if !missing.is_empty() && second.open(SEAL).is_ok() {
-        second.remove(SEAL)?;
-    }
-    for name in missing {
-        _ = second.remove(MOVING);
-        fs::copy(former.join(name), place.join(MOVING)).inspect_err(|_| _ = second.remove(MOVING))?;
-        second.open(MOVING)?.sync()?;
-        second.rename(MOVING, name)?;
-    }
-    second.sync_names()?;
-    if is_own {
-        _ = names.iter().try_for_each(|name| from.remove(name)).and_then(|()| from.sync_names());
-    }
-    Ok(())
-}
-
-fn has_revocations(name: &str) -> bool {
-    let network = WITH_REVOCATIONS.iter().find_map(|start| name.strip_prefix(start)?.get(..16));
-    network.is_some_and(|network| u64::from_str_radix(network, 16).is_ok())
-}
-
-fn hash(path: &Path) -> io::Result<blake3::Hash> {
-    Ok(blake3::Hasher::new().update_reader(fs::File::open(path)?)?.finalize())
-}
-
-struct Pointer {
-    /// Where the copy is if there is no pointer.
-    default: PathBuf,
-    path: PathBuf,
-}
-
 impl Pointer {
-    fn of(store: &Path) -> io::Result<Self> {
+    pub fn of(store: &Path) -> io::Result<Self> {
         let beside = beside(store)?;
         let default = resolved(&beside.with_file_name("")).join(beside.file_name().unwrap_or_default());
-        Ok(Self { path: default.with_extension("revocations-at"), default })
+        Ok(Self { aside: default.with_extension("revocations-at"), default })
     }
 
-    /// It names itself, so that a copy of a device's folder is not held up by the original's second copy.
-    fn first_line(&self) -> Vec<u8> {
-        [self.path.as_os_str().as_bytes(), b"\n"].concat()
-    }
-
-    fn read(&self) -> PathBuf {
-        let bytes = fs::read(&self.path).unwrap_or_default();
-        let place = bytes.strip_prefix(&*self.first_line());
-        place.map_or_else(|| self.default.clone(), |place| OsStr::from_bytes(place).into())
-    }
-
-    fn write(&self, place: &Path) -> io::Result<()> {
-        if place == resolved(&self.default) {
-            fs::remove_file(&self.path)?;
-        } else {
-            let staged = self.path.with_extension("revocations-at.new");
-            let mut file = fs::File::create(&staged)?;
-            file.write_all(&[&self.first_line(), place.as_os_str().as_bytes()].concat())?;
-            file.sync_all()?;
-            fs::rename(staged, &self.path)?;
+    /// A backup can bring back a second pointer.
+    pub fn read(&self) -> io::Result<Vec<FormerPlace>> {
+        let mut places = Vec::new();
+        for pointer in [&self.default, &self.aside] {
+            match fs::read(pointer) {
+                Ok(bytes) => places.push(self.parse(pointer, &bytes)),
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::IsADirectory) => {}
+                Err(error) => {
+                    return Err(io::Error::other(format!(
+                        "could not read {}, which says where the second copy is: {error}. If that lasts, set \
+                         never_restored as it was at the last start, and delete the file",
+                        pointer.display()
+                    )));
+                }
+            }
         }
-        fs::File::open(self.path.with_file_name(""))?.sync_all()
+        Ok(places)
+    }
+
+    /// The first line is the path under which it was written.
+    fn parse(&self, pointer: &Path, bytes: &[u8]) -> FormerPlace {
+        let path = |bytes| Path::new(OsStr::from_bytes(bytes));
+        let own = bytes.strip_prefix(&*self.first_line());
+        let folder = own.map(|place| path(place).into()).unwrap_or_else(|| {
+            let mut lines = bytes.splitn(2, |byte| *byte == b'\n');
+            let [written_as, place] = [(); 2].map(|()| path(lines.next().unwrap_or_default()));
+            // One that lay in the device's folder has come along.
+            let within = written_as.parent().and_then(|device| place.strip_prefix(device).ok());
+            within.map_or_else(|| place.into(), |within| self.aside.with_file_name("").join(within))
+        });
+        FormerPlace { folder: resolved(&folder), pointer: pointer.into(), is_expected: own.is_some() }
+    }
+
+    fn first_line(&self) -> Vec<u8> {
+        [self.aside.as_os_str().as_bytes(), b"\n"].concat()
+    }
+
+    /// Frees the folder's name, if `place` needs it.
+    pub fn make_way_for(&self, place: &Path) -> io::Result<()> {
+        if self.default.is_file() && place.ancestors().any(|it| resolved(it) == self.default) {
+            fs::rename(&self.default, &self.aside)?;
+            self.sync_names()?;
+        }
+        Ok(())
+    }
+
+    /// Leaves one that names `place` and is set aside.
+    pub fn write(&self, place: &Path) -> io::Result<()> {
+        let staged = self.aside.with_extension("revocations-at.new");
+        let mut file = fs::File::create(&staged)?;
+        file.write_all(&[&self.first_line(), place.as_os_str().as_bytes()].concat())?;
+        file.sync_all()?;
+        fs::rename(staged, &self.aside)?;
+        self.sync_names()
+    }
+
+    pub fn remove(&self) -> io::Result<()> {
+        fs::remove_file(&self.aside)?;
+        self.sync_names()
+    }
+
+    /// Gives one that is set aside the folder's name. It fails unless that folder is empty or gone.
+    pub fn replace_folder(&self) -> io::Result<()> {
+        if !self.aside.try_exists()? {
+            return Ok(());
+        }
+        if self.default.is_dir() {
+            fs::remove_dir(&self.default)?;
+        }
+        fs::rename(&self.aside, &self.default)?;
+        self.sync_names()
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        fs::File::open(self.aside.with_file_name(""))?.sync_all()
     }
 }

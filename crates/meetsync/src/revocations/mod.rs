@@ -6,13 +6,15 @@
 //! 3. `second_copy`: every revocation, outside the store's folder. The home is emptied once this and the log have it.
 //!
 //! `committing` orders their syncs. `declined` sends home what a commit has not taken, and `hosting` joins the home to the
-//! ledger. `migration` reads the files in which earlier releases kept revocations.
+//! ledger. `migration` reads the files in which earlier releases kept revocations, and `moving` takes the second copy to
+//! another folder.
 
 pub(crate) mod committing;
 mod declined;
 mod home;
 mod hosting;
 mod migration;
+mod moving;
 mod seals;
 mod second_copy;
 

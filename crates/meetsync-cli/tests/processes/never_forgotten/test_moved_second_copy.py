@@ -1,9 +1,10 @@
 """`never_restored` says where the second copy of the revocations is kept."""
 
+import os
 import shutil
+import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 
@@ -45,16 +46,56 @@ class MovedSecondCopy(ProcessTest):
     def test_a_changed_place_and_an_old_store(self):
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=self.restore)
 
-    @known_issue(1720, "the thief gets the exit code 0")
     def test_an_earlier_place_and_an_old_store(self):
         self.assert_the_thief_stays_out("../second", loses_store=True, was_there=True, mishap=self.restore)
 
-    @known_issue(1720, "the thief gets the exit code 0")
     def test_a_renamed_folder_a_changed_place_and_a_lost_store(self):
         def rename(depot):
             depot.dir = depot.dir.rename(self.home / "renamed")
 
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=rename)
+
+    def assert_it_outlasts(self, restoring):
+        root = self.founder().serve()
+        depot, thief = map(root.sponsor, ["depot", "thief"])
+        depot.meet(root)
+        shutil.copytree(depot.dir, self.home / "backup")
+        self.keep_it_in(depot, "../first")
+        root.ok("revoke", thief.key, "--yes")
+        depot.meet(root)
+        shutil.rmtree(depot.dir / "store")
+        subprocess.run(restoring, shell=True, cwd=self.home, capture_output=True, check=False)
+        self.assertTrue((depot.dir / "store").exists())
+        self.keep_it_in(depot, "../first")
+        self.assertEqual(depot.standing(thief.key), "revoked")
+        self.assertTrue((depot.dir / "store.revocations").is_file())
+
+    def test_a_backup_from_before_the_setting_is_unpacked(self):
+        self.assert_it_outlasts("tar -C backup -cf - . | tar -C depot -xf -")
+
+    def test_a_backup_from_before_the_setting_is_copied_back(self):
+        self.assert_it_outlasts("cp -r backup/. depot")
+
+    def test_a_backup_from_before_the_setting_is_restored_as_the_guide_says(self):
+        self.assert_it_outlasts("tar -C backup --exclude store.revocations -cf - . | tar -C depot --skip-old-files -xf -")
+
+    @unittest.skipUnless(os.environ.get("MEETSYNC_OLD"), "MEETSYNC_OLD is not set")
+    def test_the_earlier_release_starts_only_once_the_copy_is_back(self):
+        root = self.founder()
+        thief = root.sponsor("thief")
+        self.keep_it_in(root, "../first")
+        root.ok("revoke", thief.key, "--yes")
+        shutil.rmtree(root.dir / "store")
+        (root.dir / "config.toml").write_text("")
+
+        def explain():
+            command = [os.environ["MEETSYNC_OLD"], *root.command("explain", thief.key)[1:]]
+            return subprocess.run(command, capture_output=True, text=True, check=False)
+
+        self.assertEqual(explain().returncode, ERROR)
+        (root.dir / "store.revocations").unlink()
+        shutil.copytree(self.home / "first", root.dir / "store.revocations")
+        self.assertIn("it was revoked", explain().stdout)
 
     def test_a_changed_place_alone(self):
         self.assert_the_thief_stays_out("../second", loses_store=False)

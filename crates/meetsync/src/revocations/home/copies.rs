@@ -91,11 +91,7 @@ impl Copies {
             return Err(error);
         }
         let own = &mut self.label;
-        for Label { loss, .. } in labels {
-            own.loss.is_new |= loss.is_new;
-            own.loss.is_alarm |= loss.is_alarm;
-            own.loss.is_uncopied |= loss.is_uncopied;
-        }
+        labels.iter().for_each(|label| own.loss |= label.loss);
         own.loss.is_new |= lacks_some || may_lack_some;
         own.loss.is_alarm |= lacks_some;
         (own.edition, own.needed) = (edition, [0, 1].map(|kind| needed[kind].max(own.needed[kind])));

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::fact::{Fact, NetworkId};
@@ -59,6 +60,14 @@ pub struct Loss {
     pub is_alarm: bool,
     /// Not yet: the log alone has some. That becomes the alarm if the store is lost.
     pub is_uncopied: bool,
+}
+
+impl std::ops::BitOrAssign for Loss {
+    fn bitor_assign(&mut self, other: Self) {
+        self.is_new |= other.is_new;
+        self.is_alarm |= other.is_alarm;
+        self.is_uncopied |= other.is_uncopied;
+    }
 }
 
 /// Each position is where the durable log then ended. A shorter log is an old one.
@@ -188,8 +197,11 @@ pub struct HomeFile {
 
 impl HomeFile {
     pub fn on(disk: Arc<dyn Disk>, network: NetworkId, room: u64, is_alone: bool) -> Self {
-        let (name, size) =
-            (format!("home-{:016x}", network.short()), FIRST_RECORD + (room << u8::from(is_alone)));
+        Self::named(disk, format!("home-{:016x}", network.short()), room, is_alone)
+    }
+
+    fn named(disk: Arc<dyn Disk>, name: String, room: u64, is_alone: bool) -> Self {
+        let size = FIRST_RECORD + (room << u8::from(is_alone));
         let (handle, label, saved, found) = Default::default();
         Self {
             disk,
@@ -203,6 +215,34 @@ impl HomeFile {
             saved,
             found,
         }
+    }
+
+    /// Gives the file `name` of `to` the records and the losses of the one on `from`.
+    pub(in crate::revocations) fn unite(name: &str, from: &dyn Disk, to: Arc<dyn Disk>) -> Result<()> {
+        let read = |disk: &dyn Disk| -> Result<(Label, Vec<HomeRecord>)> {
+            let (Reading { label, records, failure, .. }, ..) = read_file(&*files::open(disk, name)?);
+            failure
+                .map_or_else(|| Ok((label.unwrap_or_default(), records.into_iter().unique().collect())), Err)
+        };
+        let both = [read(&*to)?, read(from)?];
+        let all = both.iter().flat_map(|(_, records)| records).unique().cloned().collect_vec();
+        let count = |records: &[HomeRecord], kind| records.iter().filter(|it| it.kind() == kind).count();
+        let mut united = Label::default();
+        for (label, records) in &both {
+            united.loss |= label.loss;
+            united.edition = united.edition.max(label.edition);
+            for kind in [REVOCATIONS, NAMES].into_iter().filter(|kind| label.needed[*kind] > 0) {
+                // The other file's records are no stand-in for any that this one has lost.
+                let needed = label.needed[kind].saturating_add(count(&all, kind) - count(records, kind));
+                united.needed[kind] = united.needed[kind].max(needed);
+            }
+        }
+        let [(label, records), _] = &both;
+        if united == *label && all.len() == records.len() {
+            return Ok(());
+        }
+        // Maintenance gives it its room.
+        Self::named(to, name.into(), 0, false).create(united, &all)
     }
 
     pub fn name(&self) -> &str {
@@ -220,21 +260,17 @@ impl HomeFile {
 
     /// A file that is not there is empty. After a failure its condition is as it was.
     pub fn read(&mut self) -> Reading {
-        let mut reading = Reading::default();
         let file = match self.disk.open(&self.name) {
             Ok(file) => file,
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 self.give_up();
-                return reading;
+                return Reading::default();
             }
-            Err(error) => return Reading { failure: Some(error.into()), is_partial: true, ..reading },
+            Err(error) => {
+                return Reading { failure: Some(error.into()), is_partial: true, ..Reading::default() };
+            }
         };
-        let labels = files::read(&*file, 0, 2 * LABEL_BYTES).unwrap_or_else(|error| {
-            reading.failure = Some(error);
-            Vec::new()
-        });
-        reading.label = labels.chunks(LABEL_BYTES).find_map(unframe).map(|(label, _)| label);
-        let bytes = read_records(&*file, &mut reading);
+        let (reading, labels, bytes) = read_file(&*file);
         self.end = self.end.max(FIRST_RECORD + bytes.len() as u64);
         if reading.failure.is_none() {
             // A process that was killed may have left them in the page cache alone.
@@ -381,6 +417,18 @@ impl HomeFile {
         }
         Ok(file.truncate(self.end).and_then(|()| file.sync())?)
     }
+}
+
+/// Also returns the bytes of its labels and of its records.
+fn read_file(file: &dyn File) -> (Reading, Vec<u8>, Vec<u8>) {
+    let mut reading = Reading::default();
+    let labels = files::read(file, 0, 2 * LABEL_BYTES).unwrap_or_else(|error| {
+        reading.failure = Some(error);
+        Vec::new()
+    });
+    reading.label = labels.chunks(LABEL_BYTES).find_map(unframe).map(|(label, _)| label);
+    let bytes = read_records(file, &mut reading);
+    (reading, labels, bytes)
 }
 
 /// Returns the bytes up to the end of the last record.

@@ -99,9 +99,7 @@ impl Home {
             .chain(records_of(&new.collect_vec(), JUDGED_NAMES))
             .for_each(|it| contents.push(it));
         copies.note_added(before, contents);
-        copies.label.loss.is_alarm |= loss.is_alarm;
-        copies.label.loss.is_new |= loss.is_new;
-        copies.label.loss.is_uncopied |= loss.is_uncopied;
+        copies.label.loss |= loss;
         self.doubt(names.iter().copied());
         let needs_home = loss.is_alarm || !names.is_empty() || records.iter().any(HomeRecord::is_unjudged);
         self.fall_ill(&mut state, records);

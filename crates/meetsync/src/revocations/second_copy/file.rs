@@ -8,6 +8,8 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::skipping;
 use crate::fact::limits::MAX_REVOCATION_BYTES;
 use crate::fact::{Fact, NetworkId};
@@ -43,12 +45,11 @@ pub struct CopyFile {
 impl CopyFile {
     /// It is named after the network, in case the folder is used for another.
     pub fn on(disk: Arc<dyn Disk>, network: NetworkId) -> Self {
-        Self {
-            disk,
-            name: format!("revocations-{:016x}", network.short()),
-            size: 0,
-            skips_bad_sectors: false,
-        }
+        Self::named(disk, format!("revocations-{:016x}", network.short()))
+    }
+
+    pub fn named(disk: Arc<dyn Disk>, name: String) -> Self {
+        Self { disk, name, size: 0, skips_bad_sectors: false }
     }
 
     #[cfg(feature = "internals")]
@@ -162,6 +163,23 @@ impl CopyFile {
             self.size += batch.len() as u64;
         }
         Ok(())
+    }
+
+    /// Appends the intact facts of `other` that it lacks. The next start then checks the store against all of it.
+    pub fn add_all_of(&mut self, other: &Self) -> Result<()> {
+        // Half an id tells them apart, in half the memory.
+        let id = |(fact, _): &CopyEntry| fact.id().0.as_chunks::<16>().0[0];
+        let mut held: Vec<_> = self.salvage()?.flatten_ok().map_ok(|entry| id(&entry)).try_collect()?;
+        held.sort_unstable();
+        for entries in other.salvage()? {
+            let mut lacking = entries?;
+            lacking.retain(|entry| held.binary_search(&id(entry)).is_err());
+            if !lacking.is_empty() {
+                self.append_anyway(&lacking)?;
+            }
+        }
+        // An earlier call may have been killed before its sync.
+        Ok(files::open(&*self.disk, &self.name)?.sync()?)
     }
 
     /// Fails quickly if the disk has no room for [`Self::replace`].

@@ -8,6 +8,8 @@ use meetsync_testkit::network::{give, is_revoked, maintain, settings};
 
 use super::support::Home;
 
+const POINTER: &str = "home/store.revocations";
+
 /// The place is a folder under the home's, or empty for the default.
 fn start(net: &Network, home: &Home, place: &str) -> io::Result<Device> {
     let store = home.path("home/store");
@@ -42,10 +44,6 @@ fn a_lost_store_does_not_start_from_the_copy_of_an_earlier_stay() {
     for [first, second] in [["a", "b"], ["a", ""], ["", "a"]] {
         let home = informed(&net, &[first, second]);
         home.remove("home/store");
-        if !first.is_empty() {
-            assert!(start(&net, &home, first).is_err_and(|error| error.to_string().contains("they differ")));
-            home.remove(first);
-        }
         assert!(remembers(&net, &home, first), "from {second:?} back to {first:?}");
     }
 }
@@ -57,7 +55,7 @@ fn a_lost_store_does_not_start_while_its_second_copy_cannot_be_moved() {
     home.remove("home/store");
     fs::create_dir_all(home.path("b/moving")).unwrap();
     for _ in 0..2 {
-        assert!(start(&net, &home, "b").is_err_and(|error| error.to_string().contains("The store is lost")));
+        assert!(start(&net, &home, "b").is_err_and(|error| error.to_string().contains("could not move")));
     }
     assert!(remembers(&net, &home, "a"));
 }
@@ -66,10 +64,11 @@ fn a_lost_store_does_not_start_while_its_second_copy_cannot_be_moved() {
 fn an_old_pointer_puts_no_old_copy_over_the_latest() {
     let net = Network::new();
     let home = informed(&net, &["a"]);
+    fs::remove_file(home.path(POINTER)).unwrap();
+    fs::create_dir(home.path(POINTER)).unwrap();
     for entry in fs::read_dir(home.path("a")).unwrap() {
         fs::write(home.path("home/store.revocations").join(entry.unwrap().file_name()), "old").unwrap();
     }
-    fs::remove_file(home.path("home/store.revocations-at")).unwrap();
     drop(start(&net, &home, "a").unwrap());
     home.remove("home/store");
     assert!(remembers(&net, &home, "a"));
@@ -86,4 +85,81 @@ fn the_former_folder_is_left_as_it_is_and_the_hosts_files_stay_behind() {
     assert!(remembers(&net, &home, "b"));
     assert_eq!(count(), before);
     assert!(!home.path("b/home-addresses-of-the-team").exists());
+}
+
+#[test]
+fn an_old_store_does_not_start_while_its_second_copy_cannot_be_moved() {
+    let net = Network::new();
+    let home = informed(&net, &["a"]);
+    home.copy("home/store", "backup");
+    give(&start(&net, &home, "a").unwrap(), &[net.depose(3)]);
+    home.remove("home/store");
+    home.copy("backup", "home/store");
+    fs::create_dir_all(home.path("b/moving")).unwrap();
+    assert!(start(&net, &home, "b").is_err());
+    home.remove("b/moving");
+    assert!(is_revoked(&start(&net, &home, "b").unwrap(), &net.teams[3][0]));
+}
+
+#[test]
+fn two_copies_that_each_lack_a_revocation_are_united() {
+    let net = Network::new();
+    for lost in ["revocations", "home"] {
+        let home = informed(&net, &["a"]);
+        home.remove("home");
+        give(&start(&net, &home, "b").unwrap(), &[net.depose(3)]);
+        maintain(&start(&net, &home, "b").unwrap());
+        home.remove("home/store");
+        for file in ["a", "b"].iter().flat_map(|place| fs::read_dir(home.path(place)).unwrap().flatten()) {
+            if file.file_name().to_string_lossy().starts_with(lost) {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+        let device = start(&net, &home, "a").unwrap();
+        assert!([2, 3].iter().all(|team| is_revoked(&device, &net.teams[*team][0])), "without {lost}");
+    }
+}
+
+#[test]
+fn a_move_waits_for_a_former_folder_that_is_not_mounted() {
+    let net = Network::new();
+    for comes_back_as in [Some("a"), Some("b"), None] {
+        let home = informed(&net, &["a"]);
+        home.remove("home/store");
+        fs::rename(home.path("a"), home.path("unmounted")).unwrap();
+        assert!(start(&net, &home, "b").is_err_and(|error| error.to_string().contains("Mount its volume")));
+        match comes_back_as {
+            Some(place) => fs::rename(home.path("unmounted"), home.path(place)).unwrap(),
+            None => fs::remove_file(home.path(POINTER)).unwrap(),
+        }
+        assert_eq!(remembers(&net, &home, "b"), comes_back_as.is_some());
+    }
+}
+
+#[test]
+fn a_pointer_that_cannot_be_read_does_not_count_as_none() {
+    let net = Network::new();
+    let home = informed(&net, &[""]);
+    let pointer = home.path("home/store.revocations-at");
+    std::os::unix::fs::symlink(&pointer, &pointer).unwrap();
+    assert!(start(&net, &home, "").is_err_and(|error| error.to_string().contains("could not read")));
+    fs::remove_file(pointer).unwrap();
+    assert!(remembers(&net, &home, ""));
+}
+
+/// Release 0.2.0 leaves it so, and so does a kill.
+#[test]
+fn a_pointer_that_is_set_aside_counts() {
+    let net = Network::new();
+    for (place, has_folder) in itertools::iproduct!(["", "a", "b"], [true, false]) {
+        let home = informed(&net, &["a"]);
+        fs::rename(home.path(POINTER), home.path("home/store.revocations-at")).unwrap();
+        if has_folder {
+            fs::create_dir(home.path(POINTER)).unwrap();
+            fs::write(home.path(POINTER).join("seal"), "").unwrap();
+        }
+        home.remove("home/store");
+        assert!(remembers(&net, &home, place));
+        assert_eq!(home.path(POINTER).is_dir(), place.is_empty());
+    }
 }

@@ -265,5 +265,5 @@ fn the_second_copy_moves_to_its_new_place_though_the_store_is_lost_meanwhile() {
         &Device::open(platform, net.teams[0][4].identity(), settings()).unwrap(),
         &net.teams[2][0]
     ));
-    assert_eq!(fs::read_dir(home.path("home/store.revocations")).unwrap().count(), 1);
+    assert!(home.path("home/store.revocations").is_file());
 }
