@@ -46,7 +46,7 @@ Three things differ from the plan:
 
 - It was to be written only if every question would be answered. Then one thief's full subtree would have ended it everywhere.
 - It was to wait for a second of rest. That needs a timer in every host, and widens the window for a kill. Maintenance writes it at once.
-- So a limit on wear takes that place: after 32 in a row, meetings that bring nothing get one note in two minutes.
+- So a limit on wear takes that place: after 32 in a row, meetings that bring nothing get one note in two minutes. That was [bug 2025](bugs/bug-2025-no-note-after-idle-meetings.md), and is gone.
 
 **What is left.** If neither folder takes any change, and both work again between maintenance's last try (every 10 s) and the start that follows a kill, the note survives news that no disk took. The bytes are those of a device that heard nothing (limit A).
 A stranger who keeps a connection open keeps the note away, which costs one meeting after a kill.

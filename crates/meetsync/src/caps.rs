@@ -47,8 +47,6 @@ pub struct Caps {
     pub agreements: usize,
     /// The bytes of agreements in the note at rest, so that it takes one block. A killed app loses the others.
     pub note_bytes: usize,
-    /// How many notes at rest in a row are written at once, after meetings that brought nothing. Later ones wait.
-    pub idle_notes: usize,
 
     // Partial stores.
     /// How many keys one admin can have towards the kept scopes. With more, its whole subtree is kept. Peers must agree on it.
@@ -207,7 +205,6 @@ impl Default for Caps {
             assumed_network_mb: 15_000,
             agreements: 64,
             note_bytes: 4000,
-            idle_notes: 32,
             kept_span_bytes: 32 << 10,
             status_records: 4096,
             usual_admins: 12,

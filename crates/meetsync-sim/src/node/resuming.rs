@@ -69,9 +69,9 @@ impl Node {
     pub fn kill_at_rest(&mut self, questions: &[Question]) -> Checked {
         let rest = self.rest()?;
         let has_kept_all = self.kill_and_compare(questions)?;
-        let Caps { note_bytes, idle_notes, .. } = Caps::default();
-        let is_due = self.is_unharmed_since(rest)
-            && self.settings.caps == Caps { note_bytes, idle_notes, ..self.settings.caps };
+        let Caps { note_bytes, .. } = Caps::default();
+        let is_due =
+            self.is_unharmed_since(rest) && self.settings.caps == Caps { note_bytes, ..self.settings.caps };
         ensure!(Lapse, has_kept_all || !is_due, "{} was killed at rest, and now refuses", self.name());
         Ok(())
     }

@@ -6,7 +6,6 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 
@@ -35,19 +34,12 @@ struct State {
     is_stuck: bool,
     is_due: bool,
     last_stamp: Stamp,
-    /// The uptime at which the notes that only renewed an agreement will be paid off.
-    paid_off_at: Duration,
-    put_off_until: Duration,
 }
 
 /// Shows that the device was at rest. It is void once anything has begun since.
 pub(crate) struct Rest(u64);
 
 impl Note {
-    /// A meeting with no news writes nothing else, and each note costs the file system a block and an entry in its
-    /// journal. So beyond a burst, such meetings get one note in this time.
-    const RENEWAL_EVERY: Duration = Duration::from_secs(120);
-
     /// Also returns what the last run has left, if that is its own file and cannot be found a second time.
     pub fn take_from(disk: Arc<dyn Disk>) -> (Self, Option<(Stamp, Vec<u8>)>) {
         let read = || {
@@ -78,38 +70,29 @@ impl Note {
     /// Returns whether that was the last.
     fn end(&self) -> bool {
         let state = &mut *self.state.lock();
-        (state.open, state.is_due, state.put_off_until) = (state.open - 1, true, Duration::ZERO);
+        (state.open, state.is_due) = (state.open - 1, true);
         state.open == 0
     }
 
-    /// The uptime from which a note is to be written.
-    pub fn due_at(&self) -> Option<Duration> {
+    pub fn is_due(&self) -> bool {
         let state = self.state.lock();
-        (state.is_due && state.open == 0).then_some(state.put_off_until)
+        state.is_due && state.open == 0
     }
 
     /// Call it before reading what the note is to hold.
-    pub fn rest(&self, now: Duration) -> Option<Rest> {
+    pub fn rest(&self) -> Option<Rest> {
         let state = &mut *self.state.lock();
-        let is_at_rest = state.open == 0 && now >= state.put_off_until;
+        let is_at_rest = state.open == 0;
         state.is_due &= !is_at_rest;
         is_at_rest.then_some(Rest(state.begun))
     }
 
-    /// Does nothing if the note is there already, or the rest has ended. `burst` notes with one stamp need not wait.
-    pub fn write(&self, rest: Rest, stamp: Stamp, bytes: &[u8], now: Duration, burst: u32) -> io::Result<()> {
+    /// Does nothing if the note is there already, or the rest has ended.
+    pub fn write(&self, rest: Rest, stamp: Stamp, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.state.lock();
         let is_renewal = stamp == state.last_stamp;
         if rest.0 != state.begun || (is_renewal && state.may_exist && !state.is_stuck) {
             return Ok(());
-        }
-        if is_renewal && !state.is_stuck {
-            state.put_off_until = state.paid_off_at.saturating_sub(Self::RENEWAL_EVERY * burst);
-            state.is_due = now < state.put_off_until;
-            if state.is_due {
-                return Ok(());
-            }
-            state.paid_off_at = state.paid_off_at.max(now) + Self::RENEWAL_EVERY;
         }
         let file = self.disk.create(FILE)?;
         (state.may_exist, state.is_stuck, state.last_stamp) = (true, false, Stamp::default());

@@ -11,12 +11,14 @@ impl Device {
         self.check_process().ok().and_then(|()| self.0.ledger.put_off_copy_check())
     }
 
-    /// Does the rest of a check that was put off, and mends what it finds. If a failing disk has kept an outdated
-    /// note at rest, it tries once more to remove that.
+    /// Does what the next start would miss: the rest of a check that was put off, the seals that the disk did not take, and
+    /// the note at rest. If a failing disk has kept an outdated note, it tries once more to remove that.
     pub fn prepare_to_stop(&self) {
         if self.check_process().is_ok() {
             self.0.ledger.remove_stuck_note();
             self.0.ledger.finish_copy_check();
+            self.0.ledger.seals().retry(self.store());
+            self.note_rest();
         }
     }
 }

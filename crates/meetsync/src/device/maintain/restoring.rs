@@ -8,12 +8,15 @@ use crate::store::View;
 use crate::{meeting, store};
 
 impl Device {
-    /// Whether revocations, or the device's own chain, are waiting for the disk to take them. Nothing announces that
+    /// Whether revocations, seals or the device's own chain are waiting for the disk to take them. Nothing announces that
     /// it can, so meanwhile ask [`Device::needs_maintenance`] every ten seconds or so.
     pub fn is_waiting_for_disk(&self) -> bool {
         let ledger = &self.0.ledger;
         self.check_process().is_ok()
-            && (ledger.home.is_behind() || ledger.lacks_own_chain() || ledger.migration_due_at().is_some())
+            && (ledger.home.is_behind()
+                || ledger.seals().is_owed()
+                || ledger.lacks_own_chain()
+                || ledger.migration_due_at().is_some())
     }
 
     /// For a store that is to replace that of `old`, and has all its facts: it gets the records that wait there for lost
@@ -63,6 +66,9 @@ impl Device {
     /// Tries again to store what the disk did not take, and returns whether that got anywhere.
     pub(in crate::device) fn retry_unstored(&self) -> bool {
         let ledger = &self.0.ledger;
+        if ledger.seals().needs_maintenance() {
+            ledger.seals().retry(self.store());
+        }
         let has_stored = ledger.retry_own_chain() | ledger.migrate();
         ledger.home.maintain(ledger) || has_stored
     }

@@ -70,20 +70,19 @@ impl Device {
     }
 
     pub(in crate::device) fn is_note_due(&self) -> bool {
-        self.0.ledger.note.as_ref().and_then(Note::due_at).is_some_and(|at| at <= self.clock().uptime())
+        self.0.ledger.note.as_ref().is_some_and(Note::is_due)
     }
 
     /// Writes the note, if the device is at rest and has none that holds. A failure costs a meeting after the next kill.
     pub(in crate::device) fn note_rest(&self) {
         let Some(note) = &self.0.ledger.note else { return };
-        let (now, burst) = (self.clock().uptime(), self.0.settings.caps.idle_notes as u32);
-        let Some(rest) = note.rest(now) else { return };
+        let Some(rest) = note.rest() else { return };
         // The stamp is taken first, so that a repair in between makes it void.
         let stamp = self.0.ledger.seals().identities().and_then(|seals| self.stamp(&seals).ok()?);
         let Some((stamp, Ok(bytes))) = stamp.map(|stamp| (stamp, self.agreements_to_note())) else {
             return self.0.ledger.remove_note();
         };
-        if let Err(error) = note.write(rest, stamp, &bytes, now, burst) {
+        if let Err(error) = note.write(rest, stamp, &bytes) {
             tracing::debug!(%error, "could not write the note at rest");
         }
     }

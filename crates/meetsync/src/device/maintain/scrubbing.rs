@@ -55,12 +55,7 @@ impl Device {
         let (now, scrub_at) = (self.clock().uptime(), self.0.scrubbing.0.lock().due_at);
         // A copy that is overdue has failed, and is tried again on another timer.
         let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
-        let note_at = self.0.ledger.note.as_ref().and_then(|note| note.due_at());
-        let first = copy_at
-            .into_iter()
-            .chain(note_at)
-            .chain(self.0.ledger.home.check_at())
-            .fold(scrub_at, Duration::min);
+        let first = copy_at.into_iter().chain(self.0.ledger.home.check_at()).fold(scrub_at, Duration::min);
         first.saturating_sub(now).clamp(SOONEST, EVERY)
     }
 

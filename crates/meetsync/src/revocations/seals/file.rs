@@ -6,13 +6,21 @@
 //!
 //! Where files have no time of birth, a later seal can get the birthmark of the one in the backup. So the seal beside
 //! the second copy also holds the [change time](crate::platform::File::change_time) of the store's.
+//!
+//! On a disk with no room, a **hollow** seal takes its place: a file with no data, whose length is derived from its
+//! birthmark. It vouches for nothing, but a copy of it shows as one.
 
+use std::io::ErrorKind;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
 use crate::platform::{Disk, File, SEAL};
-use crate::store::{Result, StoreError, Subtree, files};
+use crate::store::{Result, StoreError, Subtree, files, unless_damaged};
+
+/// Any other seal is shorter.
+const HOLLOW_SIZES: Range<u64> = 4 << 10..256 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
@@ -36,21 +44,24 @@ pub struct Seal {
 pub struct Broken;
 
 impl Seal {
-    /// One that is missing or unreadable is blank: it vouches for nothing, and shows no loss either.
-    pub fn read(disk: &dyn Disk) -> Result<Self, Broken> {
-        let read = || {
-            let birthmark = files::open(disk, SEAL).ok()?.birthmark().ok()?;
-            let bytes = files::read_whole(disk, SEAL).ok()?;
-            let ((seal, then), follows) = postcard::take_from_bytes(&bytes).ok()?;
-            Some(((Self { follows: follows.into(), ..seal }, then), birthmark))
-        };
-        match read() {
-            Some(((seal, Some::<Vec<u8>>(then)), Some(now))) => {
-                if then.starts_with(&now) || now.starts_with(&then) { Ok(seal) } else { Err(Broken) }
-            }
-            Some(((seal, _), _)) => Ok(Self { remembers: false, ..seal }),
-            None => Ok(Self::default()),
+    /// One that is missing or damaged is blank: it vouches for nothing, and shows no loss either.
+    pub fn read(disk: &dyn Disk) -> Result<Result<Self, Broken>> {
+        let Some(file) = unless_damaged(files::open(disk, SEAL))? else { return Ok(Ok(Self::default())) };
+        let (birthmark, size) = (file.birthmark()?, file.size()?);
+        if HOLLOW_SIZES.contains(&size) {
+            let is_own = birthmark.is_none_or(|birthmark| hollow_size(&birthmark) == size);
+            return Ok(if is_own { Ok(Self::default()) } else { Err(Broken) });
         }
+        let bytes = unless_damaged(files::read_whole(disk, SEAL))?.unwrap_or_default();
+        let Ok(((seal, then), follows)) = postcard::take_from_bytes::<(Self, Option<Vec<u8>>)>(&bytes) else {
+            return Ok(Ok(Self::default()));
+        };
+        let seal = Self { follows: follows.into(), ..seal };
+        Ok(match then.zip(birthmark) {
+            Some((then, now)) if then.starts_with(&now) || now.starts_with(&then) => Ok(seal),
+            Some(_) => Err(Broken),
+            None => Ok(Self { remembers: false, ..seal }),
+        })
     }
 
     /// That of the seal on `disk`, if it needs one.
@@ -68,13 +79,9 @@ impl Seal {
         !(self.repeats.is_empty() && self.provided_by.is_empty())
     }
 
-    /// Replaces the seal on `disk`, one step after another.
-    pub fn renew(self, disk: Arc<dyn Disk>) {
-        let new = Replacement::begin(self, disk);
-        new.sync_bytes();
-        new.rename();
-        new.sync_name();
-        new.retire_old();
+    /// Replaces the seal on `disk`, and returns whether that has worked.
+    pub fn renew(self, disk: Arc<dyn Disk>) -> bool {
+        Replacement::begin(self, disk).in_place().retire_old()
     }
 
     fn write(&self, file: &dyn File, birthmark: Option<Vec<u8>>) -> Result<u64> {
@@ -129,21 +136,43 @@ impl Replacement {
         self.step(|_| self.disk.sync_names());
     }
 
-    /// If the new one is not in place, it removes the old one, which takes no room.
-    pub fn retire_old(&self) {
-        if let Some(error) = self.failure.get() {
-            tracing::warn!(%error, "could not renew a seal");
-            if self.disk.remove(SEAL).and_then(|()| self.disk.sync_names()).is_err() {
-                return;
+    /// Takes those steps one after another.
+    fn in_place(self) -> Self {
+        self.sync_bytes();
+        self.rename();
+        self.sync_name();
+        self
+    }
+
+    /// Returns whether the new one is in place. If not, it removes the old one, which takes no room.
+    pub fn retire_old(self) -> bool {
+        let Self { seal, disk, old, failure, .. } = self;
+        let (failure, had_old) = (failure.into_inner(), old.is_some());
+        if let Some(error) = &failure {
+            tracing::debug!(%error, "could not renew a seal");
+            if disk
+                .remove(SEAL)
+                .and_then(|()| disk.sync_names())
+                .is_err_and(|it| it.kind() != ErrorKind::NotFound)
+            {
+                return false;
             }
-            // A backup must hold some seal, or putting it back in place would leave a later one intact.
-            let _ = self.old.as_ref().map(|_| self.disk.create(SEAL));
         }
         // A backup that was made of hard links still holds the old file.
-        if let Some((birthmark, file)) = &self.old {
+        if let Some((birthmark, file)) = old {
             let other = birthmark.iter().map(|byte| !byte).collect();
-            let _ = self.seal.write(&**file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
+            let _ = seal.write(&*file, Some(other)).and_then(|size| Ok(file.truncate(size)?));
         }
+        let is_renewed = match failure {
+            None => true,
+            // The old one's room is free now.
+            Some(StoreError::Full) if had_old => !Self::begin(seal, disk.clone()).in_place().has_failed(),
+            Some(_) => false,
+        };
+        if !is_renewed && let Err(error) = leave_hollow(&*disk) {
+            tracing::debug!(%error, "could not leave a hollow seal");
+        }
+        is_renewed
     }
 
     fn step(&self, step: impl FnOnce(&dyn File) -> std::io::Result<()>) {
@@ -153,4 +182,17 @@ impl Replacement {
             _ = self.failure.set(error.into());
         }
     }
+}
+
+/// A backup must hold some seal, or putting it back in place would leave a later one intact.
+fn leave_hollow(disk: &dyn Disk) -> std::io::Result<()> {
+    let file = disk.create(SEAL)?;
+    match file.birthmark()? {
+        Some(birthmark) => file.truncate(hollow_size(&birthmark)),
+        None => disk.remove(SEAL),
+    }
+}
+
+fn hollow_size(birthmark: &[u8]) -> u64 {
+    HOLLOW_SIZES.start + u64::from(crc32fast::hash(birthmark)) % (HOLLOW_SIZES.end - HOLLOW_SIZES.start)
 }

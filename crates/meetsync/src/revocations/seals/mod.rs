@@ -2,18 +2,21 @@
 
 pub(super) mod file;
 mod renewal;
+mod retrying;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::Seal;
 use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
-use crate::platform::Disk;
+use crate::platform::{Clock, Disk};
 use crate::store::{Result, Store, Subtree, View, read_note, remove_if_there, write_note};
 use renewal::Writing;
+use retrying::{OF_COPY, OF_STORE};
 
 /// A second copy of a seal's `repeats` and `provided_by`. A full disk loses the seal whenever that is renewed, and a
 /// device without them would pass for a second word. This is written only when they change.
@@ -29,6 +32,9 @@ pub struct Seals {
     /// Whether the syncs of a round get threads.
     may_spawn: bool,
     writing: Mutex<Writing>,
+    clock: Arc<dyn Clock>,
+    /// For each seal whose last renewal has failed, the uptime at which to try again.
+    retry_at: Mutex<[Option<Duration>; 2]>,
     is_vouched_for: AtomicBool,
     /// The second copy's seal said at the start that it remembers.
     copy_remembered: bool,
@@ -46,9 +52,11 @@ impl Seals {
         second_disk: Option<Arc<dyn Disk>>,
         is_never_restored: bool,
         may_spawn: bool,
+        clock: Arc<dyn Clock>,
     ) -> Self {
-        let (of_store, of_copy) =
-            (Seal::read(&*disk).ok(), second_disk.as_deref().map(|disk| Seal::read(disk).ok()));
+        // One that cannot be read may be broken, and the renewal that follows would hide that for good.
+        let read = |disk: &dyn Disk| Seal::read(disk).or_else(|_| Seal::read(disk)).ok()?.ok();
+        let (of_store, of_copy) = (read(&*disk), second_disk.as_deref().map(read));
         let is_copy = of_copy.as_ref().is_some_and(|of_copy| of_copy.is_none() || of_store.is_none());
         let is_broken = of_store.is_none();
         let Seal { vouched_in, repeats, provided_by, .. } = of_store.unwrap_or_default();
@@ -72,6 +80,8 @@ impl Seals {
             is_never_restored,
             may_spawn,
             writing: Writing { is_copy, second: None }.into(),
+            clock,
+            retry_at: Mutex::default(),
             is_vouched_for: is_vouched_for.into(),
             copy_remembered: of_copy.remembers,
             remembers: false.into(),
@@ -280,15 +290,13 @@ impl Seals {
     }
 
     fn seal_store(&self) {
-        self.seal_of_store().renew(self.disk.clone());
+        self.note_renewal(OF_STORE, self.seal_of_store().renew(self.disk.clone()));
     }
 
     /// It must follow each renewal of the store's seal, or the next start may count as a boot.
     fn seal_second_copy(&self, store: &Store) {
-        if !self.need_renewing() {
-            return;
-        }
-        self.second_disk.iter().for_each(|disk| self.second_seal(store).renew(disk.clone()));
+        let disk = self.second_disk.clone().filter(|_| self.need_renewing());
+        self.note_renewal(OF_COPY, disk.is_none_or(|disk| self.second_seal(store).renew(disk)));
     }
 
     fn second_seal(&self, store: &Store) -> Seal {

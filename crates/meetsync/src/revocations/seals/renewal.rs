@@ -7,6 +7,7 @@ use parking_lot::MutexGuard;
 
 use super::Seals;
 use super::file::Replacement;
+use super::retrying::{OF_COPY, OF_STORE};
 use crate::platform::{Job, beside};
 use crate::store::Store;
 
@@ -44,14 +45,14 @@ impl Seals {
         }
         jobs.extend(second.as_ref().map(|second| Box::new(|| second.sync_bytes()) as Job));
         let result = beside(self.may_spawn, jobs, main);
-        first.retire_old();
+        self.note_renewal(OF_STORE, first.retire_old());
         writing.second = second;
         result
     }
 
     /// The same for the second seal. It must follow before the revocation is acknowledged.
     pub(in crate::revocations) fn second_round<T>(&self, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
-        self.writing.lock().finish(self.may_spawn, jobs, main)
+        self.finish_with(&mut self.writing.lock(), self.may_spawn, jobs, main)
     }
 
     /// A second round with nothing else in it.
@@ -62,19 +63,23 @@ impl Seals {
     /// No lock is held between the rounds, since listeners are called there. Whoever comes first runs the second.
     pub(super) fn lock(&self) -> MutexGuard<'_, Writing> {
         let mut writing = self.writing.lock();
-        writing.finish(false, Vec::new(), || ());
+        self.finish_with(&mut writing, false, Vec::new(), || ());
         writing
     }
-}
 
-impl Writing {
-    fn finish<T>(&mut self, may_spawn: bool, jobs: Vec<Job>, main: impl FnOnce() -> T) -> T {
-        let Some(second) = self.second.take() else { return beside(may_spawn, jobs, main) };
+    fn finish_with<T>(
+        &self,
+        writing: &mut Writing,
+        may_spawn: bool,
+        jobs: Vec<Job>,
+        main: impl FnOnce() -> T,
+    ) -> T {
+        let Some(second) = writing.second.take() else { return beside(may_spawn, jobs, main) };
         second.rename();
         let mut jobs: Vec<Job> = jobs;
         jobs.push(Box::new(|| second.sync_name()));
         let result = beside(may_spawn, jobs, main);
-        second.retire_old();
+        self.note_renewal(OF_COPY, second.retire_old());
         result
     }
 }

@@ -1,7 +1,9 @@
 //! Kills, full disks and bad sectors.
 
-use meetsync::Outcome;
+use std::time::Duration;
+
 use meetsync::fact::Role;
+use meetsync::{Device, Outcome};
 use meetsync_testkit::Network;
 use meetsync_testkit::network::{give, is_revoked, maintain};
 
@@ -172,4 +174,81 @@ fn a_fresh_key_that_cannot_note_its_first_witness_says_why_the_meeting_did_not_c
     home.heal();
     net.meet(&new, &witness, 30.0);
     assert!(is_confirmed(&new));
+}
+
+/// Neither seal could be renewed at its start, and the disk has room again.
+fn after_a_full_disk(home: &Home) -> Device {
+    drop(home.first_start());
+    home.faults.lock().no_room_for = Some("/seal");
+    let device = home.start();
+    maintain(&device);
+    home.heal();
+    device
+}
+
+#[test]
+fn seals_that_had_no_room_are_written_by_maintenance_or_at_a_stop() {
+    let net = Network::new();
+    for stops in [false, true] {
+        let (home, peer) = (Home::of(&net, &net.teams[0][4]), &net.teams[0][3]);
+        let device = after_a_full_disk(&home);
+        if stops {
+            device.prepare_to_stop();
+        } else {
+            net.clock.advance(Duration::from_secs(10));
+            assert!(device.is_waiting_for_disk() && device.needs_maintenance());
+            maintain(&device);
+        }
+        assert!(!device.is_waiting_for_disk());
+        drop(device);
+        let device = home.start();
+        net.meet(&device, &net.device(peer, &[]), 30.0);
+        assert!(device.is_trusted(&peer.key()).unwrap());
+    }
+}
+
+#[test]
+fn a_backup_that_was_taken_with_no_room_for_the_seals_is_noticed() {
+    let net = Network::new();
+    for is_in_place in [true, false] {
+        let (home, stolen) = (Home::of(&net, &net.teams[0][4]), &net.teams[0][0]);
+        let device = after_a_full_disk(&home);
+        home.copy("home", "backup");
+        give(&device, &[net.depose(0)]);
+        drop(device);
+        home.copy("backup", "home");
+        let restored = home.start_in(if is_in_place { "home" } else { "backup" });
+        net.meet(&restored, &net.device(stolen, &[]), 30.0);
+        assert_no_yes(&restored, stolen);
+    }
+}
+
+#[test]
+fn writing_the_seals_late_does_not_hide_a_restore() {
+    let net = Network::new();
+    let home = Home::of(&net, &net.teams[0][4]);
+    let device = home.first_start();
+    home.copy("home", "backup");
+    home.faults.lock().no_room_for = Some("/seal");
+    give(&device, &[net.depose(2)]);
+    home.heal();
+    home.copy("backup", "home");
+    device.prepare_to_stop();
+    drop(device);
+    assert!(!is_confirmed(&home.start()));
+}
+
+#[test]
+fn seals_that_cannot_be_read_do_not_hide_a_restore() {
+    let net = Network::new();
+    let (home, stolen) = (Home::of(&net, &net.teams[0][4]), &net.teams[0][0]);
+    let device = home.first_start();
+    home.copy("home", "backup");
+    give(&device, &[net.depose(0)]);
+    drop(device);
+    home.copy("backup", "home");
+    home.faults.lock().unreadable = Some("/seal");
+    let restored = home.start();
+    net.meet(&restored, &net.device(stolen, &[]), 30.0);
+    assert_no_yes(&restored, stolen);
 }

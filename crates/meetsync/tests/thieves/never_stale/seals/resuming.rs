@@ -217,7 +217,7 @@ fn there_is_no_note_while_any_meeting_is_open() {
 }
 
 #[test]
-fn idle_meetings_sync_nothing_and_write_a_note_every_two_minutes() {
+fn idle_meetings_sync_nothing_and_each_leaves_a_note() {
     let (net, disks) = (Network::new(), [(); 2].map(|()| FaultyDisk::default().with_birthmarks()));
     let [disk, second] = disks.clone().map(std::sync::Arc::new);
     let platform = Platform { disk, second_disk: Some(second), is_never_restored: true, ..net.platform() };
@@ -235,18 +235,10 @@ fn idle_meetings_sync_nothing_and_write_a_note_every_two_minutes() {
         notes += u32::from(has_note());
         net.clock.advance(Duration::from_secs(1));
     }
-    assert_eq!((notes, disks.each_ref().map(|disk| disk.usage().syncs)), (2 + 32 + 400 / 120, [0, 0]));
-    assert!(!has_note());
-    // The first scrub may come due before the note.
-    for _ in 0..2 {
-        if !has_note() {
-            net.clock.advance(device.next_check_in());
-            maintain(&device);
-        }
-    }
+    assert_eq!((notes, disks.each_ref().map(|disk| disk.usage().syncs)), (400, [0, 0]));
     drop(device);
     let answer = Device::open(platform, identity, settings()).unwrap().verdict(&peer.key(), None).unwrap();
-    assert!(answer.value && answer.age_seconds <= 120);
+    assert!(answer.value && answer.age_seconds <= 1);
 }
 
 #[test]

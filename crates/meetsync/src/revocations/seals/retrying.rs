@@ -1,0 +1,50 @@
+//! A renewal that has failed is owed until one succeeds. Meanwhile the next start would count as a boot.
+
+use std::time::Duration;
+
+use super::Seals;
+use super::file::{Broken, Seal};
+use crate::store::Store;
+
+/// Nothing announces that a disk works again.
+const RETRY_AFTER: Duration = Duration::from_secs(10);
+
+pub(super) const OF_STORE: usize = 0;
+pub(super) const OF_COPY: usize = 1;
+
+impl Seals {
+    pub(super) fn note_renewal(&self, seal: usize, has_worked: bool) {
+        let at = (!has_worked).then(|| self.clock.uptime() + RETRY_AFTER);
+        let before = std::mem::replace(&mut self.retry_at.lock()[seal], at);
+        if !has_worked && before.is_none() {
+            tracing::warn!("could not renew a seal, and will try again");
+        }
+    }
+
+    pub(crate) fn is_owed(&self) -> bool {
+        *self.retry_at.lock() != [None; 2]
+    }
+
+    pub(crate) fn needs_maintenance(&self) -> bool {
+        self.retry_at.lock().iter().flatten().any(|at| *at <= self.clock.uptime())
+    }
+
+    /// Makes the renewals that are owed.
+    pub(crate) fn retry(&self, store: &Store) {
+        let _writing = self.lock();
+        let [is_first_owed, is_second_owed] = self.retry_at.lock().map(|at| at.is_some());
+        if !(is_first_owed || is_second_owed) {
+            return;
+        }
+        // A backup has been put back meanwhile, and the next start must see that.
+        let mut disks = [&self.disk].into_iter().chain(&self.second_disk);
+        if disks.any(|disk| matches!(Seal::read(&**disk), Ok(Err(Broken)))) {
+            *self.retry_at.lock() = [None; 2];
+            return;
+        }
+        if is_first_owed {
+            self.seal_store();
+        }
+        self.seal_second_copy(store);
+    }
+}
