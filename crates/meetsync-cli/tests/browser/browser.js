@@ -81,6 +81,13 @@ export const section = (page, title) =>
 export const tap = (within, name) => within.getByRole("button", { name }).click();
 export const goTo = (page, name) => page.getByRole("navigation").getByRole("link", { name }).click();
 
+export async function paste(page, ticket) {
+  await tap(page, "Scan a code");
+  await page.getByText("Paste it as text").click();
+  await page.getByLabel("The code as text").fill(ticket);
+  await tap(page, "Read the text");
+}
+
 // Whether a button is disabled for a reason of its own, and not for the moment after it appears.
 export const waitsForTick = (within, name) =>
   within.getByRole("button", { name }).and(within.locator('[aria-busy="false"]')).isDisabled();

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { launch, sees, tap, visit } from "./browser.js";
-import { Device, tearDown } from "./network.js";
+import { Device, founded, tearDown } from "./network.js";
 
 const TEAM = "north/water";
 let browser;
@@ -71,4 +71,33 @@ test("an admin keeps a member whom another had dropped, and keeps out one whom s
     await box.check();
   });
   assert.deepEqual([flags(root), members(root)], [[], before]);
+});
+
+async function noteOn(device, key) {
+  const page = await visit(browser, device.run("console").url);
+  await tap(page, "Settle it…");
+  const note = await page.locator(`dialog li:has([title='${key}']) small`).innerText();
+  await page.finish();
+  return note;
+}
+
+test("a device that one admin took off, and another gave a fresh key, is shown as taken off", async () => {
+  const { root, alma, second, tablets, gather, edit } = await team(false);
+  edit(alma, "remove", tablets[0]);
+  const { request, key } = tablets[0].run("join", second.run("invite").invitation, "--yes", "--give-up-key");
+  second.run("enroll", request, "--yes", "--even-if-stale");
+  gather();
+  assert.equal(await noteOn(root, key), "One admin took it off");
+  assert.deepEqual(root.run("roster", "sign", TEAM, key, alma.key, "--yes").brought_back, [key]);
+});
+
+test("a removal is told from an addition when no version is in force", async () => {
+  const root = await founded();
+  const [alma, bea, xavi, yan] = ["admin", "admin", "device", "device"].map((role) => root.sponsor(role, TEAM));
+  for (const admin of [alma, bea]) admin.signRoster(TEAM, 1, [admin, xavi]);
+  alma.signRoster(TEAM, 2, [alma]);
+  bea.signRoster(TEAM, 2, [bea, xavi, yan]);
+  for (const admin of [alma, bea]) admin.run("meet", root.address);
+  assert.equal(await noteOn(root, xavi.key), "One admin took it off");
+  assert.equal(await noteOn(root, yan.key), "One admin added it");
 });

@@ -1,6 +1,6 @@
 // Real devices in temporary folders, driven through the program and its API.
 
-import { execFileSync, spawn } from "node:child_process";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { request } from "node:http";
@@ -29,11 +29,17 @@ export class Device {
     return JSON.parse(execFileSync(PROGRAM, ["--json", "--dir", this.dir, ...args]));
   }
 
-  sponsor(role, scope, { guardians = [], label, device = new Device() } = {}) {
+  // What a command prints, whatever its exit code.
+  outcome(...args) {
+    return JSON.parse(spawnSync(PROGRAM, ["--json", "--dir", this.dir, ...args]).stdout);
+  }
+
+  sponsor(role, scope, { guardians = [], label, keep, device = new Device() } = {}) {
     const { request } = device.run(
       "join",
       this.run("invite").invitation,
       ...guardians.flatMap(({ key }) => ["--guardian", key]),
+      ...(keep ? ["--keep", keep] : []),
     );
     const terms = ["--role", role, "--scope", scope, ...(label ? ["--label", label] : [])];
     const { welcome } = this.run("enroll", request, ...terms, "--even-if-stale", "--yes");
@@ -72,6 +78,17 @@ export class Device {
     return json(response);
   }
 }
+
+// A root, whose daemon runs.
+export async function founded() {
+  const root = new Device();
+  root.run("found");
+  await root.serve();
+  return root;
+}
+
+// Gives each of `devices` all that any of them holds.
+export const gather = (hub, ...devices) => [...devices, ...devices].forEach((device) => device.run("meet", hub.address));
 
 // A region with two teams. One has a conflict, and the other has used most of its allowance on the root's device.
 export async function badDay() {

@@ -22,8 +22,7 @@ before(async () => {
 
 after(tearDown);
 
-function newLink() {
-  const { url, fingerprint } = root.run("console", "--phone", HOTSPOT);
+function newLink({ url, fingerprint } = root.run("console", "--phone", HOTSPOT)) {
   const { host, port, hash } = new URL(url);
   return { host, port, fingerprint, code: hash.replace("#code=", "") };
 }
@@ -60,8 +59,10 @@ test("someone who listens learns neither a secret nor what is said", async () =>
 });
 
 test("someone who sends gets nothing, and does not use up the owner's code", async () => {
-  const link = newLink();
-  const localToken = root.run("console").url.split("token=")[1];
+  // Only the page can let a phone in and keep its own link.
+  const [local, localToken] = root.run("console").url.split("#token=");
+  const asked = { method: "POST", headers: { authorization: `Bearer ${localToken}` }, body: JSON.stringify({ address: HOTSPOT }) };
+  const link = newLink(await (await fetch(new URL("/console/phone", local), asked)).json());
   for (const guess of ["", "0".repeat(32), localToken, link.code]) {
     assert.equal((await call(link, "/v1/status", guess)).status, 403);
     assert.equal((await call(link, "/v1/revocations", guess, { key: tablet.key })).status, 403);

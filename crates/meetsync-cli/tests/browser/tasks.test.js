@@ -325,6 +325,7 @@ test("a stale admin is warned before it signs, and may go on", async () => {
   await tap(page, "Edit the roster…");
   await page.getByRole("checkbox", { name: admin.short }).check();
   await tap(page, "Review");
+  await page.getByLabel("this team has no roster").check();
   await tap(page, "Sign the roster");
   await sees(page, "This device may have missed news");
   await inspect(page, "stale-signing");

@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import { goTo, inspect, launch, section, sees, tap, visit } from "./browser.js";
-import { Device, tearDown } from "./network.js";
+import { goTo, inspect, launch, paste, section, sees, tap, visit } from "./browser.js";
+import { Device, founded, gather, tearDown } from "./network.js";
 
 const TEAM = "north/water";
 let browser;
@@ -138,5 +138,60 @@ test("a frozen device is not shown as fresh", async () => {
   alma.daemon.kill("SIGSTOP");
   await sees(page.locator("#freshness"), "No answer").finally(() => alma.daemon.kill("SIGCONT"));
   await sees(page.locator("#freshness"), "Fresh");
+  await page.finish();
+});
+
+test("the search for a stolen device says when it lists only some", async () => {
+  const root = await founded();
+  for (let number = 0; number < 21; number++) root.sponsor("device", `north/team-${number}`, { label: "Tablet 1" });
+  const page = await screenOf(root);
+  await tap(page, "A device was stolen");
+  await page.getByLabel("Search all teams").fill("Tablet 1");
+  await sees(dialogOf(page), "Tablet 1");
+  assert.match(await dialogOf(page).innerText(), /There may be more/);
+  await page.finish();
+});
+
+test("an admin of two teams adds to both", async () => {
+  const root = await founded();
+  const [alma, sam] = [root.sponsor("admin", TEAM), root.sponsor("admin", "south")];
+  await Promise.all([alma.serve(), sam.serve()]);
+  gather(root, sam, alma);
+  gather(sam, alma);
+  const { request } = alma.run("join", sam.run("invite").invitation, "--keep-key", "--yes");
+  sam.run("enroll", request, "--role", "admin", "--scope", "south/food", "--even-if-known", "--yes");
+  for (const name of [TEAM, "south/food"]) root.signRoster(name, 1, [alma]);
+  gather(root, sam, alma);
+  const page = await screenOf(alma);
+  for (const name of [TEAM, "south/food"]) {
+    await paste(page, new Device().run("join", alma.run("invite").invitation).request);
+    await page.getByLabel("Team", { exact: true }).fill(name);
+    await page.getByLabel("shows this same key").check();
+    await tap(page, "Add it");
+    assert.match(await page.locator("dialog .banner").innerText(), new RegExp(`It is on the roster of ${name}`));
+    await tap(page, "Done");
+  }
+  await page.finish();
+});
+
+test("seven tabs all get answers", async () => {
+  const { url } = (await founded()).run("console");
+  const context = await browser.newContext();
+  for (let tabs = 0; tabs < 7; tabs++) {
+    const page = await context.newPage();
+    await page.goto(url);
+    await tap(page, "A device was stolen");
+    await sees(page, "Find it and tap it");
+  }
+  await context.close();
+});
+
+test("a phone's link ends with the next link", async () => {
+  const root = await founded();
+  const { url } = await root.post("console", { for_seconds: 3600, phone: "127.0.0.1" });
+  const page = await visit(browser, url, { ignoreHTTPSErrors: true });
+  await sees(page, "My team");
+  root.run("console");
+  await sees(page.locator("#freshness"), "No answer");
   await page.finish();
 });

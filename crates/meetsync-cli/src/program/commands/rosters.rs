@@ -97,7 +97,7 @@ fn change(
         }
         // A whole list was not made from the one in force, and may be older than a removal, which must then be flagged.
         let basis = (dispute.is_some() || !named.is_empty()).then_some(view.basis);
-        let brought_back = dispute.map(|dispute| dispute.brought_back(&members));
+        let brought_back = dispute.map(|dispute| dispute.brought_back(context, &members)).transpose()?;
         let request = RosterRequest { team: team.clone(), basis, version, members, confirmed, even_if_stale };
         Ok(SignedRoster { roster: signed(context, &request)?, brought_back })
     })?;

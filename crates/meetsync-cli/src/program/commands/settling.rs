@@ -6,13 +6,15 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use meetsync::InForce;
 use meetsync::fact::{Body, Key, Scope};
-use meetsync_cli::api::ConflictsQuery;
+use meetsync_cli::api::{ConflictsQuery, SuccessorQuery};
 
 use super::{Context, KeyNames, describe};
 use crate::failure::{Failure, Result};
 
 /// More versions in conflict than this are a thief's work, and too many to read.
 const MAX_VERSIONS: usize = 8;
+
+const NOBODY: Key = Key([0; 32]);
 
 type MemberSet = BTreeSet<Key>;
 
@@ -66,16 +68,26 @@ impl Dispute {
         Ok(Some(Self { team: team.clone(), in_force, lists, is_partial }))
     }
 
-    /// Those of `members` whom one of the lists dropped: it lacks them, though a lower version had them.
-    pub fn brought_back(&self, members: &[Key]) -> Vec<Key> {
+    /// Those of `members` whom one of the lists dropped: it lacks them, though a lower version had them. Any other
+    /// key that a list lacks counts if its device was taken off under an earlier key.
+    pub fn brought_back(&self, context: &Context, members: &[Key]) -> Result<Vec<Key>> {
         let was_dropped_by = |list: &ConflictingList, key: &Key| {
             let in_lower =
                 |lower: &ConflictingList| lower.version < list.version && lower.members.contains(key);
             !list.members.contains(key)
                 && (self.in_force.iter().any(|roster| roster.lists(key)) || self.lists.iter().any(in_lower))
         };
-        let dropped = members.iter().filter(|key| self.lists.iter().any(|list| was_dropped_by(list, key)));
-        dropped.copied().sorted().dedup().collect()
+        let mut dropped = Vec::new();
+        for &key in members.iter().sorted().dedup() {
+            let query = SuccessorQuery { team: self.team.clone(), old: key, new: NOBODY };
+            if self.lists.iter().any(|list| was_dropped_by(list, &key))
+                || (self.lists.iter().any(|list| !list.members.contains(&key))
+                    && context.client()?.successor_roster(&query)?.was_dropped)
+            {
+                dropped.push(key);
+            }
+        }
+        Ok(dropped)
     }
 
     /// The keys that are on one of the lists, but not on all.
@@ -86,7 +98,7 @@ impl Dispute {
 
     /// Shows what a roster of `members` would do to it, and asks unless told `yes`.
     pub fn confirm(&self, context: &Context, members: &[Key], yes: bool) -> Result<()> {
-        let account = self.account(&context.names(), members);
+        let account = self.account(&context.names(), members, self.brought_back(context, members)?);
         if yes {
             context.output.advise(&account);
             return Ok(());
@@ -106,7 +118,7 @@ impl Dispute {
         ))
     }
 
-    fn account(&self, names: &KeyNames, members: &[Key]) -> String {
+    fn account(&self, names: &KeyNames, members: &[Key], brought_back: Vec<Key>) -> String {
         let all = |keys: Vec<Key>| describe::some(names, &keys, usize::MAX);
         let base: MemberSet = self.in_force.iter().flat_map(|roster| roster.members.clone()).collect();
         let mut lines = vec![match &self.in_force {
@@ -129,9 +141,12 @@ impl Dispute {
         if self.is_partial {
             lines.push("  Lower versions are in conflict too. Whom they drop is NOT shown.".into());
         }
-        lines.push(match self.brought_back(members) {
+        lines.push(match brought_back {
             keys if keys.is_empty() => "The new roster brings nobody back whom these lists dropped.".into(),
-            keys => format!("The new roster BRINGS BACK {}, dropped above.", all(keys)),
+            keys => format!(
+                "The new roster BRINGS BACK {}, dropped above or before, under this key or an earlier one.",
+                all(keys)
+            ),
         });
         let listed: MemberSet = self.lists.iter().flat_map(|list| &list.members).copied().collect();
         let left_out = Vec::from_iter(&listed - &members.iter().copied().collect());

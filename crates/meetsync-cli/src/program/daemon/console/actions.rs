@@ -32,8 +32,13 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/console/request", get(tickets::own_request))
         .route("/console/run", post(run))
         .route("/console/scan", post(tickets::scan))
+        .route("/console/settings", get(settings))
         .layer(DefaultBodyLimit::max(api::MAX_BODY_BYTES))
         .with_state(node)
+}
+
+async fn settings(State(node): State<Arc<Node>>) -> Reply {
+    respond(&json!({ "demands_news": node.device.settings().news_within.is_some() }))
 }
 
 async fn addresses() -> Reply {
@@ -55,7 +60,7 @@ async fn open_for_phone(
     if terms.certificate.is_some() {
         return Err(ErrorCode::Forbidden.because("only the device itself can let a phone in").into());
     }
-    respond(&node.console.open(node.clone(), Some(address), terms.closing)?)
+    respond(&node.console.open_beside(node.clone(), Some(address), terms.closing)?)
 }
 
 #[derive(Deserialize)]

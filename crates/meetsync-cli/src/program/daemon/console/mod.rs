@@ -35,8 +35,21 @@ pub struct Console {
 
 impl Console {
     /// Opens the endpoint for this machine or, given this device's address on its network, the one for a
-    /// phone. It gets a new port and a new secret, so any earlier link to it stops working.
+    /// phone. Every earlier link, of either kind, stops working.
     pub fn open(
+        &self,
+        node: Arc<Node>,
+        phone: Option<Ipv4Addr>,
+        closing: Duration,
+    ) -> Result<ConsoleLink, ApiError> {
+        let link = self.open_beside(node, phone, closing)?;
+        let other = if phone.is_some() { &self.local } else { &self.phone };
+        other.lock().take();
+        Ok(link)
+    }
+
+    /// Gives one endpoint a new port and a new secret, and leaves the other as it is.
+    fn open_beside(
         &self,
         node: Arc<Node>,
         phone: Option<Ipv4Addr>,

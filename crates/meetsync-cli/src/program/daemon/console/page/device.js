@@ -42,7 +42,7 @@ const OUTCOMES = {
 export async function deviceView(_, status) {
   const [past, activity, peers] = await Promise.all([get("meetings"), get("activity"), get("peers")]);
   return [
-    freshness(status),
+    freshness(status, await get("/console/settings")),
     await untrusted(status),
     troubles(status),
     el(
@@ -59,9 +59,10 @@ export async function deviceView(_, status) {
   ];
 }
 
-function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds }) {
-  if (partly_stale?.reason === "not_kept") {
-    return headline("good", "Fresh", `It answers for another ${duration(fresh_for_seconds)}. `, whyStale(partly_stale));
+function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds }, { demands_news }) {
+  const butNews = demands_news && " It refuses about any key that no recent bulletin clears.";
+  if (partly_stale?.reason === "not_kept" && answers_own_team) {
+    return headline("good", "Fresh", `It answers for another ${duration(fresh_for_seconds)}. `, whyStale(partly_stale), butNews);
   }
   if (partly_stale) {
     const what = answers_own_team
@@ -74,7 +75,8 @@ function freshness({ stale, partly_stale, answers_own_team, fresh_for_seconds })
     return headline(
       "good",
       "Fresh",
-      `For another ${left}, this device answers every question. Each meeting renews that.`,
+      `For another ${left}, this device answers${demands_news ? "" : " every question"}. Each meeting renews that.`,
+      butNews,
     );
   }
   const what = "This device may have missed a revocation, so it will not say who is trusted. ";

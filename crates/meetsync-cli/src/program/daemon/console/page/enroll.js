@@ -3,11 +3,11 @@
 import { get, post, run } from "./api.js";
 import { actions, cancel, checkbox, confirmation, step } from "./flow.js";
 import { summaries } from "./names.js";
-import { banner, button, el, holds, keyList, row, rows, standingBadge, steps, who, wholeKey } from "./parts.js";
+import { banner, button, el, keyList, row, rows, standingBadge, steps, who, wholeKey } from "./parts.js";
 import { showTicket } from "./qr.js";
-import { isInConflict } from "./roster.js";
+import { MAY_HAVE_A_ROSTER, isInConflict } from "./roster.js";
 import { scan } from "./scan.js";
-import { isAdmin, ownPlace } from "./search.js";
+import { isAdmin, maySign, ownPlace } from "./search.js";
 
 const MAX_LABEL_BYTES = 64;
 
@@ -38,8 +38,8 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
       placeholder: "Such as: Ana's tablet",
       dir: "auto",
     });
-    const isInherited = was?.role && holds(own.scope, was.scope);
-    const scope = isInherited ? was.scope : own.scope;
+    const isInherited = was?.role && maySign(own, was.scope);
+    const scope = isInherited ? was.scope : own.adminOf[0];
     const place = old && scope && (await get("successor-roster", { team: scope, old, new: key }));
     const roleDoubt = old && (await doubtAboutRole(old));
     const lacksPlace = old && !place?.was_dropped && !(inherits && place?.was_listed);
@@ -85,7 +85,8 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
       if (!terms.label && (asked || (inherits && was.label))) throw new Error("give it a name, such as an asset tag");
       if (new TextEncoder().encode(terms.label ?? "").length > MAX_LABEL_BYTES) throw new Error("the name is too long");
       checkScope(terms.scope, own);
-      const new_team = terms.team !== null && (await checkTeam(terms.team, own, was, newTeam));
+      const expected = [...own.adminOf, was?.scope];
+      const new_team = terms.team !== null && (await checkTeam(terms.team, expected, old && { old, new: key }, newTeam));
       if (terms.team) await checkPlace(terms.team);
       const even_if_revoked = Boolean(revoked);
       showEnrolled(key, terms, was, await run("enroll", { ticket, ...terms, new_team, even_if_stale, even_if_revoked }));
@@ -110,7 +111,7 @@ export const askToEnroll = ({ key, guardians, name, label: asked, review, old_na
       newTeam,
       putBack,
       lacksPlace && el("p", "This device knows of no place in the team that passes to it."),
-      old && field("Roster", listing),
+      field("Roster", listing),
       roleDoubt,
       field("Role", role),
       guardians.keys.length > 0 && [
@@ -150,18 +151,28 @@ async function doubtAboutRole(old) {
 
 function checkScope(team, own) {
   if (!/^[a-z0-9-]+(\/[a-z0-9-]+)*$/.test(team)) throw new Error("give a team's name, such as north/team-17");
-  if (!holds(own.scope, team)) throw new Error(`this device can add only to ${own.scope} and the teams below it`);
+  if (!maySign(own, team)) throw new Error(`this device can add only to ${own.adminOf.join(", ")} and the teams below`);
 }
 
-// Says whether the team's first roster is to be signed. A slip in typing must not start a team.
-async function checkTeam(team, own, was, newTeam) {
+// Says whether the team's first roster is to be signed. Neither a slip in typing nor a lack of facts may start a team: a
+// second first roster conflicts with the real one, and then neither is in force.
+async function checkTeam(team, expected, rescue, newTeam) {
   const view = await get("team", { team });
   if (isInConflict(view))
     throw new Error("two admins changed this team's roster at once. Settle that first, under “My team”");
   if (view.roster) return false;
-  if (team === own.scope || team === was?.scope || newTeam.control.checked) return true;
+  if (!view.stale && expected.includes(team)) return true;
+  // All of a team's rosters may have fallen with the admin above the key that is rescued.
+  const place = rescue && (await get("successor-roster", { team, ...rescue }));
+  if (place?.was_listed || place?.was_dropped || place?.may_be_dropped) return false;
+  if (newTeam.control.checked && newTeam.control.value === team) return true;
   newTeam.hidden = false;
-  throw new Error(`there is no team ${team}. Check the spelling, or tick “Start a new team”`);
+  Object.assign(newTeam.control, { checked: false, value: team });
+  throw new Error(
+    view.stale
+      ? `${MAY_HAVE_A_ROSTER} Meet a device that knows the team, or choose “Do not put it on the roster”. Tick “Start a new team” only if ${team} is new`
+      : `there is no team ${team} with a roster. Check the spelling, or tick “Start a new team”`,
+  );
 }
 
 function earlierKeys(key, earlier) {

@@ -14,6 +14,7 @@ import {
   el,
   figures,
   headline,
+  holds,
   keyLink,
   number,
   row,
@@ -28,13 +29,19 @@ const OLD_BULLETIN = 3 * DAY;
 const SILENT_LISTED = 8;
 
 // With the name of a region, it shows that one alone, with all its teams.
-export async function fleetView(name) {
+export async function fleetView(name, { keep }) {
   const fleet = await get("fleet");
+  for (const one of fleet.regions) {
+    one.isWhole = !keep.length || keep.some((scope) => holds(scope, one.region));
+    one.isKept = one.isWhole || keep.some((scope) => holds(one.region, scope));
+  }
   const region = fleet.regions.find(({ region }) => region === name);
   if (name && !region) return headline("plain", "No such region", "No trusted key is enrolled there.");
   return [
     el("h1", name ? [el("small", el("a", { href: "#/fleet/" }, "The fleet")), name] : "The fleet"),
     el("p.quiet", "This is what has reached this device, by the dates that the signers claim."),
+    keep.length > 0 &&
+      banner("warn", `This device keeps only ${keep.join(", ")}`, "For any other team or region, ask a whole device."),
     fleet.stale && banner("warn", "This device may be behind", whyStale(fleet.stale)),
     fleet.dated_ahead > 0 &&
       banner(
@@ -56,7 +63,7 @@ function allRegions(fleet) {
       "section.card",
       figures({
         Regions: number(regions.length),
-        "Bulletin overdue": number(regions.filter(({ signers: [first] }) => first && isOld(fleet, first)).length),
+        "Bulletin overdue": number(regions.filter(({ isKept, signers: [first] }) => isKept && first && isOld(fleet, first)).length),
         Teams: number(teams.length),
         Silent: number(silent.length),
       }),
@@ -95,7 +102,8 @@ function allRegions(fleet) {
   ];
 }
 
-function oneRegion(fleet, { signers, teams, has_more }) {
+function oneRegion(fleet, { signers, teams, has_more, isKept, isWhole }) {
+  if (!isKept) return card("Not kept here", el("p", "This device does not know its teams or its bulletins."));
   return columns(
     [
       card("Bulletins", signerRows(fleet, signers)),
@@ -106,18 +114,20 @@ function oneRegion(fleet, { signers, teams, has_more }) {
       has_more && el("p.quiet", "It has too many to list, so its coordinator may be stolen."),
       rows(
         byLastSigned(teams).map((team) => teamRow(fleet, team)),
-        "It has none.",
+        isWhole ? "It has none." : "None of them is kept here.",
       ),
     ),
   );
 }
 
-function regionTile(fleet, { region, signers, teams, has_more }) {
+function regionTile(fleet, { region, signers, teams, has_more, isKept, isWhole }) {
+  const link = el("a", { href: `#/fleet/${region}` }, region);
+  if (!isKept) return el("li", el("div.title", link), badge("plain", "Not kept here"));
   const silent = teams.filter(({ silent }) => silent).length;
-  const size = el("small", has_more && "Over ", count(teams.length, "team"), silent > 0 && `, ${number(silent)} silent`);
+  const size = el("small", has_more && "Over ", count(teams.length, "team"), !isWhole && " kept here", silent > 0 && `, ${number(silent)} silent`);
   return el(
     "li",
-    el("div.title", el("a", { href: `#/fleet/${region}` }, region), size),
+    el("div.title", link, size),
     bulletinBadge(fleet, signers[0]),
     teams.length > 0 && squares(fleet, teams),
   );

@@ -55,9 +55,9 @@ async function render() {
   update(main, present([content]));
 }
 
-function stateBadge({ standing, stale, partly_stale }) {
+function stateBadge({ standing, stale, partly_stale, answers_own_team }) {
   if (standing !== "trusted") return badge("bad", "Not trusted");
-  const isBehind = stale || (partly_stale && partly_stale.reason !== "not_kept");
+  const isBehind = stale || (partly_stale && (partly_stale.reason !== "not_kept" || !answers_own_team));
   return isBehind ? badge("warn", stale ? "Stale" : "Partly stale") : badge("good", "Fresh");
 }
 
@@ -108,5 +108,11 @@ document.addEventListener("visibilitychange", refreshSoon);
 dialog.addEventListener("close", refreshSoon);
 setInterval(refreshSoon, REFRESH_MS);
 navigate();
+// A browser opens only six connections to the device, so one tab holds the stream and tells the others.
+const tabs = Object.assign(new BroadcastChannel("events"), { onmessage: refreshSoon });
+function onEvents() {
+  tabs.postMessage(null);
+  refreshSoon();
+}
 // When the stream ends, a refresh says why.
-follow(refreshSoon).then(refreshSoon, refreshSoon);
+navigator.locks.request("events", () => follow(onEvents)).then(refreshSoon, refreshSoon);

@@ -16,12 +16,14 @@ import {
   present,
   row,
   rows,
+  sentence,
   standingBadge,
   who,
   wholeKey,
+  whyStale,
 } from "./parts.js";
 import { showRevoked } from "./reach.js";
-import { devicesOf, ownPlace } from "./search.js";
+import { devicesOf, moreNote, ownPlace } from "./search.js";
 
 const KEYS_SHOWN = 9;
 
@@ -56,7 +58,7 @@ export const chooseStolen = () =>
     async function oninput() {
       const text = field.value.trim();
       const found = text
-        ? get("search", { text }).then(({ keys }) => choices(keys, "Nothing is called that."))
+        ? get("search", { text }).then((found) => el("div", moreNote(found), choices(found.keys, "Nothing is called that.")))
         : teammates();
       const nodes = await nameKeys([
         await Promise.resolve(found).catch((error) => failure("The search failed", error)),
@@ -116,9 +118,24 @@ async function cannotRevoke(key, error) {
 
 const subject = (key) => el("div.subject", who(key), wholeKey(key));
 
-export async function whatFalls(key) {
+async function lookAhead(key) {
   const [preview, status] = await Promise.all([get("revocation-preview", { key }), get("status")]);
   const [self, { chains }] = await Promise.all([get("explain", { key: status.key }), get("explain", { key })]);
+  return { preview, status, self, chains };
+}
+
+const noPreview = ({ code, message }) =>
+  banner(
+    "warn",
+    "This device cannot tell what would fall with it",
+    code === "unknown_key" ? "It has not heard of this key." : sentence(message),
+    " Compare the whole key before you go on.",
+  );
+
+// A preview that fails must not hold up a revocation.
+export async function whatFalls(key) {
+  const { preview, status, self, chains, error } = await lookAhead(key).catch((error) => ({ error }));
+  if (error) return [subject(key), noPreview(error)];
   if (preview.standing === "revoked") throw new Error("this device is revoked already");
   // A root cannot move. Any other key's successor is named once this one is revoked.
   const mayHaveMoved =
@@ -142,9 +159,10 @@ const fallsWith = (revoked, { standing, chains }) =>
 // No fact links a rescued device's keys, but a rescue keeps the label.
 async function namesakesOf(key) {
   const [{ label }] = await summaries([key]);
-  const found = label ? (await get("search", { text: label })).keys : [];
-  const namesakes = found.filter((other) => other.key !== key && other.label === label && other.standing === "trusted");
-  return namesakes.length > 0 && [el("h3", "Trusted, with the same name"), rows(namesakes.map(choice))];
+  const { keys, more } = label ? await get("search", { text: label }) : { keys: [] };
+  const namesakes = keys.filter((other) => other.key !== key && other.label === label && other.standing === "trusted");
+  const cutShort = more && el("p.quiet", "There may be more with this name than can be listed.");
+  return (namesakes.length > 0 || more) && [el("h3", "Trusted, with the same name"), rows(namesakes.map(choice)), cutShort];
 }
 
 const cutOffAlready = () =>
@@ -168,18 +186,23 @@ function warnings({ key, standing, facts, exact, stale, demoted }, status, self)
     demoted > 0 &&
       banner("warn", `${count(demoted, "key")} would lose rights`, "Another sponsor gives a lesser role or scope."),
     (status.stale || stale) &&
-      banner("warn", "This device is stale", "It can still revoke, but more may fall than it knows of."),
+      banner(
+        "warn",
+        status.stale ? "This device is stale" : "This device may lack facts about it",
+        "It can still revoke, but more may fall than it knows of. ",
+        whyStale(status.stale ?? stale),
+      ),
     !exact && banner("warn", "More may fall than is shown", `Its ${count(facts, "fact")} are too many to read.`),
   ];
 }
 
-function consequences({ falling, surviving, teams, rosters, not_copied, exact }) {
+function consequences({ falling, surviving, teams, rosters, not_copied, exact, stale }) {
   const { admins, devices, subkeys } = falling;
   const keys = falling.keys.slice(0, KEYS_SHOWN);
   const total = admins + devices + subkeys;
-  const atLeast = exact ? "" : "At least ";
+  const atLeast = exact && !stale ? "" : "At least ";
   const andMore = (all, listed) => all > listed && ` and ${number(all - listed)} more`;
-  if (exact && !total && !teams && !surviving && !not_copied.length) return el("p", "No other device is affected.");
+  if (exact && !stale && !total && !teams && !surviving && !not_copied.length) return el("p", "No other device is affected.");
   const folded = (open, title, ...content) => el("details.consequence", { open }, el("summary", title), content);
   return [
     total > 0 &&

@@ -4,7 +4,12 @@ import { get, post } from "./api.js";
 import { actions, cancel, checkbox, confirmation, failure, step } from "./flow.js";
 import { nameKeys, summaries } from "./names.js";
 import { banner, button, byLabel, count, el, keyList, row, rows, standingBadge, who } from "./parts.js";
-import { devicesOf } from "./search.js";
+import { devicesOf, moreNote } from "./search.js";
+
+export const MAY_HAVE_A_ROSTER =
+  "This device cannot tell whether the team has a roster. If it has, one that is signed here can shut all its members out.";
+
+const NOBODY = "0".repeat(64);
 
 const unsettled = ({ roster, conflicts }) =>
   conflicts.filter(({ version }) => !roster || BigInt(version) > BigInt(roster.version));
@@ -27,6 +32,16 @@ export const overridden = ({ version, brought_back, left_out, made_by }) =>
       )
     : el("div", undone("A removal was undone", brought_back), undone("An addition was undone", left_out));
 
+// Those of `keys` whose device an admin has taken off, under that key or an earlier one.
+async function takenOff({ team, roster }, keys) {
+  const found = new Set();
+  for (const key of keys) {
+    if (roster?.members.includes(key) || (await get("successor-roster", { team, old: key, new: NOBODY })).was_dropped)
+      found.add(key);
+  }
+  return found;
+}
+
 // `earlier` is what the admin had seen and ticked, if she comes back from the review.
 export const editRoster = (team, earlier) =>
   step(`Who is in ${team}?`, async () => {
@@ -39,11 +54,12 @@ export const editRoster = (team, earlier) =>
     const [boxes, flagged] = [new Map(), undoneKeys(open)];
     const disputed = lists.flat().filter((key) => !lists.every((list) => list.includes(key)));
     const toDecide = [...new Set([...flagged, ...disputed])];
+    const removed = await takenOff(view, toDecide);
     const line = ({ key, standing }) => {
       // Whoever one of the admins left out stays out, unless this one decides otherwise.
       const isAgreed = !toDecide.includes(key) && (lists[0] ?? inForce).includes(key);
       const note =
-        toDecide.includes(key) && el("small", inForce.includes(key) ? "One admin took it off" : "One admin added it");
+        toDecide.includes(key) && el("small", removed.has(key) ? "One admin took it off" : "One admin added it");
       const box = checkbox([who(key), note], { checked: earlier?.members.includes(key) ?? isAgreed });
       boxes.set(key, box.control);
       return el("li", box, standing !== "trusted" && standingBadge(standing));
@@ -86,7 +102,7 @@ function finder(add) {
       device.standing === "trusted"
         ? el("li", button("choice", who(device.key), () => choose(device)))
         : row(who(device.key), undefined, standingBadge(device.standing));
-    const choices = ({ keys }) => rows(keys.map(choice), "Nothing is called that.");
+    const choices = (found) => el("div", moreNote(found), rows(found.keys.map(choice), "Nothing is called that."));
     const nodes = text
       ? await nameKeys([await get("search", { text }).then(choices, (error) => failure("The search failed", error))])
       : [];
@@ -127,8 +143,10 @@ const askToSign = (view, members, confirmed) =>
       if (isSigned) showSigned();
       return isSigned;
     }
+    const isBlind = view.stale && !view.roster && !isInConflict(view);
     return [
       back,
+      isBlind && banner("bad", "The team may have a roster already", MAY_HAVE_A_ROSTER),
       !members.length && banner("bad", "The roster will be empty", "Nobody may then act for this team."),
       added.length > 0 && [el("h3", "Let in"), keyList(added)],
       removed.length > 0 && [el("h3", "Taken off"), keyList(removed)],
@@ -142,6 +160,6 @@ const askToSign = (view, members, confirmed) =>
           "Was one of them stolen?",
           "Then revoke it instead. A device that is only taken off can come back.",
         ),
-      confirmation({ verb: "Sign the roster", work, ifLost }),
+      confirmation({ statements: [isBlind && "I know that this team has no roster in force."], verb: "Sign the roster", work, ifLost }),
     ];
   });

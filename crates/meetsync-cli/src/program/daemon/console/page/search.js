@@ -4,12 +4,21 @@ import { get } from "./api.js";
 import { card, columns, el, holds, keyRow, row, rows, staleNote, teamLink } from "./parts.js";
 import { summaries } from "./names.js";
 
-// This device's key, standing, role and scope.
-export const ownPlace = async (status) => (await summaries([(status ?? (await get("status"))).key]))[0];
+// This device's key, standing, role and scope. With several sponsors it can be `adminOf` several scopes.
+export async function ownPlace(status) {
+  const { key } = status ?? (await get("status"));
+  const [[own], { chains }] = await Promise.all([summaries([key]), get("explain", { key })]);
+  const places = own.standing === "trusted" ? [own, ...chains.filter(({ live }) => live).map(({ links }) => links.at(-1))] : [];
+  return { ...own, adminOf: [...new Set(places.filter(({ role }) => role === "admin").map(({ scope }) => scope))] };
+}
 
-export const isAdmin = ({ standing, role }) => standing === "trusted" && role === "admin";
+export const isAdmin = ({ adminOf }) => adminOf.length > 0;
 
-export const maySign = (own, team) => isAdmin(own) && holds(own.scope, team);
+export const maySign = ({ adminOf }, team) => adminOf.some((scope) => holds(scope, team));
+
+// For every list of what a search has found.
+export const moreNote = ({ more }) =>
+  more && el("p.quiet", "There may be more. Type more of the name, or the first digits of the key.");
 
 // A stolen admin can make up any number. Admins come first, and a search finds the rest.
 const MAX_DEVICES = 200;
@@ -28,11 +37,11 @@ export async function search(text, status) {
   const [keyRows, teamRows] = [keys.map((key) => keyRow(key)), teams.map((team) => row(teamLink(team)))];
   return [
     el("h1", `Results for “${text}”`),
-    staleNote(status),
+    staleNote({ stale: status.stale ?? (status.keep.length > 0 ? { reason: "not_kept" } : status.partly_stale) }),
     columns(
       card("Devices", rows(keyRows, "No key begins like that, and no name has it.")),
       card("Teams", rows(teamRows, "No team has that in its name.")),
     ),
-    more && el("p.quiet", "There may be more. Type more of the key or the name."),
+    moreNote({ more }),
   ];
 }

@@ -50,7 +50,11 @@ export function knowledge({ stale, agreed, member_stale }) {
   return el("p.quiet", `This device can answer for this team. Last synced ${age(agreed.age_seconds)}.`);
 }
 
-export async function memberCards({ team, roster, members }, own) {
+export async function memberCards({ team, roster, members, stale }, own) {
+  const isUnknown = stale && !roster;
+  const [none, meaning] = isUnknown
+    ? ["Its roster is not known here", "This device holds none that is in force, but the team may have one."]
+    : ["No roster is in force", "Nobody may act for this team until one of its admins signs a roster."];
   const enrolled = await devicesOf(team);
   const unlisted = enrolled.filter(({ key, standing }) => standing === "trusted" && !roster?.members.includes(key));
   const cutOff = isAdmin(own) ? (await get("cut-off", { team })).keys : [];
@@ -64,13 +68,13 @@ export async function memberCards({ team, roster, members }, own) {
         rows(cutOff.map((key) => row(keyLink(key)))),
       ),
     card(
-      roster ? count(members.length, "member") : "No roster is in force",
+      roster ? count(members.length, "member") : none,
       roster
         ? [el("p.quiet", `Roster in force: version ${roster.version}`), list(members)]
-        : el("p", "Nobody may act for this team until one of its admins signs a roster."),
+        : el("p", meaning),
       maySign(own, team) && button("link", "Edit the roster…", () => editRoster(team)),
     ),
-    unlisted.length > 0 && card("Enrolled, but not on the roster", list(unlisted)),
+    unlisted.length > 0 && card(isUnknown ? "Enrolled in it" : "Enrolled, but not on the roster", list(unlisted)),
   ];
 }
 
