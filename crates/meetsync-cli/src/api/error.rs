@@ -95,6 +95,8 @@ impl From<Error> for ApiError {
                 | CallerError::KnownKey(_)
                 | CallerError::RevokedRequester(_)
                 | CallerError::OwnScopeNotKept(_)
+                | CallerError::UnfitSponsor(_)
+                | CallerError::RootCannotMove
                 | CallerError::ScopeNeeded,
             ) => ErrorCode::BadRequest,
             Error::Caller(CallerError::NoNextVersion) | Error::Sign(meetsync::fact::SignError::Format(_)) => {

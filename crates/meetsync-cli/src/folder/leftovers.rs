@@ -3,7 +3,8 @@
 use meetsync::fact::Key;
 use meetsync::ticket::WholeRequest;
 
-use super::{DeviceFolder, Result, STAGED};
+use super::secrets::KeyHome;
+use super::{AtPath, DeviceFolder, Result, STAGED};
 
 const REQUEST: &str = "request";
 /// Each is followed by a key. They hold no secret, and nothing reads them.
@@ -32,7 +33,17 @@ impl DeviceFolder {
                 self.remove(name)?;
             }
         }
-        self.remove(&format!("retired-{key}.key"))
+        let name = format!("retired-{key}.key");
+        // A link may have come to lead to another key, or to none.
+        if self.path.join(&name).is_symlink()
+            && *key != self.key()?
+            && self.key_file(&name)?.is_some_and(|(file, _)| file.key() == *key)
+        {
+            let home = KeyHome::of(&self.path.join(&name))?;
+            std::fs::remove_file(&home.file).at(&home.file)?;
+            home.sync_names()?;
+        }
+        self.remove(&name)
     }
 
     pub fn remove_leftover_notes(&self) -> Result<()> {

@@ -3,8 +3,9 @@
 
 use std::fmt;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +29,34 @@ pub(super) struct Unlocked(Arc<Mutex<Option<Arc<dyn Signer>>>>);
 impl fmt::Debug for Unlocked {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Unlocked")
+    }
+}
+
+/// Where a secret really is. Its name in the folder may be a symbolic link, and to replace that would leave the secret.
+pub(super) struct KeyHome {
+    pub file: PathBuf,
+    staged: PathBuf,
+}
+
+impl KeyHome {
+    pub fn of(name: &Path) -> Result<Self> {
+        let file = fs::canonicalize(name).at(name)?;
+        let mut staged = file.with_file_name(STAGED_SECRET).into_os_string();
+        // Several devices' keys may lie side by side.
+        staged.extend(file.file_name().filter(|name| *name != SECRET_KEY));
+        Ok(Self { file, staged: staged.into() })
+    }
+
+    fn stage(&self) -> Result<File> {
+        match fs::remove_file(&self.staged) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => File::options().write(true).create_new(true).mode(0o600).open(&self.staged),
+        }
+        .at(&self.staged)
+    }
+
+    pub fn sync_names(&self) -> Result<()> {
+        DeviceFolder::at(self.file.with_file_name("")).sync_names()
     }
 }
 
@@ -73,8 +102,11 @@ impl DeviceFolder {
         self.write_secret(&self.own_key_file()?.0, Some(request))
     }
 
-    /// The file for a `new` key, under the present one's passphrase if that has one.
+    /// The file for a `new` key, under the present one's passphrase if that has one. It fails if no file can be made
+    /// where the key is kept.
     pub fn next_key_file(&self, new: &SecretKey) -> Result<KeyFile> {
+        let home = KeyHome::of(&self.path.join(SECRET_KEY))?;
+        home.stage().and_then(|_| fs::remove_file(&home.staged).at(&home.staged))?;
         Ok(match self.own_key_file()?.0.open(&self.path.join(SECRET_KEY))? {
             (_, Some(passphrase)) => KeyFile::encrypt(new, &passphrase)?,
             (_, None) => KeyFile::Plain(new.clone()),
@@ -95,12 +127,11 @@ impl DeviceFolder {
     pub fn write_secret(&self, key: &KeyFile, request: Option<&WholeRequest>) -> Result<()> {
         let comment = request.map(|request| format!("{COMMENT}{}", request.to_text())).unwrap_or_default();
         let text = Zeroizing::new([key.to_text().trim_end(), &comment, "\n"].concat());
-        let (staged, path) = (self.path.join(STAGED_SECRET), self.path.join(SECRET_KEY));
-        self.remove(STAGED_SECRET)?;
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(&staged).at(&staged)?;
-        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&staged)?;
-        fs::rename(&staged, &path).at(&path)?;
-        self.sync_names()
+        let home = KeyHome::of(&self.path.join(SECRET_KEY))?;
+        let mut file = home.stage()?;
+        file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&home.staged)?;
+        fs::rename(&home.staged, &home.file).at(&home.file)?;
+        home.sync_names()
     }
 
     fn own_key_file(&self) -> Result<(KeyFile, String)> {

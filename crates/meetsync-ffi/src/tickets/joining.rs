@@ -5,7 +5,8 @@ use std::sync::Arc;
 use meetsync::fact::{Consent, Fact, FactId, Guardians, Key, KeyUse, Label, Role, Scope};
 use meetsync::ticket::{self, Ticket, Welcome, WholeRequest};
 use meetsync::{
-    EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview, Terms,
+    EarlierKey, EarlierKeys, Error, Identity, LaterKeys, MovePlan, ReplacedKeys, RequestReview, Standing,
+    Terms,
 };
 
 use crate::device::signing::when_stale;
@@ -60,26 +61,34 @@ impl Device {
         Ok(review)
     }
 
-    /// Revokes the subkeys of the key that is given up, and says what to tell the sponsor of it.
-    fn give_up(
+    /// The plan, if the move may go on.
+    fn agreed_move(
         &self,
-        sponsor: Key,
+        invitation: &Invitation,
         last: Option<&WholeRequest>,
         despite_risks: bool,
-    ) -> Result<(KeyUse, Vec<Fact>)> {
-        let device = self.inner()?;
-        let plan = match device.plan_move(&sponsor, last) {
+    ) -> Result<MovePlan> {
+        let plan = match self.inner()?.plan_move(&invitation.ticket.sponsor_in(self.network())?, last) {
             // A store that is damaged cannot tell, and that must not hold up its rescue.
-            Err(Error::Disk(_)) if despite_risks => return Ok((KeyUse::Admin, Vec::new())),
+            Err(Error::Disk(_)) if despite_risks => MovePlan {
+                standing: Standing::Unknown,
+                used_as: KeyUse::Admin,
+                subkeys: Vec::new(),
+                risks: Vec::new(),
+            },
             plan => plan?,
         };
-        if let Some(risk) = plan.risks.first().filter(|_| !despite_risks) {
-            return Err(MeetsyncError::invalid(format!(
+        match plan.risks.first().filter(|_| !despite_risks) {
+            Some(risk) => Err(MeetsyncError::invalid(format!(
                 "{risk}; if the user agrees all the same, say `give_up_key`"
-            )));
+            ))),
+            None => Ok(plan),
         }
-        let revoke = |key| device.revoke(&device.plan_revocation(key)?, Vec::new());
-        Ok((plan.used_as, plan.subkeys.into_iter().map(revoke).collect::<std::result::Result<_, _>>()?))
+    }
+
+    fn revoke_subkeys(&self, subkeys: Vec<Key>) -> Result<Vec<Fact>> {
+        let device = self.inner()?;
+        subkeys.into_iter().map(|key| Ok(device.revoke(&device.plan_revocation(key)?, Vec::new())?)).collect()
     }
 }
 
@@ -100,6 +109,7 @@ impl Signer {
     /// Answers an invitation, agreeing for good to `guardians`. Like `consent`, it is only for a fresh key. For a
     /// move or a rescue, show `Device.plan_move` first. Then give the `old` key, the `last_request` that this made, and
     /// the `device` itself, still open, whose subkeys this revokes. Save the new key with its request, and erase the old.
+    /// Then open the same folder with `Device.open_invited`: only that holds all those revocations.
     /// Without the device, the old key counts as an admin's, and so needs a revocation of its own.
     // `give_up_key`: off by default, since an erased secret is gone for good. It goes on despite the plan's risks (no
     // gain to measure): use it once the user has seen them. See journal/one-secret.md.
@@ -123,15 +133,16 @@ impl Signer {
         let mut whole = WholeRequest::from(ticket::Request { network, sponsor, consent, name, rescue: None });
         if let Some(old) = old {
             let last = last_request.as_deref().map(WholeRequest::read).transpose()?;
-            let (used_as, revocations) = match device {
-                Some(device) if device.key() != old.key() => {
-                    return Err(MeetsyncError::invalid("the device must be open with the old key"));
-                }
-                Some(device) => device.give_up(sponsor, last.as_ref(), give_up_key)?,
-                None => (KeyUse::Admin, Vec::new()),
-            };
+            if device.as_ref().is_some_and(|device| device.key() != old.key()) {
+                return Err(MeetsyncError::invalid("the device must be open with the old key"));
+            }
+            let plan = |device: &Device| device.agreed_move(&invitation, last.as_ref(), give_up_key);
+            let used_as = device.as_deref().map(plan).transpose()?.map_or(KeyUse::Admin, |plan| plan.used_as);
             whole.follow(&*old.0, used_as, last.as_ref(), &*self.0)?;
-            whole.carry(&revocations);
+            // A key store may refuse, or take any time while meetings go on. So the revocations come last, by a new plan.
+            if let Some(device) = device {
+                whole.carry(&device.revoke_subkeys(plan(&device)?.subkeys)?);
+            }
         }
         Ok(whole.to_text())
     }
@@ -202,7 +213,7 @@ impl Device {
     #[uniffi::method(default(last_request = None))]
     pub fn plan_move(&self, invitation: Arc<Invitation>, last_request: Option<String>) -> Result<MovePlan> {
         let last = last_request.as_deref().map(WholeRequest::read).transpose()?;
-        Ok(self.inner()?.plan_move(&invitation.sponsor(), last.as_ref())?)
+        Ok(self.inner()?.plan_move(&invitation.ticket.sponsor_in(self.network())?, last.as_ref())?)
     }
 
     /// The earlier keys of the device with `key` that are not revoked. Show them after enrolling it, and before revoking it.

@@ -147,6 +147,16 @@ pub enum CallerError {
     /// A rescued admin would get her sponsor's scope by default, which her old key is not known to have had.
     #[error("give the scope of a rescued admin: this device's own may be wider than her old key's")]
     ScopeNeeded,
+    /// The invitation's sponsor is revoked or cut off, or is this device itself.
+    #[error(
+        "the invitation is from {0:.8}, which cannot enroll this device; get one from another admin, who is trusted"
+    )]
+    UnfitSponsor(Key),
+    /// The key that would be given up is an unrevoked root.
+    #[error(
+        "this device is a root, and its key would stay one whatever became of the new key; join in a new folder. If this root has been revoked, import that revocation first"
+    )]
+    RootCannotMove,
     /// This device's key does not consent to that sponsor.
     #[error(transparent)]
     NoConsent(ConsentRefusal),

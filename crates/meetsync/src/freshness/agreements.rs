@@ -29,6 +29,8 @@ pub(crate) struct Agreements {
     found_full: Arc<HashMap<u64, SubtreeSet>>,
     /// The meetings whose agreements a refusal has ended. Like expired ones, they still count as a second word.
     pub ended: Arc<Vec<u64>>,
+    /// Whether a peer has refused this device since the start, for a fall that the facts bear out.
+    pub was_refused: bool,
 }
 
 impl Agreements {
@@ -104,6 +106,7 @@ impl Agreements {
 
     /// Ends the agreements of the meetings that had begun at `time`, also of those that are still running.
     pub fn end_up_to(&mut self, time: Duration) {
+        self.was_refused = true;
         let ended = self.kept.iter().filter(|kept| kept.as_of <= time || self.ended.contains(&kept.meeting));
         self.ended = Arc::new(ended.map(|kept| kept.meeting).collect());
     }

@@ -58,6 +58,11 @@ pub enum TicketError {
     /// The invitation is not signed by its sponsor.
     #[error("the invitation is forged; get another from the sponsor")]
     ForgedInvitation,
+    /// The invitation is to another network than the device's.
+    #[error(
+        "the invitation is to another network than this device's; get one to its own, or join that one in a new folder"
+    )]
+    ForeignInvitation,
     /// The request is for this other sponsor.
     #[error("the request is for the sponsor {0:.8}; take it there, or answer an invitation from this device")]
     OtherSponsor(Key),
@@ -98,6 +103,11 @@ impl Invitation {
         fact::check_guardians(&guardians)?;
         let signature = sponsor.sign(&Self::message(charter.id(), &sponsor.key(), &guardians))?;
         Ok(Self { charter: charter.bytes().to_vec(), sponsor: sponsor.key(), guardians, signature })
+    }
+
+    /// The sponsor, if the invitation is sound and is to this network.
+    pub fn sponsor_in(&self, network: NetworkId) -> Result<Key, TicketError> {
+        if self.charter()?.id() == network { Ok(self.sponsor) } else { Err(TicketError::ForeignInvitation) }
     }
 
     /// Checks the whole invitation. That shows that `sponsor` made it, but not that this key is trusted.

@@ -86,7 +86,11 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     let welcome = input::ticket::<Welcome>(welcome)?;
     let credentials = welcome.credentials_for(folder.signer()?)?;
     match folder.credentials()? {
-        Some(held) if held.charter != credentials.charter => return Err(in_another_network()),
+        Some(held) if held.charter != credentials.charter => {
+            return Err(Failure::usage(
+                "this device is in another network; give --dir a new folder to join this one",
+            ));
+        }
         Some(_) => {}
         None => {
             let _lock = folder.lock()?;
@@ -116,8 +120,4 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
 
 fn majority(of: usize) -> u8 {
     if of == 0 { 0 } else { (of / 2 + 1).try_into().unwrap_or(u8::MAX) }
-}
-
-pub fn in_another_network() -> Failure {
-    Failure::usage("this device is in another network; give --dir a new folder to join this one")
 }

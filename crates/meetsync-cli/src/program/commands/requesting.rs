@@ -149,26 +149,12 @@ fn first_request(
 /// For a device that has a store. Its present key vouches for the new one.
 fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result<WholeRequest> {
     let status = context.client()?.status()?.device;
-    if invitation.charter()?.id() != status.network {
-        return Err(joining::in_another_network());
+    let sponsor = invitation.sponsor_in(status.network)?;
+    // Nobody is to be asked anything in vain. No other invitation would help a key that only ssh-agent has.
+    if status.standing == Standing::Trusted && context.folder.is_key_in_agent()? {
+        context.folder.secret()?;
     }
-    let sponsor = context.client()?.explain(invitation.sponsor, None)?.standing;
-    if matches!(sponsor, Standing::Revoked | Standing::CutOff) || invitation.sponsor == status.key {
-        return Err(Failure::Usage(format!(
-            "the invitation is from {}, which cannot enroll this device; get one from another admin, who is trusted",
-            context.names().label(&invitation.sponsor)
-        )));
-    }
-    // A key in ssh-agent is refused below, for a reason of its own.
-    if status.standing == Standing::Trusted
-        && is_root(&context.folder.joined()?, &context.folder.key()?)
-        && !context.folder.is_key_in_agent()?
-    {
-        return Err(Failure::usage(
-            "this device is a root, and its key would stay one whatever became of the new key; give --dir a new \
-             folder to join in. If this root has been revoked, import that revocation first",
-        ));
-    }
+    plan_move(context, sponsor)?;
     let guardians = choose_guardians(context, args, invitation)?;
     let request = |secret: &dyn Signer| request(secret, status.network, invitation, guardians.clone(), args);
 
@@ -182,7 +168,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     if status.key != current.key() {
         return Err(Failure::usage("the daemon runs with another key than the folder's; start it again"));
     }
-    let plan = client.plan_move(invitation.sponsor)?;
+    let plan = plan_move(context, sponsor)?;
     let last = match folder.last_request()? {
         Some(last) if plan.standing == Standing::Unknown && last.request.consent == consent => {
             return Ok(shown_again(last, args));
@@ -194,7 +180,7 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     let (file, mut made) = (folder.next_key_file(&new)?, request(&new)?);
     made.follow(&*current, plan.used_as, last.as_ref(), &new)?;
     agree(context, args, &plan)?;
-    if client.plan_move(invitation.sponsor)?.risks != plan.risks && !args.give_up_key {
+    if plan_move(context, sponsor)?.risks != plan.risks && !args.give_up_key {
         return Err(Failure::usage(
             "news of this device's key has come meanwhile, so nothing was done; run this again",
         ));
@@ -214,6 +200,13 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
         restart_daemon(context, new.key())?;
     }
     Ok(made)
+}
+
+fn plan_move(context: &Context, sponsor: Key) -> Result<MovePlan> {
+    context.client()?.plan_move(sponsor).map_err(|error| match error {
+        ClientError::Api(error) if error.code == ErrorCode::BadRequest => Failure::Usage(error.message),
+        error => error.into(),
+    })
 }
 
 /// A request that was lost is the same when it is shown again.

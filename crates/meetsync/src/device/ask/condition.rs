@@ -20,7 +20,9 @@ impl Device {
         agreements: &Agreements,
         trust: &Trust,
     ) -> Result<Result<Duration, Staleness>, Error> {
-        let is_excluded = self.is_excluded(trust);
+        let is_excluded = self.is_excluded(trust).and_then(|seems_so| {
+            Ok(seems_so && (agreements.was_refused || !self.is_cut_off_by_old_chain(trust)?))
+        });
         let condition = Condition {
             is_excluded: matches!(is_excluded, Ok(true)),
             has_members_secret: self.members_secret().is_some(),
@@ -47,6 +49,13 @@ impl Device {
                     && !trust.is_live(&chain.iter().map(Fact::author).collect::<Vec<_>>())?
             }
         })
+    }
+
+    /// Whether its key is cut off in a store that has lost its past. The revocations outlast a wipe, but the enrollments
+    /// of a handover do not, so every other device may trust the key.
+    pub(in crate::device) fn is_cut_off_by_old_chain(&self, trust: &Trust) -> Result<bool, Error> {
+        let has_lost_past = !self.store().is_caught_up() && !self.store().is_made_with(&self.key());
+        Ok(has_lost_past && trust.standing(&self.key())? == Standing::CutOff)
     }
 
     /// Whether peers refuse this device although its store trusts its key: the disk has declined the revocations

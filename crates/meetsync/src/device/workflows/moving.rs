@@ -4,7 +4,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::handover;
-use crate::device::{Device, Error};
+use crate::device::{CallerError, Device, Error};
 use crate::fact::{Key, KeyUse, Role};
 use crate::ticket::WholeRequest;
 use crate::trust::{Standing, Trust};
@@ -51,9 +51,18 @@ pub enum MoveRisk {
 
 impl Device {
     /// What would end if this device took a new key for `sponsor`. `last` is the request that its present key has made.
+    /// Take `sponsor` from [`Invitation::sponsor_in`](crate::ticket::Invitation::sponsor_in).
+    ///
+    /// It refuses a move that is known to be for nothing. So call it again just before the first subkey is revoked.
     pub fn plan_move(&self, sponsor: &Key, last: Option<&WholeRequest>) -> Result<MovePlan, Error> {
         let (trust, key) = (self.trust()?, self.key());
         let (standing, role) = (trust.standing(&key)?, trust.best_grant(&key)?.map(|own| own.role));
+        if *sponsor == key || matches!(trust.standing(sponsor)?, Standing::Revoked | Standing::CutOff) {
+            return Err(CallerError::UnfitSponsor(*sponsor).into());
+        }
+        if standing == Standing::Trusted && trust.view().roots().contains(&key) {
+            return Err(CallerError::RootCannotMove.into());
+        }
         let is_admin = trust.is_known_as_admin(&key)?;
         let has_recovered = self.store().is_confirmed() && self.0.ledger.seals().provided_by().is_empty();
         let may_have_forgotten = !(self.store().is_made_with(&key) || has_recovered);
@@ -67,9 +76,11 @@ impl Device {
             .is_some_and(|grant| grant.role == Role::Admin || role == Some(Role::Subkey));
         let (is_trusted, has_fallen) =
             (standing == Standing::Trusted, matches!(standing, Standing::Revoked | Standing::CutOff));
+        // It may have lost the consents that would show a handover.
+        let may_not_have_fallen = self.is_cut_off_by_old_chain(&trust)?;
         let risks = [
             (MoveRisk::AdminKey, is_admin && (is_trusted || handover::may_be_taken_over(&trust, &key)?)),
-            (MoveRisk::ForgottenKey, may_have_forgotten && !is_admin && !has_fallen),
+            (MoveRisk::ForgottenKey, may_not_have_fallen || (may_have_forgotten && !is_admin && !has_fallen)),
             (MoveRisk::UnknownSponsor, is_trusted && !can_enroll),
             (MoveRisk::UnnamedKey, last.map_or(Ok(false), |last| would_lose_a_key(&trust, last))?),
         ];

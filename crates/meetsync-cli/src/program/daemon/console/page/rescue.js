@@ -48,10 +48,7 @@ export async function untrusted({ standing }) {
 export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
   step("Ask this admin for a rescue?", async () => {
     const status = await get("status");
-    if (sponsor === status.key) throw new Error("this is this device's own invitation. Scan it with the other one");
     const [{ standing }] = await summaries([sponsor]);
-    if (standing === "revoked" || standing === "cut_off")
-      throw new Error("that admin is no longer trusted. Go to another");
     const { subkeys, risks } = await get("move-plan", { key: sponsor });
     return [
       keyList([sponsor]),

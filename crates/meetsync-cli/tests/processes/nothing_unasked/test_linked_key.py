@@ -1,0 +1,41 @@
+"""A `secret.key` that is a symbolic link, as to another volume."""
+
+import os
+from unittest import mock
+
+from support import ProcessTest
+
+
+class LinkedKey(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder()
+        self.tablet = self.root.sponsor("tablet")
+        self.link, self.target = self.tablet.dir / "secret.key", self.home / "vault" / "tablet.key"
+        self.target.parent.mkdir()
+        self.link.rename(self.target)
+        self.link.symlink_to("../vault/tablet.key")
+        self.secret = self.target.read_bytes().split(b"\n# ")[0]
+
+    def assert_no_file_has_the_secret(self):
+        self.assertEqual([it for it in self.home.rglob("*") if it.is_file() and self.secret in it.read_bytes()], [])
+
+    def test_a_move_erases_the_secret_where_it_is_kept(self):
+        new = self.tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")["key"]
+        self.assert_no_file_has_the_secret()
+        self.assertEqual((self.tablet.key, self.link.is_symlink()), (new, True))
+
+    def test_a_passphrase_encrypts_it_where_it_is_kept(self):
+        phrase = self.home / "phrase"
+        phrase.write_text("correct horse battery staple")
+        phrase.chmod(0o600)
+        with mock.patch.dict(os.environ, MEETSYNC_PASSPHRASE_FILE=str(phrase)):
+            self.tablet.ok("key", "--passphrase")
+        self.assert_no_file_has_the_secret()
+        self.assertTrue(self.link.is_symlink())
+
+    def test_an_earlier_releases_leftover_is_erased_where_it_is_kept(self):
+        old = self.tablet.key
+        self.link.rename(self.root.dir / f"retired-{old}.key")
+        self.root.ok("key", "--erase", old, "--yes")
+        self.assert_no_file_has_the_secret()
