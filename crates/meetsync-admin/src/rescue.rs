@@ -61,7 +61,7 @@ fn was_dropped(device: &Device, trust: &Trust, team: &Scope, old: Key, new: Key)
     if later.len() > MAX_LATER_KEYS {
         return Ok(true);
     }
-    let earlier = trust.earlier_keys(&old)?.into_iter().map(|one| one.key);
+    let earlier = device.earlier_keys(old)?.into_iter().map(|one| one.key);
     Ok(trust.was_dropped(team, &earlier.chain([old]).chain(later).filter(|key| *key != new).collect_vec())?)
 }
 

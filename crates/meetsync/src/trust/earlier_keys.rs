@@ -3,9 +3,9 @@
 
 use itertools::Itertools;
 
-use super::Trust;
+use super::{Absence, Findings, Gap, Holdings, Trust};
 use crate::fact::trail::{Step, Trail};
-use crate::fact::{Body, Key, KeyUse, NetworkId, Role};
+use crate::fact::{Body, Key, KeyUse, NetworkId, Role, Scope};
 use crate::store::{Position, Result, Subtree, View, in_fair_order};
 
 /// The kind for a device of release 0.1.0. That kept its old secrets, so each signed for the new key itself.
@@ -121,27 +121,32 @@ impl Word {
 impl Trust<'_> {
     /// The proved earlier keys of the device with `key`, the latest first. Only a key's own sponsors can speak of it, and
     /// their word stands when they are cut off.
-    pub fn earlier_keys(&self, key: &Key) -> Result<Vec<EarlierKey>> {
-        Ok(self.search_earlier_keys(key)?.0)
-    }
-
-    /// The same, and whether all that could name one has been read.
-    pub(crate) fn search_earlier_keys(&self, key: &Key) -> Result<(Vec<EarlierKey>, bool)> {
+    pub(crate) fn earlier_keys(&self, held: &Holdings, key: &Key) -> Result<Findings<EarlierKey>> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
-        let (mut next, mut is_complete) = (0, true);
+        let (mut next, mut others) = (0, self.words_on(held, key)?);
+        // A compaction drops a cut-off key's enrollment together with the word on it.
+        if self.view.was_rebuilt() && self.grants(key)?.is_empty() {
+            others = Err(Gap::CutOff);
+        }
         while let Some(later) = found.get(next).map(|one| one.key) {
             // Each of them, since a thief who has the key can have it enrolled again, with a decoy as its earlier key.
             let sponsors = self.grants(&later)?.into_iter().map(|grant| grant.chain);
             let sponsors = sponsors.filter(|chain| !chain.is_empty()).unique().collect_vec();
             (next, searched) = (next + 1, searched + usize::from(!sponsors.is_empty()));
             if searched > MAX_SEARCHED {
-                is_complete = false;
+                others = Err(Gap::TooMuchToRead);
                 break;
             }
-            is_complete &= sponsors.len() <= MAX_SPONSORS;
+            others = if sponsors.len() > MAX_SPONSORS {
+                Err(Gap::TooMuchToRead)
+            } else {
+                others.and(self.words_on(held, &later)?)
+            };
             for sponsor in in_fair_order(sponsors, 1, |chain| (chain, 1)).iter().take(MAX_SPONSORS) {
                 let words = Word::positions(&self.view, sponsor)?;
-                is_complete &= words.len() < MAX_READ_EACH;
+                if words.len() >= MAX_READ_EACH {
+                    others = Err(Gap::TooMuchToRead);
+                }
                 for Step { proof, used_as } in self.first_word(words, later)? {
                     let was_admin = used_as == KeyUse::Admin || self.is_known_as_admin(&proof.old)?;
                     match found.iter_mut().find(|seen| seen.key == proof.old) {
@@ -151,7 +156,23 @@ impl Trust<'_> {
                 }
             }
         }
-        Ok((found.split_off(1), is_complete))
+        Ok(Findings { found: found.split_off(1), others })
+    }
+
+    /// Whether the words of all the sponsors of `key` are held. An unknown key may be a subkey in any scope.
+    fn words_on(&self, held: &Holdings, key: &Key) -> Result<Absence> {
+        let mut absence = held.within(&Scope::ALL);
+        if absence == Err(Gap::NotKept) {
+            for sponsor in self.grants(key)?.iter().map(|grant| &grant.chain).unique() {
+                for signer in self.grants(sponsor.last().unwrap_or(key))? {
+                    absence = held.statements_of(&signer);
+                    if absence.is_err() {
+                        return Ok(absence);
+                    }
+                }
+            }
+        }
+        Ok(absence)
     }
 
     /// The first of each kind to have come, whatever the sponsor's thief has added.

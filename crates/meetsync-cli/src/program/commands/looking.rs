@@ -63,7 +63,7 @@ pub fn status(context: &Context) -> Result<Exit> {
         .iter()
         .map(|reach| outlook::reach(&names, reach))
         .chain(warnings)
-        .chain(old_keys.notes(&names))
+        .chain(old_keys.notes(&names, status.device.caught_up))
         .chain(super::handover::needs(&names, &handover))
         .collect();
     let text = status_text(&names, &status, &coverage, notes);

@@ -50,7 +50,8 @@ impl OldKeys {
         })
     }
 
-    pub fn notes(&self, names: &KeyNames) -> Vec<String> {
+    /// The status of a device that has not caught up says already that it lacks facts.
+    pub fn notes(&self, names: &KeyNames, is_caught_up: bool) -> Vec<String> {
         let mut lines = Vec::new();
         for key in &self.earlier_keys {
             lines.push(format!(
@@ -67,8 +68,13 @@ impl OldKeys {
                 old.key
             ));
         }
-        if keys.len() > MAX_SHOWN || !is_complete {
+        if keys.len() > MAX_SHOWN {
             lines.push("There may be more earlier keys than are shown. Revoke these, and look again.".into());
+        } else if !is_complete && is_caught_up {
+            lines.push(
+                "Keys below it may still be trusted although their devices have taken others: it does not hold all \
+                 facts, or could not read them.".into(),
+            );
         }
         for LeftoverSecret { key, standing } in &self.leftover_secrets {
             lines.push(format!(

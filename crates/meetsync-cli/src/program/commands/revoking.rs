@@ -20,6 +20,11 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     if args.preview {
         let (preview, text) = consequences::of(context, key)?;
         context.output.result(&preview, &text)?;
+        if !context.output.json {
+            for note in other_keys(&context.names(), &mut context.client()?, key) {
+                context.output.advise(&note);
+            }
+        }
         return Ok(Exit::Yes);
     }
     let cosigned: Vec<_> =
@@ -76,7 +81,7 @@ fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit
         text += &format!("\n{}", not_revoked(&names, key));
     }
     if !earlier.is_complete {
-        text += &format!("\n{MAY_HAVE_EARLIER}");
+        text += &format!("\n{}", may_have("an EARLIER KEY"));
     }
     let later = later_keys(&mut client, key);
     for line in describe_later(&names, &later) {
@@ -138,7 +143,7 @@ fn describe_later(names: &KeyNames, later: &LaterKeys) -> Vec<String> {
         );
     }
     if !later.is_complete {
-        lines.push("Not all could be read, so its device may have a NEW KEY that is not named here.".into());
+        lines.push(may_have("a NEW KEY"));
     }
     lines
 }
@@ -147,8 +152,12 @@ fn and_earlier(names: &KeyNames, keys: &[Key]) -> String {
     keys.iter().map(|old| format!(", and its earlier key {}", names.label(old))).join("")
 }
 
-const MAY_HAVE_EARLIER: &str =
-    "Not all could be read, so its device may have an EARLIER KEY that is not named here.";
+fn may_have(which: &str) -> String {
+    format!(
+        "Its device may have {which} that is not named here, since this one does not hold all facts, or could not read \
+         them.\nOn a whole device that has caught up, `meetsync revoke KEY --preview` names such keys."
+    )
+}
 
 fn not_revoked(names: &KeyNames, old: &Key) -> String {
     format!(
@@ -160,22 +169,22 @@ fn not_revoked(names: &KeyNames, old: &Key) -> String {
 
 /// For a revocation that was not signed just now.
 pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
-    let (EarlierKeys { to_end, left, is_complete }, names) = (earlier_keys(client, revoked), context.names());
-    let tell = |what: String| {
+    let names = context.names();
+    for what in other_keys(&names, client, revoked) {
         let text = format!("{} is revoked. {what}", names.label(&revoked));
         // With `--json` no advice is printed, and this must not be missed.
         if context.output.json { tracing::warn!("{text}") } else { context.output.advise(&text) }
-    };
-    for old in to_end.iter().chain(&left) {
-        tell(not_revoked(&names, old));
     }
-    if !is_complete {
-        tell(MAY_HAVE_EARLIER.into());
-    }
-    let later = describe_later(&names, &later_keys(client, revoked));
-    if !later.is_empty() {
-        tell(later.join("\n"));
-    }
+}
+
+/// What is to be said of the other unrevoked keys of the device with `key`.
+fn other_keys(names: &KeyNames, client: &mut Client, key: Key) -> Vec<String> {
+    let EarlierKeys { to_end, left, is_complete } = earlier_keys(client, key);
+    let mut notes = to_end.iter().chain(&left).map(|old| not_revoked(names, old)).collect_vec();
+    notes.extend((!is_complete).then(|| may_have("an EARLIER KEY")));
+    let later = describe_later(names, &later_keys(client, key));
+    notes.extend((!later.is_empty()).then(|| later.join("\n")));
+    notes
 }
 
 fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, .. }: &Revoke) -> Result<Exit> {
@@ -211,7 +220,7 @@ fn for_later(context: &Context, request: &RevokeRequest, Revoke { yes, carry, ..
             .advise(&format!("Its device had an EARLIER KEY, which this paper does NOT REVOKE: {old}"));
     }
     if !is_complete {
-        context.output.advise(MAY_HAVE_EARLIER);
+        context.output.advise(&may_have("an EARLIER KEY"));
     }
     let later = later_keys(&mut client, request.key);
     for line in describe_later(&names, &later) {

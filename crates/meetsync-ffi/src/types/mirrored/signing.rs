@@ -142,7 +142,7 @@ struct EarlierKeys {
     to_end: Vec<Key>,
     /// They are an admin's, or this device is not above them.
     left: Vec<Key>,
-    /// False if there was too much to read. There may then be more.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     is_complete: bool,
 }
 
@@ -158,7 +158,7 @@ struct ReplacedKey {
 #[uniffi::remote(Record)]
 struct ReplacedKeys {
     keys: Vec<ReplacedKey>,
-    /// False if there was too much to read. There may then be more.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     is_complete: bool,
 }
 
@@ -199,6 +199,6 @@ enum MoveRisk {
 #[uniffi::remote(Record)]
 struct LaterKeys {
     keys: Vec<Key>,
-    /// False if there was too much to read, as in a thief's flood. There may then be more.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     is_complete: bool,
 }

@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error, RevocationPlan};
 use crate::fact::{Body, Fact, Key};
-use crate::trust::Trust;
 pub use crate::trust::earlier_keys::EarlierKey;
 use crate::trust::earlier_keys::Word;
+use crate::trust::{Findings, Holdings, Trust};
 
 /// A device's earlier keys that are not revoked. One that is unknown here may be enrolled elsewhere, and a handover may
 /// bring back one that is cut off.
@@ -19,20 +19,26 @@ pub struct EarlierKeys {
     pub to_end: Vec<Key>,
     /// They are an admin's, or this device is not above them. Each needs a revocation of its own.
     pub left: Vec<Key>,
-    /// False if there was too much to read. There may then be more.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     pub is_complete: bool,
 }
 
 impl Device {
     /// The keys that the device with `key` had before, the latest first, as far as their sponsors have said.
+    /// [`Device::unrevoked_earlier_keys`] also says whether there may be more.
     pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>, Error> {
-        Ok(self.trust()?.earlier_keys(&key)?)
+        Ok(self.search_earlier_keys(&key)?.found)
+    }
+
+    pub(super) fn search_earlier_keys(&self, key: &Key) -> Result<Findings<EarlierKey>, Error> {
+        let held = Holdings::of(self.store());
+        Ok(self.trust()?.earlier_keys(&held, key)?)
     }
 
     /// Those of them that are not revoked. Show them after enrolling `key`, and before revoking it.
     pub fn unrevoked_earlier_keys(&self, key: Key) -> Result<EarlierKeys, Error> {
-        let (earlier, is_complete) = self.trust()?.search_earlier_keys(&key)?;
-        let mut keys = EarlierKeys { is_complete, ..EarlierKeys::default() };
+        let Findings { found: earlier, others } = self.search_earlier_keys(&key)?;
+        let mut keys = EarlierKeys { is_complete: others.is_ok(), ..EarlierKeys::default() };
         for (old, plan) in self.plans_for(earlier)? {
             if plan.is_some() { keys.to_end.push(old) } else { keys.left.push(old) }
         }

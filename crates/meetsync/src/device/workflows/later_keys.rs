@@ -10,11 +10,11 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error};
-use crate::fact::{Key, KeyUse, Role};
+use crate::fact::{Key, KeyUse, Role, Scope};
 use crate::store::address::Tier;
 use crate::store::{Position, Subtree, View};
-use crate::trust::Grant;
 use crate::trust::earlier_keys::{MAX_READ_EACH, Word};
+use crate::trust::{Absence, Findings, Gap, Grant, Holdings};
 
 /// A stolen admin can sign any number of facts, and claim any number of keys. An honest fleet takes about one read for
 /// each device, notice and move.
@@ -30,7 +30,7 @@ const MAX_FALSE_EACH: usize = 8;
 pub struct LaterKeys {
     /// Those that are not revoked. The key before each has signed for it.
     pub keys: Vec<Key>,
-    /// False if there was too much to read. There may then be more.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     pub is_complete: bool,
 }
 
@@ -54,7 +54,7 @@ pub struct ReplacedKey {
 pub struct ReplacedKeys {
     /// In the order of the old keys.
     pub keys: Vec<ReplacedKey>,
-    /// False if there was too much to read. There may then be more.
+    /// False if there may be more: the device is partial, has not caught up, or had too much to read.
     pub is_complete: bool,
 }
 
@@ -63,30 +63,32 @@ impl Device {
     /// `key` and then show these. Revoke none unasked: the thief of `key` can have signed for anyone's.
     pub fn later_keys(&self, key: Key) -> Result<LaterKeys, Error> {
         // A backup can bring an earlier key back, and the device has then gone on from that one.
-        let (earlier, has_all_earlier) = self.trust()?.search_earlier_keys(&key)?;
+        let Findings { found: earlier, others } = self.search_earlier_keys(&key)?;
         let earlier = earlier.into_iter().map(|old| old.key);
         let all = self.keys_after([key].into_iter().chain(earlier).collect())?;
         let (trust, mut keys) = (self.trust()?, Vec::new());
-        for later in all.keys {
+        for later in all.found {
             keys.extend((!trust.is_revoked(&later)?).then_some(later));
         }
-        Ok(LaterKeys { keys, is_complete: all.is_complete && has_all_earlier })
+        Ok(LaterKeys { keys, is_complete: all.others.and(others).is_ok() })
     }
 
     /// The same, with those that are revoked.
     #[doc(hidden)]
     pub fn later_keys_ever(&self, key: Key) -> Result<LaterKeys, Error> {
-        self.keys_after(vec![key])
+        let Findings { found, others } = self.keys_after(vec![key])?;
+        Ok(LaterKeys { keys: found, is_complete: others.is_ok() })
     }
 
     /// The keys below this device that are still trusted, although their devices have been enrolled under others. It does
     /// not find a subkey's, unless this device has enrolled the new one.
     pub fn replaced_keys(&self) -> Result<ReplacedKeys, Error> {
+        let held = Holdings::of(self.store());
         let (trust, mut keys, mut verified) = (self.trust()?, Vec::new(), 0);
         let Some(own) = trust.member_grant(&self.key())? else {
             return Ok(ReplacedKeys { keys, is_complete: true });
         };
-        let Search { said, mut is_complete, .. } = Search::run(trust.view(), Reach::AdminsAnd(&own))?;
+        let Search { said, mut others, .. } = Search::run(&held, trust.view(), Reach::AdminsAnd(&own))?;
         for (old, words) in said.into_iter().sorted_by_key(|(old, _)| *old) {
             if !trust.looks_trusted(&old)? || self.plan_alone(old).is_none() {
                 continue;
@@ -96,7 +98,7 @@ impl Device {
                     continue;
                 }
                 if verified == MAX_VERIFIED {
-                    is_complete = false;
+                    others = Err(Gap::TooMuchToRead);
                     break;
                 }
                 verified += 1;
@@ -108,12 +110,13 @@ impl Device {
                 }
             }
         }
-        Ok(ReplacedKeys { keys, is_complete })
+        Ok(ReplacedKeys { keys, is_complete: others.is_ok() })
     }
 
-    fn keys_after(&self, mut found: Vec<Key>) -> Result<LaterKeys, Error> {
+    fn keys_after(&self, mut found: Vec<Key>) -> Result<Findings<Key>, Error> {
+        let held = Holdings::of(self.store());
         let trust = self.trust()?;
-        let Search { said, mut is_complete, .. } = Search::run(trust.view(), Reach::Everyone)?;
+        let Search { said, mut others, .. } = Search::run(&held, trust.view(), Reach::Everyone)?;
         let (given, mut searched, mut verified) = (found.len(), 0, 0);
         let mut false_by = HashMap::<Key, usize>::new();
         while let Some(&old) = found.get(searched) {
@@ -122,7 +125,7 @@ impl Device {
                 let new = &word.new_key();
                 let false_so_far = false_by.entry(*signer).or_default();
                 if verified == MAX_VERIFIED || *false_so_far == MAX_FALSE_EACH {
-                    is_complete = false;
+                    others = Err(Gap::TooMuchToRead);
                 } else if !found.contains(new) {
                     verified += 1;
                     let is_proved = word.proved(self.network()).iter().any(|step| step.proof.old == old);
@@ -130,7 +133,7 @@ impl Device {
                 }
             }
         }
-        Ok(LaterKeys { keys: found.split_off(given), is_complete })
+        Ok(Findings { found: found.split_off(given), others })
     }
 }
 
@@ -159,24 +162,29 @@ struct Search<'a> {
     opened: HashSet<Subtree>,
     /// By the old key: who has said so, and what. They are not verified.
     said: HashMap<Key, Vec<(Key, Rc<Word>)>>,
-    is_complete: bool,
+    others: Absence,
 }
 
 impl<'a> Search<'a> {
-    fn run(view: &'a View, reach: Reach<'a>) -> Result<Self, Error> {
-        let mut search =
-            Self { reach, view, opened: HashSet::new(), said: HashMap::new(), is_complete: true };
-        let tops = match reach {
-            Reach::AdminsAnd(own) if own.role != Role::Admin => vec![own.subtree()],
-            _ => view.roots().iter().map(|root| Subtree::default().child(*root)).collect(),
+    fn run(held: &Holdings, view: &'a View, reach: Reach<'a>) -> Result<Self, Error> {
+        let (tops, others) = match reach {
+            Reach::AdminsAnd(own) if own.role != Role::Admin => {
+                (vec![own.subtree()], held.statements_of(own))
+            }
+            // A device can move to any scope.
+            _ => (
+                view.roots().iter().map(|root| Subtree::default().child(*root)).collect(),
+                held.within(&Scope::ALL),
+            ),
         };
+        let mut search = Self { reach, view, opened: HashSet::new(), said: HashMap::new(), others };
         let mut unread = Unread::InTurn(tops.into_iter().map(|top| search.open(top)).try_collect()?);
         for _ in 0..MAX_READ {
             if !search.read_one(&mut unread)? {
                 return Ok(search);
             }
         }
-        Ok(Self { is_complete: false, ..search })
+        Ok(Self { others: Err(Gap::TooMuchToRead), ..search })
     }
 
     /// Cut-off sponsors count too, since their word may not have been copied. So do devices, which enroll subkeys.
@@ -191,12 +199,13 @@ impl<'a> Search<'a> {
                 false => Ok(Vec::new()),
             };
             let admins = enrolled(Role::Admin, MAX_READ_EACH)?;
-            self.is_complete &= facts.len().max(admins.len()) < MAX_READ_EACH;
             let devices = match self.reach {
                 Reach::Everyone => enrolled(Role::Device, MAX_READ)?,
                 Reach::AdminsAnd(_) => Vec::new(),
             };
-            self.is_complete &= devices.len() < MAX_READ;
+            if facts.len().max(admins.len()) >= MAX_READ_EACH || devices.len() >= MAX_READ {
+                self.others = Err(Gap::TooMuchToRead);
+            }
             // The oldest is read first, which is from before any theft.
             parts.push_back(Unread::Facts(facts.into_iter().rev().collect()));
             let unread = |at| Unread::Enrollment { sponsor: sponsor.clone(), at };

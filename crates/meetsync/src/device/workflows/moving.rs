@@ -82,7 +82,7 @@ impl Device {
             (MoveRisk::AdminKey, is_admin && (is_trusted || handover::may_be_taken_over(&trust, &key)?)),
             (MoveRisk::ForgottenKey, may_not_have_fallen || (may_have_forgotten && !is_admin && !has_fallen)),
             (MoveRisk::UnknownSponsor, is_trusted && !can_enroll),
-            (MoveRisk::UnnamedKey, last.map_or(Ok(false), |last| would_lose_a_key(&trust, last))?),
+            (MoveRisk::UnnamedKey, last.map_or(Ok(false), |last| would_lose_a_key(self, last))?),
         ];
         let risks = risks.into_iter().filter_map(|(risk, holds)| holds.then_some(risk)).collect();
         Ok(MovePlan { standing, used_as, subkeys: own_subkeys(&trust, key)?, risks })
@@ -90,15 +90,15 @@ impl Device {
 }
 
 /// The sponsor of any later key has passed the oldest one on already.
-fn would_lose_a_key(trust: &Trust, last: &WholeRequest) -> Result<bool, Error> {
+fn would_lose_a_key(device: &Device, last: &WholeRequest) -> Result<bool, Error> {
     let Some(oldest) = last.key_about_to_drop() else { return Ok(false) };
     let earlier = last.chained_steps().into_iter().map(|step| step.proof.old);
     for later in earlier.chain([last.request.consent.key]) {
-        if trust.earlier_keys(&later)?.iter().any(|old| old.key == oldest) {
+        if device.earlier_keys(later)?.iter().any(|old| old.key == oldest) {
             return Ok(false);
         }
     }
-    Ok(!trust.is_revoked(&oldest)?)
+    Ok(!device.trust()?.is_revoked(&oldest)?)
 }
 
 /// A key that another has enrolled too does not end with this one. Nor need any, once `key` is revoked.

@@ -142,13 +142,13 @@ impl Device {
         let dropped: BTreeSet<_> = old.iter().filter(|key| !roster.lists(key)).collect();
         let mut replaced = BTreeSet::new();
         for key in members.iter().filter(|key| old.binary_search(key).is_err() && !confirmed.contains(key)) {
-            let earlier = if dropped.is_empty() { Vec::new() } else { trust.earlier_keys(key)? };
+            let earlier = if dropped.is_empty() { Vec::new() } else { self.earlier_keys(*key)? };
             if earlier.iter().any(|one| dropped.contains(&one.key)) {
                 // A key that an edit has added answers for none before it, and so neither does the one that replaces it.
                 let mut overruled = BTreeSet::new();
                 for one in &earlier {
                     if trust.was_added(team, &one.key)? {
-                        overruled.extend(trust.earlier_keys(&one.key)?.iter().map(|before| before.key));
+                        overruled.extend(self.earlier_keys(one.key)?.iter().map(|before| before.key));
                     }
                 }
                 let counted =
@@ -163,7 +163,7 @@ impl Device {
         let mut removed = BTreeSet::new();
         for key in dropped.into_iter().filter(|key| !replaced.contains(key)) {
             // Another admin may not have heard of the move, and still list the device under an earlier key.
-            let earlier = trust.earlier_keys(key)?.into_iter().map(|one| one.key);
+            let earlier = self.earlier_keys(*key)?.into_iter().map(|one| one.key);
             removed.extend(earlier.filter(|key| !roster.lists(key) && !replaced.contains(key)).chain([*key]));
         }
         let decided = removed.iter().merge(confirmed).dedup();

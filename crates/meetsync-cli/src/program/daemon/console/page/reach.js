@@ -78,7 +78,12 @@ async function laterKeys(key) {
       ),
       keyList(keys),
     ],
-    !is_complete && banner("warn", "Not all could be read", "It may have a new key that is not named here."),
+    !is_complete &&
+      banner(
+        "warn",
+        "This device does not hold all facts, or could not read them",
+        "It may have a new key that is not named here. Ask a whole device that has caught up.",
+      ),
   ];
 }
 

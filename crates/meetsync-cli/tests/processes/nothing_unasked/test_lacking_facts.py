@@ -1,0 +1,55 @@
+"""The tools of a device that lacks facts: it is partial, has not caught up, or has compacted."""
+
+import shutil
+
+from support import ProcessTest
+
+
+class TwoRegions(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+
+    def member(self, sponsor, name, *terms, keep=None):
+        device, request = sponsor.request(name, *([f"--keep={keep}"] if keep else []))
+        device.ok("accept", sponsor.ok("enroll", request, "--even-if-stale", "--yes", *terms)["welcome"])
+        self.gather(device)
+        return device
+
+    def admin(self, name, scope, keep=None):
+        return self.member(self.root, name, "--role", "admin", "--scope", scope, keep=keep)
+
+    def gather(self, *devices):
+        for device in devices:
+            device.ok("meet", self.root.address)
+
+
+class OtherKeys(TwoRegions):
+    def move_south(self, keep):
+        self.alma, sam = self.admin("alma", "north", keep), self.admin("sam", "south")
+        tablet = self.member(self.alma, "tablet")
+        self.old, moved = tablet.key, tablet.ok("join", sam.ok("invite")["invitation"], "--yes")
+        self.new = moved["key"]
+        sam.ok("enroll", moved["request"], "--yes", "--even-if-stale", "--role", "device")
+        self.gather(sam, self.alma)
+
+    def are_complete(self):
+        paths = f"later-keys?key={self.old}", f"earlier-keys?key={self.new}", "replaced-keys", f"earlier-keys?key={self.old}"
+        self.alma.serve()
+        return [self.alma.api("GET", f"/v1/{path}")[1]["is_complete"] for path in paths]
+
+    def test_a_partial_admin_is_sent_to_a_whole_device_which_names_the_new_key(self):
+        self.move_south("north")
+        self.assertEqual(self.are_complete(), [False, False, False, True])
+        self.assertRegex(self.alma.run("revoke", self.old, "--yes").stdout, "(?s)may have a NEW KEY.*--preview")
+        self.gather(self.alma)
+        self.assertIn(self.new, self.root.run("revoke", self.old, "--preview").stderr)
+
+    def test_a_wiped_admin_calls_no_list_complete(self):
+        self.move_south(None)
+        shutil.rmtree(self.alma.dir / "store")
+        self.assertEqual(self.are_complete(), [False] * 4)
+
+    def test_control_a_whole_admin_knows(self):
+        self.move_south(None)
+        self.assertEqual(self.are_complete(), [True] * 4)
