@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use meetsync::fact::{Basis, Key, Scope};
 use meetsync::store::Subtree;
-use meetsync::trust::Trust;
+use meetsync::trust::{Holdings, Lookup, Trust};
 use meetsync::{Device, Error};
 
 /// A thief can ask for any number. Past this many, the key counts as dropped, so that the admin decides.
@@ -22,24 +22,34 @@ pub struct SuccessorRoster {
     pub basis: Basis,
     /// The roster in force, with the new key in place of the old, and without revoked keys.
     pub members: Vec<Key>,
-    /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and has not been dropped.
+    /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and is known not to have been dropped.
     pub was_listed: bool,
     /// Whether the device was taken off the roster, under any of its keys, even by an admin who has fallen since. Only an admin can say that it belongs.
     #[serde(default)]
     pub was_dropped: bool,
+    /// Whether this device may lack the facts of such a removal. Only an admin can then say that it belongs.
+    #[serde(default)]
+    pub may_be_dropped: bool,
     /// Trusted keys that only such a last roster lists. A thief may have signed it, so they are not carried over.
     pub not_carried_over: Vec<Key>,
 }
 
 pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Result<SuccessorRoster, Error> {
+    let held = Holdings::of(device.ledger().store());
     let trust = device.trust()?;
     let roster = trust.apparent_roster(&team)?;
     let is_in_force = roster.as_ref().is_some_and(|roster| roster.lists(&old));
     let in_force = roster.map(|roster| roster.members).unwrap_or_default();
     let fallen = fallen_members(&trust, &team, &old)?;
-    let was_dropped =
-        !(is_in_force && trust.looks_trusted(&old)?) && was_dropped(device, &trust, &team, old, new)?;
-    let was_listed = (is_in_force || fallen.contains(&old)) && !was_dropped;
+    let had_place = is_in_force || fallen.contains(&old);
+    let (was_listed, was_dropped, may_be_dropped) = match is_in_force && trust.looks_trusted(&old)? {
+        true => (true, false, false),
+        false => match removal(device, &held, &trust, &team, old, new)? {
+            Lookup::Absent(_) => (had_place, false, false),
+            Lookup::Found => (false, true, false),
+            Lookup::Unknown(_) => (false, false, had_place),
+        },
+    };
     let mut members = vec![new];
     for key in in_force.into_iter().filter(|key| ![old, new].contains(key)) {
         // An unknown key's enrollment may just not have come yet, nor a cut-off key's copy from a handover. Until it
@@ -52,17 +62,29 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
         not_carried_over.extend(trust.looks_trusted(&key)?.then_some(key));
     }
     let basis = trust.roster_to_edit(&team)?.basis;
-    Ok(SuccessorRoster { team, basis, members, was_listed, was_dropped, not_carried_over })
+    Ok(SuccessorRoster { team, basis, members, was_listed, was_dropped, may_be_dropped, not_carried_over })
 }
 
 /// A device that has not heard of one rescue asks for the next with the same `old` key, so its later keys count too.
-fn was_dropped(device: &Device, trust: &Trust, team: &Scope, old: Key, new: Key) -> Result<bool, Error> {
+fn removal(
+    device: &Device,
+    held: &Holdings,
+    trust: &Trust,
+    team: &Scope,
+    old: Key,
+    new: Key,
+) -> Result<Lookup, Error> {
     let later = device.later_keys_ever(old)?.keys;
     if later.len() > MAX_LATER_KEYS {
-        return Ok(true);
+        return Ok(Lookup::Found);
     }
     let earlier = device.earlier_keys(old)?.into_iter().map(|one| one.key);
-    Ok(trust.was_dropped(team, &earlier.chain([old]).chain(later).filter(|key| *key != new).collect_vec())?)
+    Ok(trust.removal(
+        held,
+        team,
+        &old,
+        &earlier.chain([old]).chain(later).filter(|key| *key != new).collect_vec(),
+    )?)
 }
 
 /// The members of the last roster by each key on the cut-off part of `key`'s chain.

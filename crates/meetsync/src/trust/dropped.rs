@@ -7,16 +7,51 @@ use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
 
-use super::Trust;
+use super::{Gap, Holdings, Lookup, Trust};
 use crate::fact::{Key, Scope};
-use crate::store::{Listing, Mentioned, Result};
+use crate::store::{Listing, Mentioned, Result, ScanControl};
 
 /// A thief can sign any number. Past this many, the device counts as dropped, so that the admin decides.
 const MAX_ROSTERS_READ: usize = 16_384;
 
 impl Trust<'_> {
-    /// Whether the device that has had these `keys` was dropped, and no live edit has added it since.
-    pub fn was_dropped(&self, team: &Scope, keys: &[Key]) -> Result<bool> {
+    /// Looks for a removal of the device that has had these `keys`, `old` among them, with no live edit that added it since.
+    pub fn removal(&self, held: &Holdings, team: &Scope, old: &Key, keys: &[Key]) -> Result<Lookup> {
+        if self.holds_removal(team, keys)? {
+            return Ok(Lookup::Found);
+        }
+        // A revoked key is usually dropped too, and the facts of an admin who has fallen since may never have come here.
+        if (self.view.was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin_beside(team, old)? {
+            return Ok(Lookup::Unknown(Gap::CutOff));
+        }
+        Ok(held.within(team).into())
+    }
+
+    /// Those above `key` do not count: while its enrollment is held, their facts have not been compacted.
+    fn has_fallen_admin_beside(&self, team: &Scope, key: &Key) -> Result<bool> {
+        let above: HashSet<Key> =
+            self.grants(key)?.iter().flat_map(|grant| grant.chain.iter().copied()).collect();
+        let (mut is_found, mut steps) = (false, 0);
+        for root in self.roots().iter().filter(|root| !above.contains(root)) {
+            is_found |= self.is_revoked(root)?;
+        }
+        for scope in team.and_above() {
+            self.view.visit_admins(&scope, |admin| {
+                let cut = self.first_revoked(admin)?;
+                steps += 1;
+                is_found |= steps > self.view.caps().team_admins
+                    || cut.is_some_and(|cut| admin[cut] != *key && !above.contains(&admin[cut]));
+                Ok(if is_found {
+                    ScanControl::Stop
+                } else {
+                    cut.map_or(ScanControl::Next, |cut| ScanControl::Past(cut + 1))
+                })
+            })?;
+        }
+        Ok(is_found)
+    }
+
+    fn holds_removal(&self, team: &Scope, keys: &[Key]) -> Result<bool> {
         let (mut dropped, mut added, mut edited) = (None, None, HashSet::new());
         for mention in self.view.mentions(team, None)? {
             let mention = mention?;

@@ -316,7 +316,7 @@ fn check_team(context: &Context, args: &Enroll, request: &Request, old: Option<&
     }
     // All of a team's rosters may have fallen with the admin above the key that is rescued.
     let query = old.map(|old| SuccessorQuery { team: team.clone(), old: old.key, new: request.consent.key });
-    let is_known = |roster: SuccessorRoster| roster.was_listed || roster.was_dropped;
+    let is_known = |roster: SuccessorRoster| roster.was_listed || roster.was_dropped || roster.may_be_dropped;
     match query {
         Some(query) if is_known(context.client()?.successor_roster(&query)?) => Ok(()),
         _ => Err(rosters::no_such_team(team)),
@@ -457,6 +457,12 @@ fn offer_successor(
     if let Some(SuccessorRoster { team, was_dropped: true, .. }) = &successor {
         output
             .advise(&format!("A later roster of {team} left the old key out, so it may have been dropped."));
+    }
+    if let Some(SuccessorRoster { team, may_be_dropped: true, .. }) = &successor {
+        output.advise(&format!(
+            "This device may lack some rosters of {team}, such as a revoked admin's. So it cannot tell whether the old \
+             key was dropped."
+        ));
     }
     let Some(successor) = successor.filter(|roster| roster.was_listed || args.team.is_some()) else {
         output.advise(&format!(

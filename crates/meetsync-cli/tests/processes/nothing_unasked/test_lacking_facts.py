@@ -53,3 +53,28 @@ class OtherKeys(TwoRegions):
     def test_control_a_whole_admin_knows(self):
         self.move_south(None)
         self.assertEqual(self.are_complete(), [True] * 4)
+
+
+class Removals(TwoRegions):
+    def rescue_after_a_compaction(self, does_admin_fall):
+        alma, tablet = self.admin("alma", "north"), self.member(self.root, "tablet", "--scope", "north/t")
+        self.root.ok("roster", "sign", "north/t", tablet.key, alma.key, "--even-if-stale")
+        self.root.ok("revoke", tablet.key, "--yes")
+        fallen = alma if does_admin_fall else self.admin("sam", "south")
+        self.member(fallen, "other")
+        self.gather(fallen)
+        if does_admin_fall:
+            alma.ok("roster", "remove", "north/t", tablet.key, "--even-if-stale")
+            self.gather(alma)
+        self.root.ok("revoke", fallen.key, "--yes")
+        self.assertGreater(self.root.ok("compact", "--yes")["dropped_facts"], 0)
+        request = tablet.ok("rescue", self.root.ok("invite")["invitation"], "--yes")["request"]
+        return self.root.ok("enroll", request, "--yes", "--even-if-revoked", "--even-if-stale")
+
+    def test_a_rescue_does_not_undo_a_removal_that_was_compacted(self):
+        enrolled = self.rescue_after_a_compaction(does_admin_fall=True)
+        self.assertIsNone(enrolled["roster"])
+        self.assertTrue(enrolled["successor"]["may_be_dropped"])
+
+    def test_control_it_gets_its_place_if_no_admin_of_its_team_has_fallen(self):
+        self.assertIsNotNone(self.rescue_after_a_compaction(does_admin_fall=False)["roster"])

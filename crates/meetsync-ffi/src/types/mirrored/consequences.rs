@@ -92,10 +92,12 @@ struct SuccessorRoster {
     pub basis: Basis,
     /// The roster in force, with the new key in place of the old, and without revoked keys.
     pub members: Vec<Key>,
-    /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and has not been dropped.
+    /// Whether the old key was in the roster in force, or in the last one signed by a key above it, and is known not to have been dropped.
     pub was_listed: bool,
     /// Whether the device was taken off the roster, under any of its keys, even by an admin who has fallen since. Only an admin can say that it belongs.
     pub was_dropped: bool,
+    /// Whether this device may lack the facts of such a removal. Only an admin can then say that it belongs.
+    pub may_be_dropped: bool,
     /// Trusted keys that only such a last roster lists. A thief may have signed it, so they are not carried over.
     pub not_carried_over: Vec<Key>,
 }
