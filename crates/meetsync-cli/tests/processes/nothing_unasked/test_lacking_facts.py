@@ -78,3 +78,19 @@ class Removals(TwoRegions):
 
     def test_control_it_gets_its_place_if_no_admin_of_its_team_has_fallen(self):
         self.assertIsNotNone(self.rescue_after_a_compaction(does_admin_fall=False)["roster"])
+
+
+class Allowances(TwoRegions):
+    def test_a_partial_successor_signs_no_handover_that_whole_devices_have_no_room_for(self):
+        leaver, successor = self.admin("leaver", "north/t"), self.admin("successor", "north/t", "north")
+        (successor.dir / "config.toml").write_text('keep = ["north"]\nteam_allowance_bytes = 150000\n')
+        member = self.member(leaver, "member")
+        leaver.serve()
+        for version in range(20):
+            members = [f"{version:032x}{number:032x}" for number in range(200)]
+            roster = {"team": "north/t", "members": members, "even_if_stale": True}
+            self.assertEqual(leaver.api("POST", "/v1/rosters", roster)[0], 200)
+        member.ok("handover", "consent", successor.ok("invite")["invitation"], "--yes", "--even-if-stale")
+        self.gather(leaver, member, successor.serve())
+        plan = successor.api("GET", f"/v1/handover/takeover?key={leaver.key}")[1]
+        self.assertIn("would nearly fill the allowance", plan.get("error", {}).get("message", "it would sign"))

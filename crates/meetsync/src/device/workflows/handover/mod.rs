@@ -212,7 +212,7 @@ impl Device {
         let needs: u64 = drafts.iter().filter(|draft| draft.via == grant.id).map(Draft::cost_at_most).sum();
         let chain = grant.subtree();
         for depth in (2..=chain.len()).filter(|_| needs > 0) {
-            let level = self.0.settings.allowances.level(trust.view(), &chain.up_to(depth))?;
+            let level = self.0.settings.allowances.level_at_peers(trust.view(), &chain.up_to(depth))?;
             let after = AllowanceUse { used: level.used + needs, ..level };
             if after.is_nearly_full() {
                 let needs_mb = (2 * after.used).div_ceil(1_000_000);
