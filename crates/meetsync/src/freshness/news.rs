@@ -17,9 +17,28 @@ impl AnswerContext<'_> {
         let seconds = unrevoked_as_of.map(|cleared| u64::from(self.date.saturating_sub(cleared.date)));
         let is_within = |most| seconds.is_some_and(|seconds| Duration::from_secs(seconds) <= most);
         if !self.news_within.is_none_or(is_within) {
-            return Err(NoAnswer::Stale(Staleness::NoRecentNews { seconds }));
+            let why = if self.keeps_bulletins_on(grants)? {
+                Staleness::NoRecentNews { seconds }
+            } else {
+                Staleness::NotKept
+            };
+            return Err(NoAnswer::Stale(why));
         }
         Ok(Answer { unrevoked_as_of, ..yes })
+    }
+
+    /// Whether meetings bring it the bulletins of the coordinators on those chains. They always bring the roots'.
+    fn keeps_bulletins_on(&self, grants: &[Grant]) -> Result<bool, NoAnswer> {
+        let Some(keep) = self.trust.view().keep() else { return Ok(true) };
+        for below_root in grants.iter().filter_map(|grant| grant.subtree().get(1).copied()) {
+            let its_grants = self.trust.live_grants(&below_root)?;
+            if its_grants.iter().any(|signer| signer.signs_bulletins())
+                && !its_grants.iter().any(|signer| signer.signs_bulletins() && keep.has_statements_of(signer))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// The date for a bulletin: when the last meeting that counts began. A later one would claim what it has not heard.

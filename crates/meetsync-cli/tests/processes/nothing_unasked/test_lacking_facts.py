@@ -94,3 +94,12 @@ class Allowances(TwoRegions):
         self.gather(leaver, member, successor.serve())
         plan = successor.api("GET", f"/v1/handover/takeover?key={leaver.key}")[1]
         self.assertIn("would nearly fill the allowance", plan.get("error", {}).get("message", "it would sign"))
+
+
+class Bulletins(TwoRegions):
+    def test_a_partial_device_names_keep_if_it_does_not_keep_the_coordinators(self):
+        phone = self.member(self.admin("north", "north"), "phone", "--scope", "north/t", keep="north/t")
+        lent = self.member(self.admin("south", "south"), "lent")
+        self.gather(phone.serve())
+        refusals = (phone.api("GET", f"/v1/trusted?key={it.key}&news_within=72h")[1] for it in (lent, phone))
+        self.assertEqual([it["error"]["stale"]["reason"] for it in refusals], ["not_kept", "no_recent_news"])
