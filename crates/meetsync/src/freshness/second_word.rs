@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::{AnswerContext, NoAnswer, Staleness, Support};
 use crate::fact::{Key, Role, Scope};
 use crate::meeting::Agreement;
-use crate::store::address::Tier;
+use crate::store::address::{self, Spans, Tier};
 use crate::store::{EnrollmentFilter, Subtree};
 use crate::trust::Grant;
 
@@ -105,7 +105,11 @@ impl AnswerContext<'_> {
 
     /// Whether a meeting has run to its end with a witness that the thief of `key` could not be.
     pub(super) fn has_finished_with_other_than(&self, key: &Key) -> Result<bool, NoAnswer> {
-        for other in self.others_than(key).filter(|other| other.is_exhaustive) {
+        // No meeting with a witness that keeps less is exhaustive, but it keeps all the keys that a bulletin lists.
+        let members = Spans::from_iter([address::members()]);
+        let is_finished =
+            |it: &&Agreement| it.is_exhaustive || (it.witness_keep.is_some() && it.covers(&members));
+        for other in self.others_than(key).filter(is_finished) {
             if self.stands(other)? {
                 return Ok(true);
             }

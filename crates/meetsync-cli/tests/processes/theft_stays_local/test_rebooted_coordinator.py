@@ -44,6 +44,29 @@ class RebootedCoordinator(ProcessTest):
     def test_control_an_honest_second_witness(self):
         self.assert_the_first_witnesss_team_gets_a_date("")
 
+    def test_partial_phones_are_second_witnesses_too(self):
+        if subprocess.run([*BOOT, "true"]).returncode:
+            self.skipTest("this machine allows no namespace")
+        root = self.founder().serve()
+        cora, phones = root.sponsor("cora", "--role", "admin", "--scope", "north"), []
+        for name in "ana", "ben":
+            phone, request = cora.request(name, "--keep=north")
+            phone.ok("accept", cora.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
+            phones.append(phone)
+        for device in cora, *phones:
+            device.ok("meet", root.address)
+        (cora.dir / "config.toml").write_text('bulletin_every = "1h"\n')
+        command = cora.command
+        cora.command = lambda *arguments: [*BOOT, *command(*arguments)]
+        cora.serve()
+        cora.command = command
+
+        for phone in phones:
+            cora.ok("meet", phone.serve().address)
+        self.assertTrue(comes_to_hold(lambda: "unrevoked_as_of" in cora.ok("check", cora.key)), "no bulletin is signed")
+        for phone in phones:
+            self.assertIn("unrevoked_as_of", cora.ok("check", phone.key))
+
 
 if __name__ == "__main__":
     unittest.main()
