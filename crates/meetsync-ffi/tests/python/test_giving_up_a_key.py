@@ -31,6 +31,7 @@ class GivingUp(NetworkTest):
     def test_not_for_a_sponsor_that_has_fallen_or_is_the_device_itself(self):
         (tablet, old), (stolen, _) = self.member(self.root), self.member(self.root, Role.ADMIN)
         below, _ = self.member(stolen, Role.ADMIN)
+        self.meet(tablet, self.root)
         self.revoke(stolen)
         self.meet(tablet, self.root)
         for inviter in stolen, below, tablet:

@@ -1,6 +1,7 @@
 """The tools of a device that lacks facts: it is partial, has not caught up, or has compacted."""
 
 import shutil
+import unittest
 
 from support import ProcessTest
 
@@ -103,3 +104,7 @@ class Bulletins(TwoRegions):
         self.gather(phone.serve())
         refusals = (phone.api("GET", f"/v1/trusted?key={it.key}&news_within=72h")[1] for it in (lent, phone))
         self.assertEqual([it["error"]["stale"]["reason"] for it in refusals], ["not_kept", "no_recent_news"])
+
+
+if __name__ == "__main__":
+    unittest.main()

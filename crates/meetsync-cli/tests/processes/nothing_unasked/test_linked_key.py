@@ -1,6 +1,7 @@
 """A `secret.key` that is a symbolic link, as to another volume."""
 
 import os
+import unittest
 from unittest import mock
 
 from support import ProcessTest
@@ -39,3 +40,7 @@ class LinkedKey(ProcessTest):
         self.link.rename(self.root.dir / f"retired-{old}.key")
         self.root.ok("key", "--erase", old, "--yes")
         self.assert_no_file_has_the_secret()
+
+
+if __name__ == "__main__":
+    unittest.main()
