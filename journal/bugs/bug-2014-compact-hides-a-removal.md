@@ -12,7 +12,7 @@ The search for a removal reads the fallen admin's rosters and edits, which a com
 
 ## Fix
 
-`Trust::removal` says found, absent or unknown. It is unknown if the team is not kept or caught up on. It is also if one of its admins has fallen who is not above the old key, and that key is revoked or the store was rewritten. Only `--team` then gives the place.
+`Trust::removal` says found, absent or unknown. It is unknown if the team is not kept. It is also if one of its admins has fallen who is not above the old key, and that key is revoked or the store was rewritten. Only `--team` then gives the place.
 
 To doubt after every fall would be simpler, but would make every rescue in a region need `--team` once one coordinator has left.
 

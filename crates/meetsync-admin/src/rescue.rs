@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use meetsync::fact::{Basis, Key, Scope};
 use meetsync::store::Subtree;
-use meetsync::trust::{Holdings, Lookup, Trust};
+use meetsync::trust::{Gap, Holdings, Lookup, Trust};
 use meetsync::{Device, Error};
 
 /// A thief can ask for any number. Past this many, the key counts as dropped, so that the admin decides.
@@ -45,7 +45,8 @@ pub fn successor_roster(device: &Device, team: Scope, old: Key, new: Key) -> Res
     let (was_listed, was_dropped, may_be_dropped) = match is_in_force && trust.looks_trusted(&old)? {
         true => (true, false, false),
         false => match removal(device, &held, &trust, &team, old, new)? {
-            Lookup::Absent(_) => (had_place, false, false),
+            // Such a device is stale, and so signs only on a person's word that it may have missed a roster.
+            Lookup::Absent(_) | Lookup::Unknown(Gap::NotCaughtUp) => (had_place, false, false),
             Lookup::Found => (false, true, false),
             Lookup::Unknown(_) => (false, false, had_place),
         },

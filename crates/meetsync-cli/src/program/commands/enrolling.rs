@@ -458,7 +458,8 @@ fn offer_successor(
         output
             .advise(&format!("A later roster of {team} left the old key out, so it may have been dropped."));
     }
-    if let Some(SuccessorRoster { team, may_be_dropped: true, .. }) = &successor {
+    let in_doubt = successor.clone().filter(|roster| roster.may_be_dropped);
+    if let Some(SuccessorRoster { team, .. }) = &in_doubt {
         output.advise(&format!(
             "This device may lack some rosters of {team}, such as a revoked admin's. So it cannot tell whether the old \
              key was dropped."
@@ -469,7 +470,7 @@ fn offer_successor(
             "To put it in a team, run `meetsync roster add TEAM {}`.",
             spelling(&names.nicknames, &new)
         ));
-        return Ok((None, None));
+        return Ok((in_doubt, None));
     };
     let SuccessorRoster { team, basis, members, not_carried_over, .. } = successor.clone();
     if let Some(dispute) = Dispute::of(context, &team)? {
