@@ -12,7 +12,7 @@ The app opens with the credentials that it saved once, which name the leaver. Th
 
 ## Fix
 
-A store that has lost its past and has not caught up does not take its own key for cut off. It refuses as `NotCaughtUp` until a peer has refused it, and `plan_move` gives `ForgottenKey`. Telling apps to renew their credentials would not do: the wipe can come first.
+A store that has lost its past and has not caught up does not take its own key for cut off. `plan_move` gives `ForgottenKey`. If its second copy has outlasted the wipe, it refuses as `NotCaughtUp` until a peer has refused it. One that is handed the revocation anew still says `Excluded`, like any device that hears of the fall before the handover. Telling apps to renew their credentials would not do: the wipe can come first.
 
 ## Test
 

@@ -21,7 +21,9 @@ impl Device {
         trust: &Trust,
     ) -> Result<Result<Duration, Staleness>, Error> {
         let is_excluded = self.is_excluded(trust).and_then(|seems_so| {
-            Ok(seems_so && (agreements.was_refused || !self.is_cut_off_by_old_chain(trust)?))
+            let is_only_remembered =
+                || !agreements.was_refused && self.0.ledger.seals().remembers_revocations();
+            Ok(seems_so && !(is_only_remembered() && self.is_cut_off_by_old_chain(trust)?))
         });
         let condition = Condition {
             is_excluded: matches!(is_excluded, Ok(true)),
