@@ -48,9 +48,15 @@ impl Device {
     }
 
     /// As `revoke`, but it stores nothing. Whoever has the text can revoke the key, so it is a secret.
+    /// It also covers the `to_end` of `unrevoked_earlier_keys`, so show those first.
     #[uniffi::method(default(cosignatures = []))]
     pub fn paper(&self, plan: RevocationPlan, cosignatures: Vec<Cosignature>) -> Result<String> {
-        Ok(Paper { bundle: encode(&self.inner()?.revoke_later(&plan, cosignatures)?)? }.to_text())
+        let device = self.inner()?;
+        let mut facts = device.revoke_later(&plan, cosignatures)?;
+        for old in device.unrevoked_earlier_keys(plan.key)?.to_end {
+            facts.extend(device.revoke_later(&device.plan_revocation(old)?, Vec::new())?);
+        }
+        Ok(Paper { bundle: encode(&facts)? }.to_text())
     }
 }
 

@@ -33,6 +33,14 @@ class OtherKeys(Guards):
             earlier = self.root.earlier_keys(self.move(self.root, old, tablet).key())
             self.assertEqual(earlier, [EarlierKey(key=old.key(), was_admin=role is Role.ADMIN)])
 
+    def test_a_paper_covers_the_earlier_key_unless_that_was_an_admins(self):
+        for role, standing in (Role.ADMIN, Standing.TRUSTED), (Role.DEVICE, Standing.REVOKED):
+            tablet, old = self.member(self.root, role)
+            paper = self.root.paper(self.root.plan_revocation(self.move(self.root, old, tablet).key()))
+            self.assertEqual(self.root.explain(old.key()).standing, Standing.TRUSTED)
+            self.root.add_facts(read_paper(paper))
+            self.assertEqual(self.root.explain(old.key()).standing, standing)
+
     def test_an_admins_key_is_given_up_only_on_a_persons_word(self):
         (alma, old), invitation = self.member(self.root, Role.ADMIN), Invitation.read(self.root.invite())
         self.assertEqual(alma.plan_move(invitation).risks, [MoveRisk.ADMIN_KEY])
