@@ -3,7 +3,7 @@
 import shutil
 import unittest
 
-from support import ProcessTest
+from support import ProcessTest, comes_to_hold
 
 
 class TwoRegions(ProcessTest):
@@ -104,6 +104,21 @@ class Bulletins(TwoRegions):
         self.gather(phone.serve())
         refusals = (phone.api("GET", f"/v1/trusted?key={it.key}&news_within=72h")[1] for it in (lent, phone))
         self.assertEqual([it["error"]["stale"]["reason"] for it in refusals], ["not_kept", "no_recent_news"])
+
+    def test_a_revoked_coordinators_does_not_stop_a_provision_and_is_kept(self):
+        leaver = self.admin("leaver", "north")
+        (leaver.dir / "config.toml").write_text('bulletin_every = "1h"\n')
+        self.gather(leaver.serve())
+        self.assertTrue(comes_to_hold(lambda: "unrevoked_as_of" in leaver.ok("check", leaver.key)))
+        bulletin = leaver.ok("check", leaver.key)["unrevoked_as_of"]["bulletin"]
+        self.gather(leaver)
+        phone = self.member(self.root, "phone", "--scope", "north/t", keep="north/t")
+        self.root.ok("revoke", leaver.key, "--yes")
+        self.gather(phone)
+        self.root.ok("compact", "--yes")
+        self.root.ok("snapshot", self.home / "stick")
+        phone.ok("provision", self.home / "stick", "--keep=north/t", "--keep=south")
+        self.assertEqual(phone.serve().api("GET", f"/v1/facts/{bulletin}")[0], 200)
 
 
 if __name__ == "__main__":

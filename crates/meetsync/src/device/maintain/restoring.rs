@@ -3,8 +3,9 @@
 use crate::device::meet::datagram;
 use crate::device::{Device, Error};
 use crate::fact::Fact;
+use crate::ingest::{Intake, Refusal};
 use crate::revocations::{HomeRecord, Origin};
-use crate::store::View;
+use crate::store::{Keep, View};
 use crate::{meeting, store};
 
 impl Device {
@@ -25,6 +26,24 @@ impl Device {
     pub fn carry_over_remnants(&self, old: &Device) -> Result<(), Error> {
         self.store().carry_over_remnants(old.store())?;
         Ok(self.0.ledger.has_remnants_left().map(drop)?)
+    }
+
+    /// For a store that is to replace that of `old`: it takes these facts of that one. If it keeps no less, it also takes
+    /// those that neither keeps any more, such as the bulletins of a coordinator who has been revoked.
+    #[doc(hidden)]
+    pub fn carry_over_facts(&self, old: &Device, facts: &[Fact]) -> Result<(), Error> {
+        let (keeps_no_less, mut unkept) = (Keep::covers(self.store().keep(), old.store().keep()), Vec::new());
+        for (fact, intake) in facts.iter().zip(self.add_facts(facts)?) {
+            match intake {
+                Intake::Refused(Refusal::NotKept) if keeps_no_less => unkept.push(fact.clone()),
+                Intake::Refused(refusal) => return Err(refusal.into()),
+                Intake::Stored | Intake::AlreadyHeld | Intake::Pending => {}
+            }
+        }
+        if !unkept.is_empty() {
+            self.0.ledger.take_back(&unkept)?;
+        }
+        Ok(())
     }
 
     /// Restores what a new or repaired store may lack: the revocations in the second copy and the home, pending
