@@ -38,7 +38,7 @@ class OtherKeys(Guards):
             tablet, old = self.member(self.root, role)
             paper = self.root.paper(self.root.plan_revocation(self.move(self.root, old, tablet).key()))
             self.assertEqual(self.root.explain(old.key()).standing, Standing.TRUSTED)
-            self.root.add_facts(read_paper(paper))
+            self.root.add_facts([fact.encoded for fact in read_paper(paper)])
             self.assertEqual(self.root.explain(old.key()).standing, standing)
 
     def test_an_admins_key_is_given_up_only_on_a_persons_word(self):

@@ -117,7 +117,8 @@ class Bulletins(TwoRegions):
         self.gather(phone)
         self.root.ok("compact", "--yes")
         self.root.ok("snapshot", self.home / "stick")
-        phone.ok("provision", self.home / "stick", "--keep=north/t", "--keep=south")
+        (phone.dir / "config.toml").write_text('keep = ["north/t", "south"]\n')
+        phone.ok("provision", self.home / "stick")
         self.assertEqual(phone.serve().api("GET", f"/v1/facts/{bulletin}")[0], 200)
 
 
