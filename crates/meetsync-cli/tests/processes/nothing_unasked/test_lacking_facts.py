@@ -13,12 +13,19 @@ class TwoRegions(ProcessTest):
 
     def member(self, sponsor, name, *terms, keep=None):
         device, request = sponsor.request(name, *([f"--keep={keep}"] if keep else []))
-        device.ok("accept", sponsor.ok("enroll", request, "--even-if-stale", "--yes", *terms)["welcome"])
+        device.ok(
+            "accept",
+            sponsor.ok("enroll", request, "--even-if-stale", "--yes", *terms)[
+                "welcome"
+            ],
+        )
         self.gather(device)
         return device
 
     def admin(self, name, scope, keep=None):
-        return self.member(self.root, name, "--role", "admin", "--scope", scope, keep=keep)
+        return self.member(
+            self.root, name, "--role", "admin", "--scope", scope, keep=keep
+        )
 
     def gather(self, *devices):
         for device in devices:
@@ -29,20 +36,33 @@ class OtherKeys(TwoRegions):
     def move_south(self, keep):
         self.alma, sam = self.admin("alma", "north", keep), self.admin("sam", "south")
         tablet = self.member(self.alma, "tablet")
-        self.old, moved = tablet.key, tablet.ok("join", sam.ok("invite")["invitation"], "--yes")
+        self.old, moved = (
+            tablet.key,
+            tablet.ok("join", sam.ok("invite")["invitation"], "--yes"),
+        )
         self.new = moved["key"]
-        sam.ok("enroll", moved["request"], "--yes", "--even-if-stale", "--role", "device")
+        sam.ok(
+            "enroll", moved["request"], "--yes", "--even-if-stale", "--role", "device"
+        )
         self.gather(sam, self.alma)
 
     def are_complete(self):
-        paths = f"later-keys?key={self.old}", f"earlier-keys?key={self.new}", "replaced-keys", f"earlier-keys?key={self.old}"
+        paths = (
+            f"later-keys?key={self.old}",
+            f"earlier-keys?key={self.new}",
+            "replaced-keys",
+            f"earlier-keys?key={self.old}",
+        )
         self.alma.serve()
         return [self.alma.api("GET", f"/v1/{path}")[1]["is_complete"] for path in paths]
 
     def test_a_partial_admin_is_sent_to_a_whole_device_which_names_the_new_key(self):
         self.move_south("north")
         self.assertEqual(self.are_complete(), [False, False, False, True])
-        self.assertRegex(self.alma.run("revoke", self.old, "--yes").stdout, "(?s)may have a NEW KEY.*--preview")
+        self.assertRegex(
+            self.alma.run("revoke", self.old, "--yes").stdout,
+            "(?s)may have a NEW KEY.*--preview",
+        )
         self.gather(self.alma)
         self.assertIn(self.new, self.root.run("revoke", self.old, "--preview").stderr)
 
@@ -58,8 +78,13 @@ class OtherKeys(TwoRegions):
 
 class Removals(TwoRegions):
     def rescue_after_a_compaction(self, does_admin_fall):
-        alma, tablet = self.admin("alma", "north"), self.member(self.root, "tablet", "--scope", "north/t")
-        self.root.ok("roster", "sign", "north/t", tablet.key, alma.key, "--even-if-stale")
+        alma, tablet = (
+            self.admin("alma", "north"),
+            self.member(self.root, "tablet", "--scope", "north/t"),
+        )
+        self.root.ok(
+            "roster", "sign", "north/t", tablet.key, alma.key, "--even-if-stale"
+        )
         self.root.ok("revoke", tablet.key, "--yes")
         fallen = alma if does_admin_fall else self.admin("sam", "south")
         self.member(fallen, "other")
@@ -69,8 +94,12 @@ class Removals(TwoRegions):
             self.gather(alma)
         self.root.ok("revoke", fallen.key, "--yes")
         self.assertGreater(self.root.ok("compact", "--yes")["dropped_facts"], 0)
-        request = tablet.ok("rescue", self.root.ok("invite")["invitation"], "--yes")["request"]
-        return self.root.ok("enroll", request, "--yes", "--even-if-revoked", "--even-if-stale")
+        request = tablet.ok("rescue", self.root.ok("invite")["invitation"], "--yes")[
+            "request"
+        ]
+        return self.root.ok(
+            "enroll", request, "--yes", "--even-if-revoked", "--even-if-stale"
+        )
 
     def test_a_rescue_does_not_undo_a_removal_that_was_compacted(self):
         enrolled = self.rescue_after_a_compaction(does_admin_fall=True)
@@ -78,38 +107,66 @@ class Removals(TwoRegions):
         self.assertTrue(enrolled["successor"]["may_be_dropped"])
 
     def test_control_it_gets_its_place_if_no_admin_of_its_team_has_fallen(self):
-        self.assertIsNotNone(self.rescue_after_a_compaction(does_admin_fall=False)["roster"])
+        self.assertIsNotNone(
+            self.rescue_after_a_compaction(does_admin_fall=False)["roster"]
+        )
 
 
 class Allowances(TwoRegions):
-    def test_a_partial_successor_signs_no_handover_that_whole_devices_have_no_room_for(self):
-        leaver, successor = self.admin("leaver", "north/t"), self.admin("successor", "north/t", "north")
-        (successor.dir / "config.toml").write_text('keep = ["north"]\nteam_allowance_bytes = 150000\n')
+    def test_a_partial_successor_signs_no_handover_that_whole_devices_have_no_room_for(
+        self,
+    ):
+        leaver, successor = (
+            self.admin("leaver", "north/t"),
+            self.admin("successor", "north/t", "north"),
+        )
+        (successor.dir / "config.toml").write_text(
+            'keep = ["north"]\nteam_allowance_bytes = 150000\n'
+        )
         member = self.member(leaver, "member")
         leaver.serve()
         for version in range(20):
             members = [f"{version:032x}{number:032x}" for number in range(200)]
             roster = {"team": "north/t", "members": members, "even_if_stale": True}
             self.assertEqual(leaver.api("POST", "/v1/rosters", roster)[0], 200)
-        member.ok("handover", "consent", successor.ok("invite")["invitation"], "--yes", "--even-if-stale")
+        member.ok(
+            "handover",
+            "consent",
+            successor.ok("invite")["invitation"],
+            "--yes",
+            "--even-if-stale",
+        )
         self.gather(leaver, member, successor.serve())
         plan = successor.api("GET", f"/v1/handover/takeover?key={leaver.key}")[1]
-        self.assertIn("would nearly fill the allowance", plan.get("error", {}).get("message", "it would sign"))
+        self.assertIn(
+            "would nearly fill the allowance",
+            plan.get("error", {}).get("message", "it would sign"),
+        )
 
 
 class Bulletins(TwoRegions):
     def test_a_partial_device_names_keep_if_it_does_not_keep_the_coordinators(self):
-        phone = self.member(self.admin("north", "north"), "phone", "--scope", "north/t", keep="north/t")
+        phone = self.member(
+            self.admin("north", "north"), "phone", "--scope", "north/t", keep="north/t"
+        )
         lent = self.member(self.admin("south", "south"), "lent")
         self.gather(phone.serve())
-        refusals = (phone.api("GET", f"/v1/trusted?key={it.key}&news_within=72h")[1] for it in (lent, phone))
-        self.assertEqual([it["error"]["stale"]["reason"] for it in refusals], ["not_kept", "no_recent_news"])
+        refusals = (
+            phone.api("GET", f"/v1/trusted?key={it.key}&news_within=72h")[1]
+            for it in (lent, phone)
+        )
+        self.assertEqual(
+            [it["error"]["stale"]["reason"] for it in refusals],
+            ["not_kept", "no_recent_news"],
+        )
 
     def test_a_revoked_coordinators_does_not_stop_a_provision_and_is_kept(self):
         leaver = self.admin("leaver", "north")
         (leaver.dir / "config.toml").write_text('bulletin_every = "1h"\n')
         self.gather(leaver.serve())
-        self.assertTrue(comes_to_hold(lambda: "unrevoked_as_of" in leaver.ok("check", leaver.key)))
+        self.assertTrue(
+            comes_to_hold(lambda: "unrevoked_as_of" in leaver.ok("check", leaver.key))
+        )
         bulletin = leaver.ok("check", leaver.key)["unrevoked_as_of"]["bulletin"]
         self.gather(leaver)
         phone = self.member(self.root, "phone", "--scope", "north/t", keep="north/t")

@@ -12,17 +12,29 @@ class LinkedKey(ProcessTest):
         super().setUp()
         self.root = self.founder()
         self.tablet = self.root.sponsor("tablet")
-        self.link, self.target = self.tablet.dir / "secret.key", self.home / "vault" / "tablet.key"
+        self.link, self.target = (
+            self.tablet.dir / "secret.key",
+            self.home / "vault" / "tablet.key",
+        )
         self.target.parent.mkdir()
         self.link.rename(self.target)
         self.link.symlink_to("../vault/tablet.key")
         self.secret = self.target.read_bytes().split(b"\n# ")[0]
 
     def assert_no_file_has_the_secret(self):
-        self.assertEqual([it for it in self.home.rglob("*") if it.is_file() and self.secret in it.read_bytes()], [])
+        self.assertEqual(
+            [
+                it
+                for it in self.home.rglob("*")
+                if it.is_file() and self.secret in it.read_bytes()
+            ],
+            [],
+        )
 
     def test_a_move_erases_the_secret_where_it_is_kept(self):
-        new = self.tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")["key"]
+        new = self.tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")[
+            "key"
+        ]
         self.assert_no_file_has_the_secret()
         self.assertEqual((self.tablet.key, self.link.is_symlink()), (new, True))
 
