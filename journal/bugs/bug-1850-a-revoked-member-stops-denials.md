@@ -1,6 +1,6 @@
 # Bug 1850: a revoked member on a roster stops a partial device's denials
 
-**Found by** [an independent check](../partial-handovers.md) of `215e0d4c`, twice in one run. **Open.** It breaks promises 10 and 12: the refusal is safe, but meetings do not end it, and its reason is false.
+**Found by** [an independent check](../partial-handovers.md) of `215e0d4c`, twice in one run. **Fixed.** It broke promises 10 and 12: the refusal is safe, but meetings do not end it, and its reason is false.
 
 It needs no fault and no handover. Staged on real processes:
 
@@ -18,3 +18,7 @@ A revoked member's subkeys are cut off, so the fix is to pass over such a member
 It is not merged, since there was no time to repeat the last checks, the seeds and the benchmarks with it.
 
 It needs a sponsor whose scope is wider than `keep`. Our first test had the team's own admin enroll the member, and passed: all below a kept admin is kept.
+
+## The fix
+
+The branch was lost, so it was written again: `with_no_subkey_of_members` passes over a revoked member. `it_denies_an_unlisted_key_while_the_roster_lists_a_revoked_one` has lost its mark. A denial on a partial device costs one lookup more for each member.

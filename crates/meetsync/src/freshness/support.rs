@@ -33,7 +33,11 @@ impl AnswerContext<'_> {
         for grant in grants {
             match self.support_for_grant(grant)? {
                 Ok(agreement) => return Ok(Some(Ok(agreement))),
-                refusal => first_refusal = first_refusal.or(Some(refusal)),
+                // A meeting may cure any other reason, and one grant is enough.
+                refusal if matches!(first_refusal, None | Some(Err(Staleness::NotKept))) => {
+                    first_refusal = Some(refusal)
+                }
+                Err(_) => {}
             }
         }
         Ok(first_refusal)
@@ -124,6 +128,10 @@ impl AnswerContext<'_> {
         let mut needed = Vec::from_iter(self.is_only_briefed.then(|| Tier::Members.span()));
         let mut scopes = Vec::new();
         for member in &roster.members {
+            // Its subkeys are cut off, and nothing below it is kept.
+            if self.trust.is_revoked(member)? {
+                continue;
+            }
             for grant in self.trust.live_grants(member)? {
                 if !self.answers_for(&grant.scope) {
                     return Ok(Err(Staleness::NotKept));

@@ -39,7 +39,9 @@ impl Conclusions {
         let has_swapped_orphans = exchange.has_swapped_orphans();
         let may_lack_orphans = exchange.may_lack_orphans();
         let speaks_for_all = exchange.has_every_revocation_of_peer();
-        let changes = 8 * (progress.changes + exchange.shown().changes + u64::from(speaks_for_all))
+        let has_orphans = exchange.has_peers_orphans();
+        let changes = 16 * (progress.changes + exchange.shown().changes + u64::from(speaks_for_all))
+            + 8 * u64::from(has_orphans)
             + 4 * u64::from(owes_facts)
             + 2 * u64::from(may_lack_orphans)
             + u64::from(has_swapped_orphans);
@@ -72,6 +74,7 @@ impl Conclusions {
                 },
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
+                has_orphans,
                 witness_keep: exchange.peers_keep().cloned(),
                 skipped: exchange.full_only_at_peer(),
                 only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },

@@ -75,6 +75,16 @@ impl Host<'_> {
         Ok(view)
     }
 
+    /// Whether this device is new and has never been briefed, and `peer` is a key above it.
+    pub(super) fn awaits_briefing_by(&self, peer: &Subtree) -> store::Result<bool> {
+        let (store, own) = (self.ledger.store(), self.link_key.owner());
+        if store.is_caught_up() || store.briefing().is_some() || !store.is_made_with(&own) {
+            return Ok(false);
+        }
+        let grants = self.ledger.trust()?.live_grants(&own)?;
+        Ok(grants.iter().flat_map(|grant| grant.chain.iter()).any(|above| Some(above) == peer.last()))
+    }
+
     /// Whether this device can be a witness for `view`.
     pub(super) fn vouches_for(&self, view: &View) -> bool {
         self.ledger.store().is_confirmed() && view.has_all_marks()

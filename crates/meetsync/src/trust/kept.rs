@@ -19,6 +19,8 @@ pub(super) struct KeptSpans {
     /// A fingerprint of the admins and devices that they were worked out from.
     members: [u8; 16],
     spans: Arc<Spans>,
+    /// The subkeys, rosters and so on of the subtrees that are kept whole only for their size.
+    for_size: Arc<Spans>,
 }
 
 impl Trust<'_> {
@@ -35,30 +37,56 @@ impl Trust<'_> {
     /// All that a device reconciles: the admins and devices, the subtrees of the keys within `keep`, and the rosters that
     /// those above sign for it. Its own key plays no part, since that can change while the store stays.
     pub(crate) fn kept_spans(&self, keep: &Keep) -> Result<Arc<Spans>> {
+        Ok(self.work_out_kept(keep)?.spans)
+    }
+
+    /// Whether any of `span` is not kept, or only for a subtree's size. The device may never have caught up on that.
+    pub(crate) fn is_beyond_scopes(&self, keep: &Keep, span: &Span) -> Result<bool> {
+        let kept = self.work_out_kept(keep)?;
+        Ok(kept.for_size.overlaps(span) || kept.spans.gaps(span).next().is_some())
+    }
+
+    fn work_out_kept(&self, keep: &Keep) -> Result<KeptSpans> {
         let members = self.view.sum(&address::members(), &Digest::default())?.fingerprint(&[0; 32]);
         if let Some(known) = self.memos.kept.get(keep).filter(|known| known.members == members) {
-            return Ok(known.spans);
+            return Ok(known);
         }
-        let mut spans = Spans::from_iter([address::members()]);
+        let (mut spans, mut large) = (Spans::from_iter([address::members()]), Vec::new());
         for root in self.roots() {
             if !self.is_revoked(root)? {
                 let budget = self.view.caps().kept_subtrees * ADMINS_PER_ROOT;
-                spans.extend(self.kept_below(keep, &Subtree::from_iter([*root]), &Scope::ALL, budget)?);
+                spans.extend(self.kept_below(
+                    keep,
+                    &Subtree::from_iter([*root]),
+                    &Scope::ALL,
+                    budget,
+                    &mut large,
+                )?);
             }
         }
-        let spans = Arc::new(spans);
-        self.memos.kept.insert(keep.clone(), KeptSpans { members, spans: spans.clone() });
-        Ok(spans)
+        let for_size =
+            large.iter().flat_map(address::below).filter(|span| Tier::of(&span.start) > Tier::Members);
+        let kept = KeptSpans { members, spans: Arc::new(spans), for_size: Arc::new(for_size.collect()) };
+        self.memos.kept.insert(keep.clone(), kept.clone());
+        Ok(kept)
     }
 
-    /// For an admin whose `scope` lies above a kept one. If it has too many keys there, its whole subtree is kept. So its
+    /// For an admin whose `scope` lies above a kept one. If it has too many keys there, it is `large`, and kept whole. So its
     /// thief can cost the device disk, as it can any other, but hides nothing from it.
     ///
     /// Revoked keys count too, and the `budget` of keys is shared out evenly. So no further fact makes a live one unkept.
-    fn kept_below(&self, keep: &Keep, admin: &Subtree, scope: &Scope, budget: usize) -> Result<Vec<Span>> {
+    fn kept_below(
+        &self,
+        keep: &Keep,
+        admin: &Subtree,
+        scope: &Scope,
+        budget: usize,
+        large: &mut Vec<Subtree>,
+    ) -> Result<Vec<Span>> {
         let most = budget.min(self.view.caps().kept_subtrees);
         let children = self.children_towards(keep, admin, budget * READS_PER_KEY)?;
         let Some(children) = children.filter(|children| children.len() <= most) else {
+            large.push(admin.clone());
             return Ok(address::below(admin).into());
         };
         let below = keep.scopes().iter().filter(|kept| scope.holds(kept));
@@ -71,9 +99,13 @@ impl Trust<'_> {
             match keep.holds(scope) {
                 _ if self.is_revoked(key)? => {}
                 true => spans.extend(address::below(&child)),
-                false => {
-                    spans.extend(self.kept_below(keep, &child, scope, (budget - children.len()) / above)?)
-                }
+                false => spans.extend(self.kept_below(
+                    keep,
+                    &child,
+                    scope,
+                    (budget - children.len()) / above,
+                    large,
+                )?),
             }
         }
         Ok(spans)

@@ -2,7 +2,7 @@
 //!
 //! It has forgotten nothing, but has no past to hold against a witness either: a revoked tablet could tell it anything.
 //! So no agreement counts before its **briefing**, one meeting in which a key above it agrees on all revoked admins and
-//! devices, and on its teams. It then knows as much of those as a device that has been away since.
+//! devices and on its teams, and hands over its orphans. It then knows as much of those as a device that has been away since.
 
 use crate::device::{Device, Error};
 use crate::fact::FactId;
@@ -40,9 +40,11 @@ impl Device {
         };
 
         let before = self.briefing(trust)?;
+        // A revoked device whose sponsor has fallen has no mark. A briefing that has lapsed has brought those already.
+        let has_orphans = agreement.has_orphans || self.store().briefing().is_some();
         let mut briefing = match before.clone() {
             Some(briefing) => briefing,
-            None if briefs_on(&of_members) => {
+            None if has_orphans && briefs_on(&of_members) => {
                 Briefing { teams: self.teams_to_brief(trust)?, has_subkeys: false }
             }
             None => {

@@ -5,6 +5,8 @@
 //! is enrolled, so agreements do not wait for this. But without it the meeting is not complete, and nobody catches up.
 //! One that ends before the round is partial only if the two have told each other that they hold the same orphans.
 //! Listing them can take seconds after a flood, so the first round waits until that is done or holds up nothing else.
+//!
+//! A new device answers long before all has been asked about. So it has an **early** round with the key that briefs it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -31,6 +33,15 @@ const MAX_ROUNDS: usize = 2;
 
 type Fingerprint = [u8; 16];
 
+#[derive(Clone, Copy, PartialEq)]
+enum Early {
+    Unwanted,
+    Wanted,
+    /// The leader has said that the next round, or the present one, is the early one.
+    Announced,
+    Over,
+}
+
 pub struct OrphanSwap {
     side: Side,
     salt: [u8; 32],
@@ -45,6 +56,9 @@ pub struct OrphanSwap {
     /// What the leader's would be if only this meeting's orphans had come since. `None` once others are known to have.
     expected: Option<Fingerprint>,
     rounds: usize,
+    early: Early,
+    /// The revoked admins and devices are agreed, so both sides know the signers of most orphans.
+    pub has_agreed_on_falls: bool,
     /// Before the first round: a fingerprint of this side's orphans, the last that it has told, and the peer's.
     held: Option<Fingerprint>,
     held_as_told: Option<Fingerprint>,
@@ -114,7 +128,7 @@ pub enum Rest {
 }
 
 impl OrphanSwap {
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(parameters: &Parameters, awaits_briefing: bool) -> Self {
         Self {
             side: parameters.side,
             salt: parameters.salt,
@@ -125,6 +139,12 @@ impl OrphanSwap {
             at_last_round: None,
             expected: None,
             rounds: 0,
+            early: if awaits_briefing && parameters.knows_further_orphans {
+                Early::Wanted
+            } else {
+                Early::Unwanted
+            },
+            has_agreed_on_falls: false,
             held: None,
             held_as_told: None,
             held_by_peer: None,
@@ -137,7 +157,7 @@ impl OrphanSwap {
             offer: Arc::default(),
             unserved: Vec::new(),
             names_subkeys: false,
-            may_page_subkeys: parameters.knows_revoked_subkeys,
+            may_page_subkeys: parameters.knows_further_orphans,
             subkeys: Arc::default(),
             more: None,
             named: BTreeSet::new(),
@@ -168,7 +188,12 @@ impl OrphanSwap {
     }
 
     pub fn has_begun(&self) -> bool {
-        self.rounds > 0
+        self.rounds > 0 || self.early == Early::Over
+    }
+
+    /// Whether this side has the orphans that the peer held at link-up, as far as a round brings them.
+    pub fn has_peers(&self) -> bool {
+        !self.is_disk_full && (self.early == Early::Over || self.has_had_round() || self.is_none_lacking())
     }
 
     /// Whether what the peer held when the meeting began has been swapped.
@@ -268,6 +293,9 @@ impl OrphanSwap {
         } else if self.put_off.is_some() && is_quiet {
             outgoing.push(Message::Orphans(self.still_listing()));
         }
+        if self.early == Early::Wanted && matches!(rest, Rest::Asking) {
+            outgoing.extend(self.call_for_early_round(host, is_quiet)?.into_iter().map(Message::Orphans));
+        }
         let mut say = |message| outgoing.push(Message::Orphans(message));
         match (self.side, rest) {
             _ if self.is_needless => {}
@@ -319,6 +347,21 @@ impl OrphanSwap {
         Ok(())
     }
 
+    fn call_for_early_round(&mut self, host: &Host, is_quiet: bool) -> Result<Vec<OrphanMessage>> {
+        if self.rounds > 0 || self.held.is_none() || self.is_none_lacking() {
+            return Ok(Vec::new());
+        }
+        if self.side == Side::Dialer {
+            self.early = Early::Unwanted;
+            return Ok(vec![OrphanMessage::Early]);
+        }
+        if !(self.has_agreed_on_falls && self.held_by_peer.is_some() && self.may_begin(host, is_quiet)?) {
+            return Ok(Vec::new());
+        }
+        self.early = Early::Announced;
+        Ok([OrphanMessage::Early].into_iter().chain(self.begin_round(host, Rest::Asking)?).collect())
+    }
+
     /// Returns the messages to send in reply.
     pub fn handle(&mut self, host: &Host, rest: Rest, message: OrphanMessage) -> Result<Vec<OrphanMessage>> {
         if self.put_off.is_some() {
@@ -345,6 +388,12 @@ impl OrphanSwap {
                 self.held_by_peer = Some(theirs);
                 Vec::new()
             }
+            (OrphanMessage::Early, side) if self.rounds == 0 && self.early != Early::Over => {
+                self.early = if side == Side::Listener { Early::Wanted } else { Early::Announced };
+                Vec::new()
+            }
+            // A round has begun meanwhile.
+            (OrphanMessage::Early, Side::Listener) => Vec::new(),
             (OrphanMessage::Same, Side::Dialer) if self.round.is_none() => {
                 self.is_needless = true;
                 Vec::new()
@@ -371,7 +420,11 @@ impl OrphanSwap {
             }
             _ => return Err(Failure::OUT_OF_TURN),
         };
-        self.round.take_if(|round| round.is_done && round.is_peer_done);
+        let has_ended = self.round.take_if(|round| round.is_done && round.is_peer_done).is_some();
+        if has_ended && self.early == Early::Announced {
+            // A name that found no room may find some once its signer has crossed.
+            (self.early, self.rounds, self.named) = (Early::Over, 0, BTreeSet::new());
+        }
         Ok(replies)
     }
 

@@ -55,7 +55,7 @@ impl Default for Offer {
     fn default() -> Self {
         Self {
             versions: VERSIONS,
-            features: Self::FULL_MEETINGS | Self::SUMMED_KEYS | Self::CROWDS_APART | Self::REVOKED_SUBKEYS,
+            features: Self::FULL_MEETINGS | Self::SUMMED_KEYS | Self::CROWDS_APART | Self::FURTHER_ORPHANS,
         }
     }
 }
@@ -71,8 +71,9 @@ impl Offer {
     pub const SUMMED_KEYS: u32 = 1 << 3;
     /// The sender answers a sketch that leaves out crowds with one of its own.
     pub const CROWDS_APART: u32 = 1 << 5;
-    /// Of the keys that are named with no signer, the sender asks only for those that it has an enrollment of.
-    pub const REVOKED_SUBKEYS: u32 = 1 << 6;
+    /// Of the keys that are named with no signer, the sender asks only for those that it has an enrollment of. It also
+    /// knows the early round of orphans.
+    pub const FURTHER_ORPHANS: u32 = 1 << 6;
 
     const FEATURE_BITS: u32 = 12;
 

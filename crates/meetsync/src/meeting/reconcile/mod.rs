@@ -213,6 +213,12 @@ impl ExchangeContext<'_> {
         self.parameters.vouches_for(self.host, view)
     }
 
+    /// Whether the peer would take this side's word on `span` for scopes that this side does not keep.
+    fn would_mislead(&self, span: &Span) -> store::Result<bool> {
+        let keep = self.host.ledger.store().keep().filter(|_| !self.parameters.peer_knows_keep());
+        keep.map_or(Ok(false), |keep| self.host.ledger.trust()?.is_beyond_scopes(keep, span))
+    }
+
     /// The bytes of facts that have crossed in either direction, whatever became of them.
     fn bytes_on_link(&self) -> u64 {
         self.inbox.packed_bytes + self.outbox.packed_bytes

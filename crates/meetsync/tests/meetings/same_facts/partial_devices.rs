@@ -81,7 +81,6 @@ fn it_denies_no_key_that_may_be_a_subkey_elsewhere() {
 }
 
 #[test]
-#[should_panic(expected = "NotKept")] // Known issue: bug 1850.
 fn it_denies_an_unlisted_key_while_the_roster_lists_a_revoked_one() {
     let net = Network::new();
     let (team, stolen) = (&net.teams[0], [net.admin(&net.root, "r0/t0")]);

@@ -3,4 +3,5 @@
 pub mod answers;
 pub mod bulletins;
 mod new_devices;
+mod older_peers;
 pub mod requests;

@@ -126,3 +126,23 @@ fn it_needs_its_sponsor_again_when_an_older_roster_comes_into_force() {
     net.meet(&new, &sponsor, 1.0);
     assert!(!allowed().unwrap());
 }
+
+#[test]
+fn its_briefing_brings_the_revocation_of_a_device_whose_sponsor_has_fallen() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (team, fallen, history) = (&net.teams[OWN], &net.teams[3], history(&net));
+        let [briefer, sponsor] = [&net.coordinators[0], &team[0]].map(|it| net.device(it, &history));
+        give(&briefer, &[net.revoke(&fallen[0], &fallen[1]), net.depose(3)]);
+        // Later revocations keep it out of the announcement.
+        give(&briefer, &Vec::from_iter(net.teams[4..12].iter().map(|it| net.revoke(&it[0], &it[5]))));
+        give(&sponsor, &[net.enroll_again(&team[0], &fallen[1], Role::Device).enrollment()]);
+        let (new, _) = join(&net, &team[2]);
+        for peer in [&briefer, &sponsor] {
+            let [dialer, listener] = order([&new, peer]);
+            net.meet(dialer, listener, 1.5);
+            assert!(new.is_trusted(&team[1].key()).unwrap() && !new.status().unwrap().caught_up);
+        }
+        assert!(!new.is_trusted(&fallen[1].key()).unwrap());
+    });
+}
