@@ -15,7 +15,7 @@ fn they_are_still_written_and_read_in_the_same_way() {
     let strangers = List(vec![*b"some tag"]);
     let found = OrphanMessage::Found { keys: List(vec![*b"some key"]), pages: strangers.clone() };
     let more = MoreOrphans { digest: *b"the digest of all of its orphans", is_whole: true, strangers };
-    let frozen: [(OrphanMessage, &[u8]); 12] = [
+    let frozen: [(OrphanMessage, &[u8]); 13] = [
         (OrphanMessage::Fingerprint(*b"its fingerprint."), b"\x00its fingerprint."),
         (OrphanMessage::Same, b"\x01"),
         (names, b"\x02\x01a signer\x01some key\xac\x02\x01some tag\x01next tag\xc8"),
@@ -28,6 +28,8 @@ fn they_are_still_written_and_read_in_the_same_way() {
         (OrphanMessage::More(more), b"\x09the digest of all of its orphans\x01\x01some tag"),
         (OrphanMessage::Inquire(List(vec![*b"one", *b"two"])), b"\x0a\x02onetwo"),
         (found, b"\x0b\x01some key\x01some tag"),
+        // Only to a peer that offers feature bit 6.
+        (OrphanMessage::Early, b"\x0c"),
     ];
     assert_eq!(usize::from(variants::<OrphanMessage>(&[])), frozen.len());
     for (message, bytes) in frozen {
