@@ -39,4 +39,4 @@ A cached question by the API takes 26 µs of the daemon's CPU, and one that is a
 ## A test that does not always get its fault
 
 `test_the_status_says_that_a_full_disk_holds_up_the_rest` failed in 6 of 87 runs under load: 1 of 42 before the fix of bug 1211, and 5 of 45 after. Each time the release had ended before the restart, with no fact pending, so the status was true.
-The test makes a flush fail to cut the release short. By reading, the release skips its own flush if maintenance has just begun one, and then runs to its end. The test is unchanged, and this is open.
+The test makes a flush fail to cut the release short. By reading, the release skips its own flush if maintenance has just begun one, and then runs to its end. Since `1fa71d41` the test first checks that its fault has struck.

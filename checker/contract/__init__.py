@@ -10,9 +10,7 @@ from ..judge.items import Owed
 from . import as_whole, handovers, keeping, refusals, witnesses
 from .lines import ASKED, CONVERGES, FRESH, KEPT, SAME, VERDICTS, FiledUnder
 
-# Of the finished meetings. One that moves thousands of facts under load may leave out what has changed meanwhile.
-MOST_PARTIAL_SHARE = 0.1
-LEAST_MEETINGS = 20
+LEFT_OUT = "left out subtrees that no thief can have filled"
 
 
 def check(history: History, findings: Findings) -> None:
@@ -36,7 +34,6 @@ def check(history: History, findings: Findings) -> None:
 
 
 def check_meetings(history: History, findings: Findings) -> None:
-    finished = partial = 0
     for run in history.runs:
         for meeting in run.answers("meetings"):
             far = history.far_ends(meeting)
@@ -44,10 +41,16 @@ def check_meetings(history: History, findings: Findings) -> None:
                 for giver, taker in (run, far[0]), (far[0], run):
                     meetings.check_side(history, findings, meeting, giver, taker)
                     check_revocations_cross(history, findings, meeting, giver, taker)
-                left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
-                finished, partial = finished + 1, partial + bool(left_out)
-    findings.count("contract: partial meetings that left out a subtree which no thief can have filled", partial)
-    findings.require(finished < LEAST_MEETINGS or partial <= finished * MOST_PARTIAL_SHARE, SAME, "the fleet", f"{partial} of {finished} meetings left out a subtree that no thief can have filled")
+                check_left_out(history, findings, meeting, far[0])
+
+
+def check_left_out(history: History, findings: Findings, meeting: Call, peer: Run) -> None:
+    """Only a full subtree, a full disk or a broken link may keep a subtree out of a meeting."""
+    left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
+    lacked_room = any(refusals.had_disk_trouble(history, each, meeting.end + history.skew) for each in (meeting.run, peer))
+    unexplained = sorted(key for key in left_out if not lacked_room and not refusals.was_cut_before(history, meeting, key))
+    findings.count("contract: finished meetings")
+    findings.require(not unexplained, SAME, meeting, f"{LEFT_OUT} ({meeting.body.get('reason')}): {unexplained}")
 
 
 def check_revocations_cross(history: History, findings: Findings, meeting: Call, giver: Run, taker: Run) -> None:

@@ -11,6 +11,7 @@ from ..judge.history import DAMAGE, Call, History, Run
 from .lines import CONVERGES, FINAL, FRESH, KEPT
 
 Timeline = list[Run | dict[str, Any]]
+LOST_ONLY_ITS_STORE = "needed an operator, though it had lost only its store"
 
 
 def check_facts(history: History, findings: Findings, timeline: Timeline) -> None:
@@ -130,9 +131,16 @@ def is_yes(call: Call) -> bool:
 
 def check_operator(findings: Findings, timeline: Timeline) -> None:
     """The recorder acts as an operator only where meetings have not helped."""
-    has_lost_its_past = False
-    for event in (item for item in timeline if not isinstance(item, Run)):
-        has_lost_its_past |= event["event"] == "emptied" or "store" in harmed_by(event)
-        if event["event"] == "provisioned":
-            findings.count("contract, limit C: devices that needed an operator")
-            findings.require(has_lost_its_past, CONVERGES, event["device"], "needed an operator, though it had lost nothing")
+    harmed, has_lost_its_store, has_lost_every_copy = frozenset[str](), False, False
+    for item in timeline:
+        if isinstance(item, Run):
+            harmed = frozenset() if has_had_time_and_room(item) else harmed
+            has_lost_every_copy &= not any(status.body["confirmed"] for status in item.statuses())
+        elif item["event"] == "provisioned":
+            findings.count("contract, limit C: devices that needed an operator", has_lost_every_copy)
+            complaint = LOST_ONLY_ITS_STORE if has_lost_its_store else "needed an operator, though it had lost nothing"
+            findings.require(has_lost_every_copy, CONVERGES, item["device"], complaint)
+        else:
+            harmed |= harmed_by(item)
+            has_lost_its_store |= item["event"] == "emptied" or "store" in harmed
+            has_lost_every_copy |= harmed == BOTH

@@ -82,7 +82,7 @@ def was_cut_before(history: History, meeting: Call, subtree: str) -> bool:
 
 def is_kept_since(history: History, meeting: Call, peer: Run, subtree: str, held: Trust) -> bool:
     """A meeting with a partial device says nothing about the subtree of a member of whom neither side had heard."""
-    if not history.items.unkept(meeting.run, peer):
+    if not any(history.keeps.get(run.device) for run in (meeting.run, peer)):
         return False
     catalog, known = history.catalog, [run.least_trust(meeting.start - history.skew) for run in (meeting.run, peer)]
     members = (id for key, ids in catalog.enrollments.items() for id in ids if subtree in (key, *catalog.chain(id)) and catalog.body(id)["role"] != "subkey")

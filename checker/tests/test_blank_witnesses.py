@@ -6,7 +6,7 @@ from ..strict_check import Judge
 from .test_last_copies import fact
 
 
-def reported(loss, witness):
+def reported(loss, witness, name="story"):
     """`a` and `b` lose their disks, and `a` then answers after a meeting with `witness`. `thief` was revoked before."""
     events = [
         {"e": "begin", "period": 60},
@@ -32,7 +32,7 @@ def reported(loss, witness):
         meetings = ending = read_listings
 
     violations = []
-    judge = CatchingUp("story", [{**event, "t0": time, "t1": time + 0.5} for time, event in enumerate(events)], collections.Counter(), violations)
+    judge = CatchingUp(name, [{**event, "t0": time, "t1": time + 0.5} for time, event in enumerate(events)], collections.Counter(), violations)
     return [{alarm[0] for alarm in alarms} for alarms in (violations, judge.excused["C"])]
 
 
@@ -43,3 +43,7 @@ class BlankWitnesses(unittest.TestCase):
 
     def test_one_that_believes_a_thief_is(self):
         self.assertEqual(reported("new-disk", "thief"), [set(), {"B13"}])
+
+    def test_but_not_if_its_second_copy_lies_outside_what_was_lost(self):
+        for loss in "new-disk", "old-folder":
+            self.assertEqual(reported(loss, "thief", "phones-fleet"), [{"B13"}, set()])

@@ -2,8 +2,10 @@
 import unittest
 
 from .. import contract
+from ..contract.keeping import check_operator
 from ..contract.lines import ANSWERS, CONVERGES, FINAL, HONEST, LOCAL, SAME
 from ..judge import agreement, durability, feeds, freshness, judge, meetings, replays, revocations, travel
+from ..judge.findings import Findings
 from . import test_doctored, test_limits, test_witnesses
 from .limits import Limits
 from .story import COMPLETE, FIRST, SIGNED, Story, page, stale
@@ -27,7 +29,7 @@ OTHER_LIES = {
 }
 
 # What the documents' judge lets a partial meeting do in an honest story, and the contract does not.
-LOOSER = {Limits: "b lacks 0 live facts, such as [], and 1 revocations, such as of ['G']"}
+LOOSER = {Limits: "b lacks 0 live facts, such as [], and 1 revocations, such as of ['G']", Witnesses: f"{contract.LEFT_OUT} (None): ['T']"}
 
 
 def violations(story, lies):
@@ -60,6 +62,7 @@ class Skipper(Refuser):
             self.link(device)
         for _ in range(20):
             self.call("a", "meetings", COMPLETE, "each meeting", address="b")
+        self.call("a", "meetings", COMPLETE, "the last meeting", address="b")
         self.follow("a")
 
 
@@ -94,6 +97,18 @@ class Contract(unittest.TestCase):
     def test_so_does_calling_every_meeting_partial(self):
         self.assertEqual(violations(Skipper, {}), set())
         self.assertEqual(violations(Skipper, {"each meeting": {**COMPLETE, "outcome": "partial", "unsettled": ["A"]}}), {SAME})
+
+    def test_and_so_does_a_single_one(self):
+        self.assertEqual(violations(Skipper, {"the last meeting": {**COMPLETE, "outcome": "partial", "unsettled": ["A"]}}), {SAME})
+
+    def test_only_harm_to_every_copy_excuses_an_operator(self):
+        def is_excused(*kinds):
+            findings = Findings()
+            check_operator(findings, [*({"event": "fault", "kind": kind} for kind in kinds), {"event": "provisioned", "device": "a"}])
+            return not findings.violations
+
+        self.assertEqual([is_excused(), is_excused("wipe"), is_excused("second copy")], [False] * 3)
+        self.assertEqual([is_excused("new disk"), is_excused("second copy", "wipe")], [True] * 2)
 
     def test_a_link_that_went_down_explains_only_the_subtrees_that_it_left(self):
         cut = {"outcome": "partial", "unsettled": ["A"], "reason": "the link went down", "fault": "link"}

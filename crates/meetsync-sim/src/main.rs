@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use clap::Parser;
 use indicatif::{ParallelProgressIterator, ProgressBar};
+use meetsync_sim::contract::{Limit, OpenBug};
 use meetsync_sim::fleet::Damage;
 use meetsync_sim::judges::Judges;
 use meetsync_sim::recorder::Counts;
@@ -120,6 +121,12 @@ fn run_seeds(options: &Options) -> ExitCode {
     // A change that is meant to change no behaviour must leave this as it was.
     println!("fingerprint {:016x}", runs.iter().fold(0, |sum, run| run.fingerprint.wrapping_add(sum)));
     println!("{failed} of {} seeds failed", seeds.len());
+    let reached = |causes: &[&str]| {
+        runs.iter().filter(|run| causes.iter().any(|it| run.counts.contains_key(it))).count()
+    };
+    let (under_limit, by_bug) =
+        (reached(&Limit::ALL.map(Limit::name)), reached(&OpenBug::ALL.map(OpenBug::name)));
+    println!("a promise was broken under a limit in {under_limit} seeds, and by an open bug in {by_bug}");
     if failed > 0 && !trace {
         println!("replay one with: meetsync-sim --seed N{flag}");
     }

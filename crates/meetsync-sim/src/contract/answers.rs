@@ -7,6 +7,7 @@ use meetsync::fact::{Key, Scope};
 use meetsync::{Answer, Standing};
 use meetsync_testkit::Model;
 
+use super::fullness::Level;
 use super::meeting::Met;
 use super::{Difference, Kept, Lacked, Limit, Record, differences, live_chains, promise};
 use crate::question::{Question, Reply};
@@ -181,10 +182,11 @@ impl Record {
     pub(super) fn has_caught_up(&mut self) -> bool {
         let has_made_up = |met: &Met| {
             let peer_holds = met.peer_holds.borrow();
-            let lacked = differences(&met.peer_held, &peer_holds, &self.held);
+            let lacked = differences(&met.peer_held, &peer_holds, &self.held)
+                .unique_by(|it| (it.chain.clone(), std::mem::discriminant(&it.what)));
             let limit = |it: Difference| match it.what {
                 _ if !met.is_honest => Some(Limit::B),
-                _ if met.is_cramped && it.chain.len() > 1 => Some(Limit::E),
+                _ if self.has_reached(Level::Full, &it.chain) => Some(Limit::E),
                 Lacked::Revocation(_) if self.disk_troubles > met.disk_troubles => Some(Limit::A),
                 _ => None,
             };

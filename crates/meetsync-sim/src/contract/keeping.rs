@@ -68,6 +68,7 @@ impl Record {
         let is_accepted =
             |fact: &Fact| before.is_live(fact) && before.chain(fact).all(|key| !held.revoked.contains(&key));
         let mut lost = before.valid.values().filter(|fact| !held.holds(fact));
+        self.rewrites += u64::from(lost.clone().next().is_some());
         let first =
             lost.clone().find(|fact| (!may_be_compacted || is_accepted(fact)) && !self.may_be_unlisted(fact));
         // After damage it still lists as pending what waits for a lost enrollment.

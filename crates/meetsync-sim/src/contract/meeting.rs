@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use meetsync::fact::{Fact, Key, Role};
-use meetsync::{Fault, Outcome, Report};
+use meetsync::fact::{Fact, Key};
+use meetsync::{Allowances, Fault, Outcome, Report};
 use meetsync_testkit::Model;
 
-use super::{Difference, FLOOD, Kept, Limit, Record, differences, live_chains, promise};
+use super::fullness::{Level, set_allowance};
+use super::{Difference, FLOOD, Kept, Limit, OpenBug, Record, differences, live_chains, promise};
 
 /// Both are the judge's own figures, far beyond what a meeting over the slowest link needs.
 const LONGEST_MEETING: Duration = Duration::from_secs(3600);
@@ -24,9 +25,10 @@ pub(super) struct Met {
     /// What the peer held then, and after its last call.
     pub peer_held: Rc<Model>,
     pub peer_holds: RefCell<Rc<Model>>,
+    pub peer_rewrites: u64,
     pub is_honest: bool,
-    /// Either side has small allowances.
-    pub is_cramped: bool,
+    /// The device's own.
+    pub allowances: Allowances,
     /// The peer has been heard, and had its past or lies.
     pub may_count: Cell<bool>,
     /// The device has reported the meeting as complete, and its peer as a witness.
@@ -63,8 +65,9 @@ impl Encounter {
                 began: record.time.now(),
                 peer_held: peer.held.clone(),
                 peer_holds: peer.held.clone().into(),
+                peer_rewrites: peer.rewrites,
                 is_honest,
-                is_cramped: record.is_cramped() || peer.is_cramped(),
+                allowances: record.terms.allowances,
                 may_count: false.into(),
                 is_whole: false.into(),
                 is_recanted: false.into(),
@@ -77,7 +80,10 @@ impl Encounter {
             })
         };
         let sides = [met(records[0], records[1]), met(records[1], records[0])];
-        records.into_iter().zip(&sides).for_each(|(record, met)| record.meetings.push(met.clone()));
+        for (record, met) in records.into_iter().zip(&sides) {
+            record.meetings.push(met.clone());
+            record.offers.push(met.clone());
+        }
         Self(sides)
     }
 
@@ -148,9 +154,9 @@ impl Encounter {
             let lacked = met.peer_held.revoked.difference(&record.held.revoked);
             for key in lacked.filter(|_| *outcome == Outcome::Complete) {
                 let is_orphan = |held: &Model| held.live_grants(*key).next().is_none();
-                let may_stay = (is_orphan(&met.peer_held) || is_orphan(&giver.held)) && *is_flooded;
-                let is_excused = record.excuse(Limit::D, may_stay, key)
-                    || record.excuse(Limit::E, giver.has_been_cramped, key);
+                let is_orphan = is_orphan(&met.peer_held) || is_orphan(&giver.held);
+                let is_excused = record.excuse(Limit::D, is_orphan && *is_flooded, key)
+                    || record.blame(OpenBug::QuietRevocation, is_orphan && giver.was_crowded_out(*key), key);
                 promise!(
                     record,
                     NoDifferenceLeft,
@@ -218,9 +224,11 @@ impl Encounter {
         );
         if !records.iter().any(|it| it.terms.is_strained) {
             let is_flooded = |key: &Key| self.arrivals_below(key, records) >= FLOOD;
-            let may_be_full =
-                |it: &&Difference| it.chain.iter().skip(1).any(|key| met.is_cramped || is_flooded(key));
-            let held_up = lacked.iter().find(|it| !may_be_full(it));
+            let may_be_full = |it: &&Difference| {
+                records.iter().any(|side| side.has_reached(Level::Full, &it.chain))
+                    || it.chain.iter().skip(1).any(is_flooded)
+            };
+            let held_up = lacked.iter().unique_by(|it| &it.chain).find(|it| !may_be_full(it));
             record.excuse(Limit::E, held_up.is_none(), &lacked.first());
             promise!(
                 record,
@@ -309,15 +317,8 @@ impl Record {
 
     /// The most that its settings or a sponsor have allowed.
     fn allowance_of(&self, subtree: &[Key]) -> u64 {
-        let set = &self.terms.allowances;
         let of_grant = self.held.grants_at(subtree).map(|grant| {
-            let set = match (grant.role, grant.scope.as_str().split_terminator('/').count()) {
-                (Role::Admin, 0) => u64::MAX,
-                (Role::Admin, 1) => set.region_bytes,
-                (Role::Admin, _) => set.team_bytes,
-                _ => set.device_bytes,
-            };
-            set.max(u64::from(grant.allowance_mb) * 1_000_000)
+            set_allowance(&self.terms.allowances, grant).max(u64::from(grant.allowance_mb) * 1_000_000)
         });
         of_grant.max().unwrap_or(0)
     }

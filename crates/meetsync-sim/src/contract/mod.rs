@@ -2,9 +2,10 @@
 //!
 //! It is told what goes into a device and what comes out: facts, faults, meetings and their reports, answers and refusals.
 //! It never sees a device, a message or a file. What follows from a set of facts it has from the test kit's model.
-//! Its only excuses are the contract's [limits](Limit). It counts each use of one, and each refusal.
+//! A breach ends the run, unless a [limit](Limit) or an [open bug](OpenBug) explains it. Those are counted, and so are refusals.
 
 mod answers;
+mod fullness;
 mod keeping;
 mod meeting;
 mod record;
@@ -16,7 +17,7 @@ use meetsync_testkit::Model;
 
 pub use meeting::{Encounter, LinkEnd};
 pub use record::{DiskState, Harm, Inheritance, Listing, Record, Request, Terms};
-pub use refusals::{ANSWERED, check_converged};
+pub use refusals::{ANSWERED, Witness, check_converged};
 
 /// The lines of the contract, in its order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,12 +53,42 @@ impl Limit {
     /// Under which its uses are counted.
     pub fn name(self) -> &'static str {
         match self {
-            Self::A => "limit A: it found no room on a disk",
-            Self::B => "limit B: a witness lied",
-            Self::C => "limit C: every copy may be lost or put back",
-            Self::D => "limit D: a flood of revocations with no live enrollment",
-            Self::E => "limit E: a subtree may be full",
-            Self::G => "limit G: the carrier is cut off",
+            Self::A => "broken under limit A: it found no room on a disk",
+            Self::B => "broken under limit B: a witness lied",
+            Self::C => "broken under limit C: every copy may be lost or put back",
+            Self::D => "broken under limit D: a flood of revocations with no live enrollment",
+            Self::E => "broken under limit E: a subtree is full",
+            Self::G => "broken under limit G: the carrier is cut off",
+        }
+    }
+}
+
+/// A breach that no limit covers, and that is among the known issues. The run goes on, so that it hides no other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenBug {
+    QuietRevocation,
+    NoSecondWord,
+    NoWitnessLeft,
+    DeclinedForGood,
+}
+
+impl OpenBug {
+    pub const ALL: [Self; 4] =
+        [Self::QuietRevocation, Self::NoSecondWord, Self::NoWitnessLeft, Self::DeclinedForGood];
+
+    /// Under which its breaches are counted.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::QuietRevocation => {
+                "broken by bug 2601: a complete meeting leaves a quiet revocation behind"
+            }
+            Self::DeclinedForGood => {
+                "broken by bug 1341: a full or failing disk has left a doubt that needs an operator"
+            }
+            Self::NoWitnessLeft => "broken by bug 2603: no peer has its whole past, so it needs an operator",
+            Self::NoSecondWord => {
+                "broken by bug 2602: all witnesses lie in one branch, so it needs an operator"
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use meetsync_testkit::{Model, VirtualClock};
 
 use super::meeting::Met;
 use super::refusals::Given;
-use super::{Kept, Limit, promise};
+use super::{Kept, Limit, OpenBug, promise};
 use crate::question::Question;
 use crate::recorder::Recorder;
 
@@ -29,6 +29,8 @@ pub struct Terms {
     pub is_strained: bool,
     /// The bound of limit D, below which it is built to carry every revocation. Unless stated, it is the usual one.
     pub orphan_bound: Option<usize>,
+    /// How many witnesses it is built to remember, if not all that it meets.
+    pub witness_bound: Option<usize>,
 }
 
 /// What is done to a disk behind a device's back.
@@ -104,6 +106,8 @@ pub struct Record {
     pub(super) is_new: bool,
     /// Either disk has been empty or harmed.
     pub(super) may_have_lost_past: bool,
+    /// Both at once, at some time: the condition of limit C.
+    pub(super) has_lost_every_copy: bool,
     /// It has said that it has not caught up, and that could be true.
     pub(super) has_doubted_its_past: bool,
     /// To a device, a boot looks like an image that was put back.
@@ -122,8 +126,12 @@ pub struct Record {
     pub(super) upsets: u64,
     /// How often it has lost facts.
     pub(super) losses: u64,
+    /// How often it has listed fewer than before, for any reason.
+    pub(super) rewrites: u64,
     /// Since it last lost facts.
     pub(super) meetings: Vec<Rc<Met>>,
+    /// All its meetings, and those of a device whose snapshot it has taken.
+    pub(super) offers: Vec<Rc<Met>>,
     /// What its peers have added to each subtree.
     pub(super) bytes_taken: BTreeMap<Vec<Key>, u64>,
     pub(super) given: HashMap<Question, Given>,
@@ -156,6 +164,7 @@ impl Record {
             is_behind: true,
             is_new: false,
             may_have_lost_past: true,
+            has_lost_every_copy: false,
             has_doubted_its_past: false,
             has_booted: false,
             disks: DiskState::default(),
@@ -166,7 +175,9 @@ impl Record {
             has_been_cramped: false,
             upsets: 0,
             losses: 0,
+            rewrites: 0,
             meetings: Vec::new(),
+            offers: Vec::new(),
             bytes_taken: BTreeMap::new(),
             given: HashMap::new(),
             last_refusal: None,
@@ -245,6 +256,7 @@ impl Record {
 
     fn note_harm(&mut self, disk: usize, harm: Harm) {
         self.unmended[disk].push(harm);
+        self.has_lost_every_copy |= self.may_have_lost_every_copy();
         (self.may_have_lost_past, self.has_started_since_harm, self.upsets) = (true, false, self.upsets + 1);
     }
 
@@ -254,18 +266,20 @@ impl Record {
         // Nothing is left of earlier harm, and no fact is owed any more.
         (self.harms, self.unfound_harms, self.unlisted_harm, self.owed) = Default::default();
         self.held = Rc::new(Model::of(&self.held.charter, []));
+        self.rewrites += 1;
     }
 
     /// Its wiped store has been filled from a snapshot of `source`, with whatever damage that had.
     pub fn provisioned(&mut self, source: &Inheritance, is_whole: bool) {
         self.is_behind = source.is_behind;
+        self.offers.extend(source.offers.iter().cloned());
         self.harms = source.harms + usize::from(!is_whole);
         self.unfound_harms = self.harms;
     }
 
     /// What a snapshot of it would pass on.
     pub fn inheritance(&mut self) -> Inheritance {
-        Inheritance { is_behind: !self.has_caught_up(), harms: self.harms }
+        Inheritance { is_behind: !self.has_caught_up(), harms: self.harms, offers: self.offers.clone() }
     }
 
     pub(super) fn lose_past(&mut self) {
@@ -319,8 +333,17 @@ impl Record {
 
     /// Counts a use of `limit`, if that `applies`.
     pub(super) fn excuse(&self, limit: Limit, applies: bool, what: &dyn Debug) -> bool {
+        self.note_breach(limit.name(), applies, what)
+    }
+
+    /// Counts a breach by `bug`, if that `applies`.
+    pub(super) fn blame(&self, bug: OpenBug, applies: bool, what: &dyn Debug) -> bool {
+        self.note_breach(bug.name(), applies, what)
+    }
+
+    fn note_breach(&self, cause: &'static str, applies: bool, what: &dyn Debug) -> bool {
         if applies {
-            self.recorder.event(limit.name(), format_args!("{} {what:?}", self.terms.name));
+            self.recorder.event(cause, format_args!("{} {what:?}", self.terms.name));
         }
         applies
     }
@@ -329,4 +352,5 @@ impl Record {
 pub struct Inheritance {
     is_behind: bool,
     harms: usize,
+    offers: Vec<Rc<Met>>,
 }

@@ -8,8 +8,9 @@ use meetsync::fact::Key;
 use meetsync::{DiskError, Error, Staleness};
 use meetsync_testkit::Model;
 
+use super::fullness::Level;
 use super::meeting::Met;
-use super::{Kept, Limit, Record, differences, promise};
+use super::{Kept, Limit, OpenBug, Record, differences, promise};
 use crate::question::Question;
 
 /// Under which answers are counted. Refusals are counted by their reasons, which all begin with `refused`.
@@ -21,6 +22,12 @@ pub(super) struct Given {
     upsets: u64,
     /// Its witness was met no earlier than this.
     since: Duration,
+}
+
+pub struct Witness {
+    pub key: Key,
+    /// The keys whose word it has only passed on.
+    pub repeats: Vec<Key>,
 }
 
 impl Record {
@@ -61,7 +68,7 @@ impl Record {
         // No answer from before that counts any more.
         self.upsets += u64::from(has_found_damage);
         if has_lapsed && !has_found_damage && !self.terms.is_strained && !self.may_have_fallen(self.key()) {
-            let is_excused = self.excuse(Limit::E, self.is_cramped(), question)
+            let is_excused = self.excuse(Limit::E, self.names_full_subtree(error), question)
                 || self.excuse(Limit::B, self.has_only_witness_recanted(error), question);
             promise!(
                 self,
@@ -71,6 +78,20 @@ impl Record {
             );
         }
         Ok(())
+    }
+
+    fn names_full_subtree(&self, error: &Error) -> bool {
+        let (level, named) = match error {
+            Error::Stale(Staleness::NoRoom { subtree: Some(key) }) => (Level::NearlyFull, Some(*key)),
+            Error::Stale(Staleness::NotAgreed { subtree }) => (Level::Full, *subtree),
+            Error::Stale(Staleness::FactAwaited { .. }) => (Level::Full, None),
+            _ => return false,
+        };
+        let keys = self.held.valid.values().filter_map(|fact| Some(fact.as_enrollment()?.key));
+        let chains = keys.flat_map(|key| self.held.member_chains(key));
+        chains
+            .filter(|chain| named.is_none_or(|key| chain.contains(&key)))
+            .any(|chain| self.has_reached(level, &chain))
     }
 
     fn has_only_witness_recanted(&self, error: &Error) -> bool {
@@ -143,14 +164,32 @@ impl Record {
         self.has_fallen(key) || self.may_suspect_disk() || self.may_have_lost_every_copy()
     }
 
-    /// Its operator has had to speak before it would answer again.
-    pub fn needed_operator(&mut self) -> Kept {
-        let may_be_old = self.may_have_lost_past || self.has_booted;
-        let is_excused = self.excuse(Limit::C, may_be_old, &"an operator")
-            || self.excuse(Limit::A, self.has_had_disk_trouble(), &"an operator");
-        promise!(self, DevicesConverge, is_excused, "needs an operator, and has lost nothing");
+    /// Its operator has had to speak before it would answer again, although it has met all these `witnesses`.
+    pub fn needed_operator(&mut self, witnesses: &[Witness]) -> Kept {
+        let is_known = self.excuse(Limit::C, self.has_lost_every_copy, &"an operator")
+            || self.blame(OpenBug::NoSecondWord, self.lacks_second_word(witnesses), &"an operator");
+        promise!(self, DevicesConverge, is_known, "needs an operator, and has not lost every copy");
         self.is_behind = false;
         Ok(())
+    }
+
+    /// Its operator has had to hand revocations in again before it would answer.
+    pub fn needed_revocations_again(&self) -> Kept {
+        let has_declined = self.may_doubt_a_key() || self.has_dropped_names;
+        let is_known = self.excuse(Limit::C, self.has_lost_every_copy, &"an operator")
+            || self.blame(OpenBug::DeclinedForGood, has_declined, &"an operator");
+        promise!(self, DevicesConverge, is_known, "needs revocations again, and has declined none");
+        Ok(())
+    }
+
+    /// It cannot rule out that a disk was put back, and one thief could be behind all the witnesses that it remembers.
+    fn lacks_second_word(&self, witnesses: &[Witness]) -> bool {
+        let remembered = self.terms.witness_bound.unwrap_or(usize::MAX).min(witnesses.len());
+        let behind = witnesses
+            .iter()
+            .flat_map(|it| self.held.member_chains(it.key).flatten().chain(it.repeats.clone()).unique());
+        (self.has_booted || self.may_have_lost_past)
+            && behind.counts().into_iter().any(|(key, count)| key != self.key() && count >= remembered)
     }
 
     /// Whether it has been a witness from the beginning.
@@ -159,16 +198,20 @@ impl Record {
     }
 
     /// It has just refused a question, although the faults have ended and it has met all trusted devices again and again.
-    pub fn refused_at_rest(&self, has_peer_with_whole_past: bool) -> Kept {
+    /// Of those, `witnesses` have their whole past.
+    pub fn refused_at_rest(&self, witnesses: &[Witness]) -> Kept {
         let Some((limit, refusal)) = &self.last_refusal else { return Ok(()) };
         let doubts_its_past = *limit == Some(Limit::C);
         let has_lacked_room = self.has_had_disk_trouble() || self.has_dropped_names;
-        let is_excused = self.excuse(
-            Limit::C,
-            !has_peer_with_whole_past || (doubts_its_past && self.may_have_lost_past),
-            refusal,
-        ) || self.excuse(Limit::A, doubts_its_past && has_lacked_room, refusal);
-        promise!(self, DevicesConverge, is_excused, "does not answer again: {refusal}");
+        let is_known = self.excuse(Limit::C, doubts_its_past && self.has_lost_every_copy, refusal)
+            || self.blame(OpenBug::NoWitnessLeft, witnesses.is_empty(), refusal)
+            || self.blame(
+                OpenBug::NoSecondWord,
+                doubts_its_past && self.may_have_lost_past && self.lacks_second_word(witnesses),
+                refusal,
+            )
+            || self.blame(OpenBug::DeclinedForGood, doubts_its_past && has_lacked_room, refusal);
+        promise!(self, DevicesConverge, is_known, "does not answer again: {refusal}");
         Ok(())
     }
 }

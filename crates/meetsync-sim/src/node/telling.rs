@@ -53,6 +53,7 @@ impl Node {
             allowances: self.settings.allowances,
             has_second_disk: self.second_disk.is_some(),
             is_strained: self.settings.caps != Caps { home_bytes, name_bytes, ..Caps::default() },
+            witness_bound: Some(self.settings.caps.agreements),
             orphan_bound: shrunk_orphan_bound(&self.settings.caps),
         });
     }

@@ -14,7 +14,9 @@ class RebootedCoordinator(ProcessTest):
     def assert_the_first_witnesss_team_gets_a_date(self, second_witnesss_config):
         if subprocess.run([*BOOT, "true"]).returncode:
             self.skipTest("this machine allows no namespace")
-        root = self.founder().serve()
+        root = self.founder()
+        root.sign_no_bulletins()
+        root.serve()
         cora = root.sponsor("cora", "--role", "admin", "--scope", "north")
         southerner = root.sponsor("southerner", "--scope", "south")
         for device in cora, southerner:

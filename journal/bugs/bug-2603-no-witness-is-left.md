@@ -1,0 +1,12 @@
+# Bug 2603: a device that has kept a copy needs its operator if no whole witness is left
+
+**Found by** the simulator and the history checker, once [limit C needed the loss of every copy](../narrower-excuses.md). **Open.** It breaks promise 10.
+
+A device that has lost only its store must catch up from a confirmed one. If all that it can reach have lost facts too, or keep less than it does, meetings never end that. A device that has lost nothing has no witness among them either.
+All refuse until a person provisions one, or declares it current. No answer is wrong.
+
+The simulator's fleets have two to six devices and many faults, so it is common there. On real processes it showed in one of three short runs of 0.2.0: a wiped coordinator among partial devices.
+
+No fix was tried. The brief forbids the plain one, since a node with an old disk may not vote before it has caught up.
+
+The marked test is `a_device_that_has_kept_a_copy_needs_no_operator`.

@@ -1,0 +1,43 @@
+# Narrower excuses
+
+A reading of what had been weakened since 0.1.0 found that the judges passed broken promises. Each excuse below now needs its limit's condition. What then failed is a bug.
+
+| judge | it used to | it now | caught just outside |
+| --- | --- | --- | --- |
+| strict check | print "held", and exit with 0, beside alarms under a limit | prints "BROKEN under limit", and exits with 3 | `test_strict_limits` |
+| | grant limit C where `never_restored` had kept a copy | does not | the same, and `test_blank_witnesses` |
+| | grant limit E on the report's word | adds up the subtree's facts | the same |
+| history checker | let a tenth of meetings leave out a subtree with no cause | fails each | `test_and_so_does_a_single_one` |
+| | excuse an operator after the loss of the store alone | needs both folders | `test_only_harm_to_every_copy_excuses_an_operator` |
+| simulator | grant limit E on any device with small allowances | adds up the subtree's facts | planted: `full-at-half` |
+| | excuse an operator after any power cut or disk trouble | needs harm to every disk | planted: `second-word-never-comes` |
+| | not notice that an operator handed revocations in again | judges that too | |
+
+## What then failed
+
+| | |
+| --- | --- |
+| [2601](bugs/bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | 14 of 1,000 seeds |
+| [2602](bugs/bug-2602-witnesses-of-one-branch-need-an-operator.md), [2603](bugs/bug-2603-no-witness-is-left.md) and [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | with 2601, 406 of 1,000 seeds. Their fleets are tiny, and most devices are harmed |
+| the blank seals, bug 2071 | 7 of 1,000 seeds with `--resuming` or `--bulletins` needed an operator with no boot or loss. We read four of them, and each had had a full disk. All seven pass since that fix, though a fix also changes the stories |
+| [2604](bugs/bug-2604-a-new-admin-on-a-partial-device.md) | both short runs with partial devices |
+
+To end a seed at each of those would have left two in five unjudged at their end. So the simulator counts them as broken by that bug, each on its own condition, and goes on. A marked test fails once no seed shows one.
+
+`test_real_run` draws its faults at random, and would fail by 1770, 2603 or 2604 in many runs. It still takes those two complaints, within the bounds that the judge had. `scripts/check-promises` takes none.
+
+## One excuse became wider
+
+`test_real_run` also failed once on 0.2.0 under promise 11: a device that keeps `north` refused about a new admin's teams. The judge means to allow that of any partial device (`is_kept_since`), but asked whether some *fact* was unkept, and all lay in `north`.
+No thief was involved. It now asks whether a side is partial. The refusal is bug 2604, and has its own marked test.
+
+## Still wide
+
+- After any earlier disk trouble, a refused meeting skips `RevocationsCross`, and any bad sector excuses `NoFalseDamage`.
+- `may_be_briefed` allows any answer after any meeting with a confirmed key above.
+- Half of the answers that are due may be refused.
+- Limit D begins at 50 orphans, far below the real bounds.
+
+## Bulletins
+
+With bulletins on, all 771 tests of real processes that ran passed on 0.2.0, but for one that needs a root which signs none. It now says so. `scripts/check-promises` runs them that way.
