@@ -4,6 +4,7 @@ import asyncio
 import base64
 import contextlib
 import re
+from collections.abc import AsyncIterator
 
 from bumble import hci
 from bumble.core import UUID, AdvertisingData, BaseBumbleError
@@ -17,6 +18,8 @@ MAX_PACKET_BYTES = 512
 END = b"\xff"
 LINGER_SECONDS = 1
 CONNECT_SECONDS = 10
+# A controller connects to one peer at a time, so this is longer.
+TURN_SECONDS = 15
 SEND_SECONDS = 30
 FLAGS = bytes([AdvertisingData.LE_GENERAL_DISCOVERABLE_MODE_FLAG | AdvertisingData.BR_EDR_NOT_SUPPORTED_FLAG])
 
@@ -73,7 +76,7 @@ class Radio:
     @contextlib.asynccontextmanager
     async def dial(self, address, psm):
         """Gives a stream, and ends the connection afterwards. It raises ConnectionError if there is none."""
-        async with self.dialer_turn:
+        async with self._turn_to_dial():
             connection = None
             try:
                 try:
@@ -101,6 +104,17 @@ class Radio:
         task = asyncio.create_task(work)
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
+
+    @contextlib.asynccontextmanager
+    async def _turn_to_dial(self) -> AsyncIterator[None]:
+        """Calls go one after another, since two addresses may be one neighbour's. But a long one gives up its turn."""
+        await self.dialer_turn.acquire()
+        holding = asyncio.create_task(asyncio.sleep(TURN_SECONDS))
+        holding.add_done_callback(lambda _: self.dialer_turn.release())
+        try:
+            yield
+        finally:
+            holding.cancel()
 
     async def _advertise_on(self):
         """A call ends the advertisement."""

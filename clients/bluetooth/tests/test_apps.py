@@ -5,10 +5,11 @@ import contextlib
 
 from air import Air
 from app import App
-from meetsync import Device, Hint, Outcome, Standing
+from meetsync import Device, Hint, Outcome, Role, Standing
 from support import GIVE_UP_SECONDS, NetworkTest, new_signer
 
 FACTS = 300
+BACKLOG, SLOW_BYTES_PER_SECOND = 3000, 4000
 # A root's facts travel unpacked. Besides them come the handshake and the sketch, and a group of twelve may be cut short.
 FACT_BYTES, OTHER_BYTES = 260, 11_000
 
@@ -129,3 +130,58 @@ class OverL2cap(NetworkTest):
 
 class OverGatt(OverL2cap):
     kind, phone_has_l2cap = "GATT", False
+
+
+class BesideABacklog(NetworkTest):
+    """The root's meeting with one phone goes so slowly that it would outlast the test."""
+
+    def setUp(self):
+        super().setUp()
+        self.phones = [self.join(), self.join()]
+        for phone in self.phones:
+            self.meet(phone, self.root)
+        self.admin = self.join(role=Role.ADMIN)
+        self.meet(self.admin, self.root)
+        for _ in range(BACKLOG):
+            consent = new_signer().consent(self.root.network(), self.admin.key())
+            self.admin.enroll(consent, Role.DEVICE, even_if_stale=True)
+        self.meet(self.admin, self.root)
+
+    @contextlib.asynccontextmanager
+    async def backlog(self):
+        air = Air()
+        root, slow = Watched(self.root, air, False), Watched(self.phones[0], air, False)
+        answer, slow.radio.on_heard = slow.radio.on_call, lambda *_: None
+
+        async def answer_slowly(stream):
+            async def receive(at_once=stream.receive):
+                data = await at_once()
+                await asyncio.sleep(len(data) / SLOW_BYTES_PER_SECOND)
+                return data
+
+            stream.receive = receive
+            await answer(stream)
+
+        slow.radio.on_call = answer_slowly
+        async with running(root, slow):
+            await eventually(lambda: any(meeting.progress().facts_received for meeting in slow.under_way))
+            yield air
+
+    def test_a_roster_overtakes_it(self):
+        async def play():
+            async with self.backlog():
+                roster = self.root.sign_roster("north", [self.phones[0].key()], even_if_stale=True)
+                await eventually(lambda: self.phones[0].fact(roster.id))
+
+        asyncio.run(play())
+
+    def test_another_neighbour_is_dialed_meanwhile(self):
+        async def play():
+            async with self.backlog() as air:
+                other = Watched(self.phones[1], air, False)
+                other.radio.on_heard = lambda *_: None
+                async with running(other):
+                    await eventually(lambda: other.meetings)
+
+        self.meet(self.phones[1], self.root)
+        asyncio.run(play())
