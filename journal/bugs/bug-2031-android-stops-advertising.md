@@ -6,4 +6,4 @@ A call ends an advertising set, and Android starts it again only if it has no du
 
 The transport now keeps the set, and enables it for the time that it has left whenever a peer connects. If none is left it asks the schedule for a new beacon.
 
-**Neither the bug nor the fix was run on Android.** `anAdvertisementGoesOnAfterEachCallerUntilItsLifeIsOver` tests only the timing, on a desktop JVM, in `scripts/test-platforms android`, which CI does not run.
+**Neither the bug nor the fix was run on Android.** `anAdvertisementGoesOnAfterEachCallerUntilItsLifeIsOver` tests only the timing, on a desktop JVM, in `scripts/test-bindings`.
