@@ -13,3 +13,8 @@ But `is_answer_due` in `checker/contract/refusals.py` excuses an unsettled subtr
 
 That was read from the record. The story was not staged, so why the subtree stayed unsettled is inferred. The judge is unchanged, and the run was not repeated.
 A narrow excuse would need the meeting to name the subtree, and the peer to have learned of its fall during that meeting.
+
+## A later try to stage it
+
+The story was played in the library 192 times: with a whole and a partial device, either side dialing, and the enrollment and the revocation arriving up to 60 ms apart, at each 25 ms of the meeting. No meeting left the admin unsettled, so the record had a further cause, and there is still no test.
+If its reason was that too much had changed, the schedule now dials again after 2 s, as for [bug 1770](bug-1770-two-meetings-at-once.md).

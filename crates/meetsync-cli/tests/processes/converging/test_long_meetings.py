@@ -80,6 +80,51 @@ class LongMeetings(ProcessTest):
         self.begin_backlog(self.root, f"{peers}\nmax_meetings = 1")
         self.assert_a_roster_reaches(self.busy)
 
+    def test_a_caller_that_loses_its_place_still_gets_the_revocations(self):
+        self.root.stop()
+        (self.root.dir / "config.toml").write_text("max_meetings = 1")
+        self.root.serve()
+        self.gate.meet(self.root)
+        stolen = enroll(self.root, 40)
+        self.gate.meet(self.root)
+        for key in stolen:
+            self.assertEqual(self.root.api("POST", "/v1/revocations", {"key": key})[0], 200)
+        meeting = self.gate.start("meet", self.slow_link_to(self.root))
+        self.assertTrue(
+            comes_to_hold(lambda: meeting.poll() is not None or self.root.api("GET", "/v1/activity")[1]["meetings"])
+        )
+        self.busy.meet(self.root)
+        meeting.wait()
+        self.assertEqual({self.gate.standing(key) for key in stolen}, {"revoked"})
+
+
+class SilentPeers(ProcessTest):
+    def test_one_that_takes_the_call_and_says_nothing_holds_no_place(self):
+        root, servers = self.founder(), [socket.create_server(("127.0.0.1", 0)) for _ in range(2)]
+        peers = ", ".join(f'"127.0.0.1:{server.getsockname()[1]}"' for server in servers)
+        (root.dir / "config.toml").write_text(f"peers = [{peers}]\nmax_meetings = 1")
+        spoken_to = set()
+
+        def listen(server):
+            with contextlib.suppress(OSError):
+                while True:
+                    with server.accept()[0] as caller:
+                        while caller.recv(4096):
+                            spoken_to.add(server)
+                    spoken_to.discard(server)
+
+        for server in servers:
+            self.addCleanup(server.close)
+            in_background(listen, server)
+        root.serve()
+
+        def both_calls_stay_open():
+            before = len(spoken_to)
+            time.sleep(0.5)
+            return before == len(spoken_to) == 2
+
+        self.assertTrue(comes_to_hold(both_calls_stay_open))
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -39,7 +39,7 @@ use entry::{AddressEntry, AddressSource, DialQueue, Rumor};
 use hanging_up::Patience;
 pub use meter::Meter;
 pub use tasks::{Attempt, Next, Peer};
-use tries::{Ending, Stage, Try};
+use tries::{Ending, Stage, Try, was_worth_its_opening};
 use urgency::{Round, Urgency};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -414,6 +414,7 @@ impl Schedule {
             Ending::HungUp => {
                 entry.patience = entry.patience.after_hanging_up(report, self.budget.longest_wait)
             }
+            Ending::Broken if was_worth_its_opening(report) => entry.breaks = 1,
             Ending::Broken => entry.breaks = entry.breaks.saturating_add(1),
             Ending::Finished | Ending::Hindered => (entry.breaks, entry.patience) = (0, Patience::default()),
             Ending::NoConnection | Ending::Unproved | Ending::AtByteLimit => {}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Attempt;
-use super::budget::Payment;
+use super::budget::{Payment, moved_bytes};
 use super::debt::Debt;
 use super::entry::DialQueue;
 use super::hanging_up::Patience;
@@ -79,4 +79,13 @@ impl Ending {
             _ => Attempt::Unreachable,
         }
     }
+}
+
+/// Whether a meeting has moved so many facts that its opening was a small part of it. A thief who pays that much for
+/// each try could as well keep one meeting open.
+pub fn was_worth_its_opening(report: &Report) -> bool {
+    const LEAST_FACTS: u64 = 8;
+    const LEAST_BYTES: u64 = 16 << 10;
+    report.facts_received.saturating_add(report.facts_sent) >= LEAST_FACTS
+        && moved_bytes(report) >= LEAST_BYTES
 }

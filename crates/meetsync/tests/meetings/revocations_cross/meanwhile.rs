@@ -17,8 +17,18 @@ fn lost_devices(net: &Network, team: usize, count: usize) -> (Vec<Fact>, Vec<Fac
 
 #[test]
 fn revocations_that_come_together_all_overtake_a_backlog_even_among_a_thiefs() {
+    assert_all_overtake_a_backlog(30);
+}
+
+#[test]
+#[should_panic(expected = "some wait for the next meeting")] // Known issue: bug 2062.
+fn also_if_they_are_more_than_the_cap_on_late_facts() {
+    assert_all_overtake_a_backlog(150);
+}
+
+fn assert_all_overtake_a_backlog(revocations: usize) {
     let net = Network::new();
-    let (enrollments, honest) = lost_devices(&net, 2, 30);
+    let (enrollments, honest) = lost_devices(&net, 2, revocations);
     let (minted, junk) = lost_devices(&net, 20, 400);
     let backlog = net.filler_in(10..20, 6000);
     both_ways(|order| {
@@ -32,7 +42,7 @@ fn revocations_that_come_together_all_overtake_a_backlog_even_among_a_thiefs() {
                 .is_some()
         });
         assert!(count_held(&phone, &backlog) < backlog.len());
-        assert_eq!(count_held(&phone, &honest), honest.len());
+        assert_eq!(count_held(&phone, &honest), honest.len(), "some wait for the next meeting");
     });
 }
 
@@ -82,4 +92,15 @@ fn a_meeting_in_which_too_much_changed_is_followed_by_another_whatever_the_budge
     net.clock.advance(std::time::Duration::from_secs(2));
     assert!(matches!(schedule.next_task(), Next::Dial { .. }), "{report:?}");
     net.meet(&tablet, &depot, 60.0).assert_both(Outcome::Complete);
+}
+
+#[test]
+#[should_panic(expected = "they wait behind the backlog")] // Known issue: bug 2304.
+fn an_admins_latest_enrollments_overtake_her_earlier_ones() {
+    let net = Network::new();
+    let (backlog, latest) = (lost_devices(&net, 2, 4000).0, lost_devices(&net, 2, 8).0);
+    let (depot, phone) = net.pair(&[]);
+    give(&depot, &[&backlog[..], &latest].concat());
+    net.meet(&depot, &phone, 2.0);
+    assert_eq!(count_held(&phone, &latest), latest.len(), "they wait behind the backlog");
 }

@@ -60,6 +60,13 @@ impl<Origin: Copy + Eq + Hash, Entry> FairCap<Origin, Entry> {
         candidates.first().copied()
     }
 
+    /// Gives an entry's place to another, which counts as the newest of that origin.
+    pub fn replace(&mut self, is_leaving: impl Fn(&Entry) -> bool, entry: Entry) {
+        let Some(index) = self.entries.iter().position(|(_, entry)| is_leaving(entry)) else { return };
+        let (origin, _) = self.entries.remove(index);
+        self.entries.push((origin, entry));
+    }
+
     pub fn leave(&mut self, is_leaving: impl Fn(&Entry) -> bool) {
         self.entries.retain(|(_, entry)| !is_leaving(entry));
     }

@@ -72,6 +72,10 @@ impl Link {
         Some(OpenMeeting { address: self.address.clone(), dialed: self.side == Side::Dialer, report })
     }
 
+    pub fn has_heard_anything(&self) -> bool {
+        self.so_far.lock().as_ref().is_some_and(|report| report.bytes_received > 0)
+    }
+
     /// Waits until what the peer has said `is_enough`, or it has gone. If that cannot be watched, it does not wait.
     #[expect(unsafe_code, reason = "no safe wrapper exists")]
     pub async fn wait_until_said(&self, is_enough: impl Fn(&[u8]) -> bool) {

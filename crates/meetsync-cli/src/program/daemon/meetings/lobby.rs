@@ -26,6 +26,8 @@ const SHARED_PLACES: usize = 64;
 pub const MAX_WAITING: usize = 2048;
 /// No caller loses its place sooner. It is enough for a handshake on a poor link.
 const LEAST_STAY: Duration = Duration::from_secs(1);
+/// How long a meeting that has lost its place to a newer one may go on. Its revocations cross first.
+const TIME_TO_LEAVE: Duration = Duration::from_secs(10);
 /// A dialer speaks at once.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
@@ -36,6 +38,8 @@ pub struct Lobby {
     waiting: Mutex<FairCap<Origin, Caller>>,
     open: Mutex<Vec<Arc<Link>>>,
     shared: Mutex<FairCap<Origin, (Arc<Link>, Instant)>>,
+    /// Those in a place that have been displaced from the meetings, and when each is cut. The earliest is first.
+    leaving: Mutex<Vec<(Arc<Link>, Instant)>>,
     changed: Notify,
 }
 
@@ -53,6 +57,7 @@ impl Lobby {
             waiting: Mutex::new(FairCap::new(MAX_WAITING.min(descriptors::limit() / 8))),
             open: Mutex::default(),
             shared: Mutex::new(FairCap::new(SHARED_PLACES)),
+            leaving: Mutex::default(),
             changed: Notify::new(),
         }
     }
@@ -83,10 +88,11 @@ impl Lobby {
     /// Waits for a caller that can be given a place. It keeps that until [`Lobby::leave`].
     pub async fn next(&self) -> Caller {
         loop {
+            let next_to_leave = self.cut_lingering();
             if let Some(caller) = self.give_place() {
                 return caller;
             }
-            let look_again = self.make_room();
+            let look_again = self.make_room().into_iter().chain(next_to_leave).min();
             tokio::select! {
                 () = self.changed.notified() => {}
                 () = sleep_until(look_again.unwrap_or_else(Instant::now)), if look_again.is_some() => {}
@@ -97,7 +103,28 @@ impl Lobby {
     pub fn leave(&self, link: &Arc<Link>) {
         self.open.lock().retain(|other| other != link);
         self.shared.lock().leave(|(other, _)| other == link);
+        self.leaving.lock().retain(|(other, _)| other != link);
         self.changed.notify_one();
+    }
+
+    /// Gives the place of a caller that has been admitted to the meeting that it displaces. So in a crowd, callers do
+    /// not cut each other before anything has crossed, and there are no more threads than places.
+    pub fn swap(&self, admitted: &Arc<Link>, displaced: Arc<Link>) {
+        let (mut open, mut shared) = (self.open.lock(), self.shared.lock());
+        if let Some(place) = open.iter_mut().find(|link| *link == admitted) {
+            *place = displaced.clone();
+        } else {
+            shared.replace(|(link, _)| link == admitted, (displaced.clone(), Instant::now()));
+        }
+        self.leaving.lock().push((displaced, Instant::now() + TIME_TO_LEAVE));
+        self.changed.notify_one();
+    }
+
+    /// Returns when the next is to be cut.
+    fn cut_lingering(&self) -> Option<Instant> {
+        let mut leaving = self.leaving.lock();
+        leaving.extract_if(.., |(_, until)| *until <= Instant::now()).for_each(|(link, _)| link.interrupt());
+        leaving.first().map(|(_, until)| *until)
     }
 
     pub fn cut_all(&self) {

@@ -96,11 +96,13 @@ impl Meetings {
     }
 
     fn admit(&self, link: &Arc<Link>, chain: Vec<Key>) {
-        self.strangers.leave(link);
+        // It stays locked, so that a displaced meeting which ends just now gives up its new place too.
         let mut admitted = self.admitted.lock();
         if let Some(displaced) = admitted.enter(chain, link.clone()) {
-            tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one");
-            displaced.cut();
+            tracing::warn!(address = displaced.address(), "too many meetings at once; cutting one soon");
+            self.strangers.swap(link, displaced);
+        } else {
+            self.strangers.leave(link);
         }
     }
 }
@@ -115,8 +117,8 @@ impl Drop for Registration {
     fn drop(&mut self) {
         let meetings = &self.node.meetings;
         self.link.cut();
-        meetings.strangers.leave(&self.link);
         meetings.admitted.lock().leave(|link| *link == self.link);
+        meetings.strangers.leave(&self.link);
         meetings.dialed.lock().retain(|(_, link)| *link != self.link);
     }
 }
@@ -188,11 +190,15 @@ pub async fn dial_any(
 ) -> Result<Report, ApiError> {
     let mut unproved = None;
     loop {
-        let (socket, _turn) = match connect_in_turn(node, name, &mut untried, dialed).await {
+        let (socket, turn) = match connect_in_turn(node, name, &mut untried, dialed).await {
             Ok(connected) => connected,
             Err(error) => return unproved.ok_or_else(|| unreachable(name, &untried, &error)),
         };
-        let report = dial_over(node, socket, name.into(), limits, dialed).await?;
+        let link = Arc::new(Link::new(socket, name.into(), Side::Dialer));
+        let report = tokio::select! {
+            report = meet_dialed(node, link.clone(), limits, dialed) => report?,
+            never = node.meetings.dial_turns.hold(turn, dialed, &link) => match never {},
+        };
         if report.peer.is_some() {
             return Ok(report);
         }
@@ -250,6 +256,7 @@ impl Dialed {
 }
 
 /// As [`dial`], on a socket that is connected already and does not block.
+#[cfg_attr(not(target_os = "linux"), expect(dead_code))]
 pub async fn dial_over(
     node: &Arc<Node>,
     socket: Socket,
@@ -257,7 +264,15 @@ pub async fn dial_over(
     limits: Limits,
     dialed: Dialed,
 ) -> Result<Report, ApiError> {
-    let link = Arc::new(Link::new(socket, address, Side::Dialer));
+    meet_dialed(node, Arc::new(Link::new(socket, address, Side::Dialer)), limits, dialed).await
+}
+
+async fn meet_dialed(
+    node: &Arc<Node>,
+    link: Arc<Link>,
+    limits: Limits,
+    dialed: Dialed,
+) -> Result<Report, ApiError> {
     node.meetings.dialed.lock().push((dialed, link.clone()));
     let _registration = Registration { node: node.clone(), link: link.clone() };
 

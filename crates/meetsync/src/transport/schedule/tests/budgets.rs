@@ -330,3 +330,28 @@ fn idle_meetings_on_a_metered_link_write_nothing() {
     assert!(phone.live(DAY, 10 * SECOND, |_| {}) > 800);
     assert_eq!(phone.saves, 0);
 }
+
+#[test]
+fn a_link_that_drops_every_meeting_is_dialed_again_at_once_only_while_much_crosses() {
+    let tries = |facts_received: u64| {
+        let ((mut schedule, clock), mut tries) = (with_one_peer(), 0);
+        let (peer, fault) = (Some(KEY), Some(crate::Fault::Link));
+        let report = Report {
+            facts_received,
+            bytes_received: 3000 + 150 * facts_received,
+            peer,
+            fault,
+            ..Report::default()
+        };
+        for _ in 0..100 {
+            if let Some(address) = start(&mut schedule) {
+                schedule.ended(&address, Some(&report));
+                tries += 1;
+            }
+            clock.pass(SHORTEST_PAUSE);
+        }
+        tries
+    };
+    assert_eq!(tries(200), 100);
+    assert!(tries(1) <= 1 + 3 + 16 + 6 + 7);
+}
