@@ -101,3 +101,32 @@ fn new_revocations_cross_beside_more_old_ones_of_other_scopes_than_a_meeting_nam
         }
     });
 }
+
+/// Whether a phone that holds so many revocations by each device of another region takes the orphan of a tablet there.
+fn takes_orphan_beside(each: usize, revoker: fn(&Network) -> &Member) -> bool {
+    let net = Network::new();
+    let depot = net.device(&net.root, &[]);
+    // A region has room for 128.
+    let small = Settings { caps: Caps { orphans_in_network: 512, ..settings().caps }, ..keeping(&["r0"]) };
+    let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
+    reconcile([&phone, &depot]);
+    for device in net.teams[4..].iter().step_by(3).flat_map(|team| &team[1..]) {
+        give(&phone, &replaced(&net, device, each, 0).1);
+    }
+    let tablet = net.enroll(&net.teams[1][0], Role::Device);
+    give(&depot, &[tablet.enrollment(), net.revoke(revoker(&net), &tablet), net.depose(1)]);
+    reconcile([&phone, &depot]);
+    is_revoked(&phone, &tablet)
+}
+
+#[test]
+fn revoked_subkeys_of_another_region_leave_room_for_its_orphans() {
+    assert!(takes_orphan_beside(5, |net| &net.teams[1][0]));
+    assert!(takes_orphan_beside(5, |net| &net.coordinators[1]));
+}
+
+#[test]
+#[should_panic(expected = "takes_orphan_beside")] // Known issue: bug 2401.
+fn so_do_twice_as_many() {
+    assert!(takes_orphan_beside(10, |net| &net.teams[1][0]));
+}
