@@ -38,3 +38,10 @@ A power loss before the system has written the third copy back makes it old. A t
 On real daemons it tried all 45 pairs of ten faults: an old head, an old or missing third copy, an old manifest, a flipped bit, a spoilt byte, a cut log, and a lost index, card files or second copy. An audit and a kill followed each.
 No device that had lost a fact counted as caught up, and no revoked key came back. The argument for what is forced holds for a log that is cut. A spoilt byte in the first commit behind three old copies is no different, but later whole commits behind it would show that it was no torn write, and are not looked for.
 The changed tests reach the same code as before, and assert the same.
+
+## Later commits are now looked for
+
+**Partly fixed.** A start searches what lies behind the last whole commit. If an intact record follows the end of another commit there, that is damage: the repair keeps them all, and the device catches up. The test is `whole_commits_behind_a_spoilt_one_are_kept_though_every_copy_of_the_head_is_old`.
+One write can hold several commits, so a power cut that keeps only its later pages now costs a meeting too.
+
+**Left:** a cut log behind three old heads, as above. So is a spoilt last record with only one commit behind it, which looks like one torn commit.

@@ -25,3 +25,8 @@ The call that finds damage waits for three syncs.
 **Left:** a disk that takes no write still forgets, until the damage is read again.
 
 An independent check read it, and killed real daemons after an audit in [45 pairs of faults](bug-85-an-old-head-hid-a-loss.md#the-independent-check). It found no fault, but did not time a kill to fall before the repair.
+
+## On a full disk
+
+**Fixed.** If the note cannot be written, an empty one is made, which needs no block. A note that is empty or cannot be read now counts as damage, where it counted as none. That can cost a needless repair, which loses nothing. The test is `damage_that_was_found_on_a_full_disk_outlasts_a_restart`.
+A disk that takes no change at all cannot remember anything.

@@ -29,3 +29,9 @@ A commit of ten facts was stopped at each of its five steps. On a disk that then
 **To only sync those commits, where they cannot be written again, was built and measured.** All ten starts then succeed. But after a failed sync the pages count as clean, so the device held ten facts, of which one outlasted a power cut. That breaks promise 1, on just the kind of disk that takes no write.
 
 `a_disk_that_takes_no_write_starts_after_a_kill_in_a_commit` is an expected failure, and `what_such_a_start_holds_outlasts_a_power_cut` guards against that fix.
+
+## The rest is fixed
+
+**Fixed.** Such a start now succeeds with the store halted: it swaps revocations, and answers nothing. Maintenance starts the store again once the disk takes writes, with no repair, so the device stays caught up.
+
+The marked test passes, and `such_a_start_goes_on_once_the_disk_takes_writes_and_has_lost_nothing` is new. `what_such_a_start_holds_outlasts_a_power_cut` counted a device that had not started as holding nothing, and now counts a halted one so too.

@@ -34,3 +34,8 @@ A device that hands on its second copy now skips the sector too, where it skippe
   That loosens a fault test, and nobody else has checked it, so it was not kept. It was not run on a real program.
 
 In both the error names the file. A person can copy what is readable with `ddrescue`, or remove the manifest, and the device then repairs itself.
+
+## The manifest is fixed
+
+**Partly fixed.** A manifest that fails before and after another file could be read now counts as lost (`unless_bad_sector` in `store/files.rs`), and its marked test passes. That costs a repair and a meeting, where it took a person. `NoFalseDamage` counts that sector as harm.
+The note of the bad sectors is read by the same rule. It used to count as empty after any failed read.

@@ -1,6 +1,7 @@
 //! Opens a store. However large it is, this reads only the manifest, each table's totals and the unflushed
 //! tail of the log.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::appender::Appender;
@@ -18,6 +19,9 @@ use super::{ManifestCache, STORE_FORMAT, Store, StoreOptions, files};
 use crate::fact::{NetworkId, verify_on};
 use crate::platform::Disk;
 
+/// Why a store halts whose disk takes no write after a kill. Its files are sound, so the repair only starts it again.
+pub(super) const NOT_REWRITTEN: &str = "its last commit could not be made durable";
+
 impl Store {
     /// An empty file, from before a conversion until the device has looked at what it says: an earlier release has
     /// confirmed this store, which is not its key's first or has lost facts.
@@ -31,12 +35,12 @@ impl Store {
         mut options: StoreOptions,
         progress: &mut dyn FnMut(u64, u64),
     ) -> Result<Self> {
-        let bad_sectors = BadSectors::on(disk);
+        let bad_sectors = BadSectors::on(disk)?;
         let disk: Arc<dyn Disk> = Arc::new(bad_sectors.clone());
         let health = Arc::<Health>::default();
         let mut empty = Manifest::empty(network, options.new_id);
         empty.coverage.keep = options.keep.clone();
-        let read = Manifest::read_with_format(&*disk);
+        let read = files::unless_bad_sector(&*disk, MANIFEST, || Manifest::read_with_format(&*disk));
         let has_earlier_format = matches!(read, Ok((_, ..STORE_FORMAT)));
         let mut manifest = match read {
             Ok((manifest, _)) if manifest.network != network => return Err(StoreError::Foreign),
@@ -52,7 +56,9 @@ impl Store {
         let is_earlier = manifest.indexing.awaits_conversion && manifest.indexing.has_unconverted_records;
         // A backup from an earlier release has no seal to show this. The sign lasts until the manifest is next written.
         // The second sign can be a false alarm, so it counts only at the upgrade.
-        if files::is_copy(&*disk, MANIFEST) || (is_earlier && files::is_dated_ahead(&*disk, MANIFEST)) {
+        if let Some(file) = unless_damaged(files::open(&*disk, MANIFEST))?
+            && (file.is_copy()? || (is_earlier && file.is_dated_ahead()?))
+        {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
         }
@@ -131,7 +137,7 @@ impl Store {
         }
     }
 
-    fn start(
+    pub(super) fn start(
         &self,
         manifest: &mut Manifest,
         health: &Arc<Health>,
@@ -189,15 +195,22 @@ pub(super) fn load(
     if manifest.indexing.lacks_kinds {
         view.backfill_kinds()?;
     }
-    let head = Head::read(disk)?;
+    let (head, is_sure) = Head::read(disk)?;
     let mut appender = Appender::open(disk, manifest.id, manifest.segment, head.end.max(manifest.indexed))?;
     if !head.fits(disk, manifest)? {
         return Err(damaged("the log is not the one that was acknowledged"));
     }
     let unacknowledged = whole_commits_after(disk, manifest, options, &appender)?;
+    let whole = appender.end() + unacknowledged.len() as u64;
+    let written = manifest.segment + files::open(disk, &SEGMENTS.name(manifest.segment))?.size()?;
+    if written > whole {
+        check_torn(disk, manifest, whole..written, is_sure)?;
+    }
     if !unacknowledged.is_empty() {
         // They may be only in the page cache, which a failed sync can even mark clean, so write them again.
-        appender.overwrite_tail(&unacknowledged)?;
+        appender
+            .overwrite_tail(&unacknowledged)
+            .map_err(|error| damaged(format!("{NOT_REWRITTEN}: {error}")))?;
     }
     for record in view.log.records(manifest.indexed, appender.end()).verified(options.verify_threads) {
         view.index_record(&record?)?;
@@ -209,6 +222,23 @@ pub(super) fn load(
     disk.sync_names()?;
     manifest.remove_other_tables(disk, packing)?;
     Ok((view, appender))
+}
+
+/// Fails with damage if the bytes behind the last whole commit may be more than a torn write.
+fn check_torn(disk: &dyn Disk, manifest: &Manifest, rest: Range<Position>, is_head_sure: bool) -> Result<()> {
+    // The log has been read since the first try, so a second failure is no outage.
+    if !is_head_sure && !matches!(Head::read(disk)?, (head, true) if head.end <= rest.start) {
+        return Err(damaged("the log ends in part of a commit, and a copy of the head is lost"));
+    }
+    let mut records = manifest.open_log(disk, Health::silent())?.records(rest.start, rest.end);
+    let mut has_ended_one = false;
+    while let Some(record) = records.salvage()? {
+        if has_ended_one {
+            return Err(damaged("the log goes on behind a commit that is corrupt"));
+        }
+        has_ended_one = record.ends_commit;
+    }
+    Ok(())
 }
 
 /// The commits that reached the log but not the head. Keeping them makes it harmless if the head is an old

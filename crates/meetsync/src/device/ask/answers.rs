@@ -134,6 +134,8 @@ impl Device {
 
     /// The verdicts, once the pending facts and the remnants that are due have been taken in.
     pub(super) fn settled_trust(&self) -> Result<Trust<'_>, Error> {
+        self.check_process()?;
+        self.store().check_sectors_before_answer(&**self.clock())?;
         loop {
             let trust = self.0.ledger.once_released(|| self.trust())??;
             if self.0.ledger.settle_remnants(trust.view())? {

@@ -4,16 +4,19 @@
 
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::device::Device;
-use crate::fact::Key;
+use crate::fact::{Date, Key};
 use crate::store::{Result, StoreError, View};
 
-/// Where the next part begins. A device may never stay up for a whole pass.
+/// Where the next part begins, and the date of the last. A device may never stay up for a whole pass.
 const NOTE: &str = "scrubbed";
 /// Not at the start, when a meeting is most likely.
 const FIRST_AFTER: Duration = Duration::from_secs(10 * 60);
+/// For a device that has read no part for a day, and so may never stay up for long.
+const FIRST_IF_OVERDUE: Duration = Duration::from_secs(10);
+const OVERDUE_SECONDS: Date = 24 * 60 * 60;
 const EVERY: Duration = Duration::from_secs(60 * 60);
 const PROBE_EVERY: Duration = Duration::from_secs(10);
 const PARTS: u64 = 24;
@@ -29,6 +32,8 @@ struct Plan {
     probe_at: Duration,
     /// It goes before the note, which a full disk may not take.
     cursor: Option<u64>,
+    /// The uptime of the start, until the note has been asked whether a part is overdue.
+    started_at: Option<Duration>,
 }
 
 impl Scrubbing {
@@ -36,7 +41,7 @@ impl Scrubbing {
     /// together, would otherwise all read at once and hold up their meetings.
     pub fn starting_at(uptime: Duration, key: Key) -> Self {
         let due_at = uptime + FIRST_AFTER - Duration::from_secs(key.0[0].into());
-        Self(Plan { due_at, probe_at: uptime + PROBE_EVERY, cursor: None }.into())
+        Self(Plan { due_at, probe_at: uptime + PROBE_EVERY, cursor: None, started_at: Some(uptime) }.into())
     }
 }
 
@@ -52,20 +57,36 @@ impl Device {
         if self.store().has_suspects() {
             return PROBE_EVERY;
         }
-        let (now, scrub_at) = (self.clock().uptime(), self.0.scrubbing.0.lock().due_at);
+        let (now, scrub_at) = (self.clock().uptime(), self.scrub_plan().due_at);
         // A copy that is overdue has failed, and is tried again on another timer.
         let copy_at = self.0.ledger.second_copy_check_at().filter(|at| *at > now);
         let first = copy_at.into_iter().chain(self.0.ledger.home.check_at()).fold(scrub_at, Duration::min);
         first.saturating_sub(now).clamp(SOONEST, EVERY)
     }
 
+    fn scrub_plan(&self) -> MutexGuard<'_, Plan> {
+        let mut plan = self.0.scrubbing.0.lock();
+        if let Some(started_at) = plan.started_at.take() {
+            let joined = self.0.identity.chain.last().unwrap_or(self.charter()).date();
+            let is_old = |date| self.clock().date().abs_diff(date) >= OVERDUE_SECONDS;
+            if is_old(joined)
+                && self.store().read_note::<(u64, Date)>(NOTE).is_none_or(|(_, last)| is_old(last))
+            {
+                // Drawn at each start, so that some short run gets to it.
+                let delay = Duration::from_secs(self.store().random_number() % 256);
+                plan.due_at = started_at + FIRST_IF_OVERDUE + delay;
+            }
+        }
+        plan
+    }
+
     pub(in crate::device) fn is_scrub_due(&self) -> bool {
-        let (now, Plan { due_at, probe_at, .. }) = (self.clock().uptime(), *self.0.scrubbing.0.lock());
+        let (now, Plan { due_at, probe_at, .. }) = (self.clock().uptime(), *self.scrub_plan());
         (now >= due_at && self.store().view().is_ok()) || (now >= probe_at && self.store().has_suspects())
     }
 
     fn probe_if_due(&self) -> bool {
-        let (now, mut plan) = (self.clock().uptime(), self.0.scrubbing.0.lock());
+        let (now, mut plan) = (self.clock().uptime(), self.scrub_plan());
         if now < plan.probe_at || !self.store().has_suspects() {
             return false;
         }
@@ -82,7 +103,7 @@ impl Device {
 
     fn scrub_if_due(&self) -> bool {
         let (now, Ok(view)) = (self.clock().uptime(), self.store().view()) else { return false };
-        let mut plan = self.0.scrubbing.0.lock();
+        let mut plan = self.scrub_plan();
         if now < plan.due_at {
             return false;
         }
@@ -93,8 +114,12 @@ impl Device {
         let cursor = cursor.or_else(|| self.store().read_note(NOTE)).unwrap_or(0);
         let scrubbed =
             self.store().check_sectors_aside().and_then(|()| read_part(&view, cursor)).and_then(|next| {
-                self.0.scrubbing.0.lock().cursor = Some(next);
-                if next == cursor { Ok(()) } else { self.store().write_note(NOTE, &next) }
+                self.scrub_plan().cursor = Some(next);
+                if next == cursor {
+                    Ok(())
+                } else {
+                    self.store().write_note(NOTE, &(next, self.clock().date()))
+                }
             });
         match scrubbed {
             Ok(()) | Err(StoreError::Damaged(_)) => {}

@@ -207,8 +207,7 @@ impl<'a> NewLog<'a> {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> Result<()> {
-        // A compaction must not use the reserve, which is for revocations.
-        if !self.store.has_room_for(bytes.len() as u64) {
+        if !self.store.has_room_to_compact(offset, bytes.len() as u64) {
             return Err(StoreError::Full);
         }
         files::require_positions(self.start + offset + bytes.len() as u64 + 1)?;

@@ -10,13 +10,14 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::progress::Progress;
-use crate::platform::{Disk, File};
-use crate::store::error::{Result, damaged};
+use crate::platform::{Clock, Disk, File, work};
+use crate::store::error::{Result, damaged, unless_damaged};
 use crate::store::log::{Position, SEGMENTS};
 use crate::store::manifest::MANIFEST;
 use crate::store::{Store, files};
@@ -52,6 +53,8 @@ struct Shared {
     /// Spares the usual read a lock.
     has_any_aside: AtomicBool,
     failed_read: Mutex<Option<(String, Range<u64>)>>,
+    /// The uptime from which an answer looks at the sectors that are aside.
+    look_at: Mutex<Duration>,
 }
 
 impl Store {
@@ -68,6 +71,22 @@ impl Store {
         }
     }
 
+    /// As [`Self::check_sectors_aside`], so that no answer lacks a fact that the disk could give. A dead sector can be slow
+    /// to fail, so this takes at most a tenth of the time.
+    pub(crate) fn check_sectors_before_answer(&self, clock: &dyn Clock) -> Result<()> {
+        let shared = &self.bad_sectors.0;
+        if !shared.has_any_aside.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        work::check_may_read()?;
+        let (mut look_at, start) = (shared.look_at.lock(), clock.uptime());
+        if start >= *look_at {
+            self.check_sectors_aside()?;
+            *look_at = start + 10 * clock.uptime().saturating_sub(start);
+        }
+        Ok(())
+    }
+
     /// Fails with damage if a sector that was set aside can be read again.
     pub(crate) fn check_sectors_aside(&self) -> Result<()> {
         let is_back = !self.bad_sectors.those_back().is_empty();
@@ -77,11 +96,20 @@ impl Store {
 }
 
 impl BadSectors {
-    pub fn on(disk: Arc<dyn Disk>) -> Self {
-        let sectors: Sectors = files::read_note(&*disk, NOTE).unwrap_or_default();
-        let (changing, failed_read) = Default::default();
+    pub fn on(disk: Arc<dyn Disk>) -> Result<Self> {
+        let note =
+            unless_damaged(files::unless_bad_sector(&*disk, NOTE, || files::read_whole(&*disk, NOTE)))?;
+        let sectors: Sectors = note.and_then(|note| postcard::from_bytes(&note).ok()).unwrap_or_default();
+        let (changing, failed_read, look_at) = Default::default();
         let has_any_aside = sectors.values().any(Sector::is_aside).into();
-        Self(Arc::new(Shared { disk, changing, sectors: sectors.into(), has_any_aside, failed_read }))
+        Ok(Self(Arc::new(Shared {
+            disk,
+            changing,
+            sectors: sectors.into(),
+            has_any_aside,
+            failed_read,
+            look_at,
+        })))
     }
 
     pub fn has_suspect(&self) -> bool {

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crate::platform::Disk;
-use crate::store::error::{Result, damaged};
+use crate::store::error::{Result, damaged, unless_damaged};
 use crate::store::health::Health;
 use crate::store::log::Position;
 use crate::store::manifest::Header;
@@ -22,7 +22,9 @@ pub fn keep(disk: &Arc<dyn Disk>, manifest: &Header, health: &Health) {
     health.on_damage(Box::new(move |what| {
         let note: Note = (id, rebuilt_at, what.to_owned());
         if let Ok(bytes) = postcard::to_stdvec(&note)
-            && let Err(error) = files::write_whole(&*disk, NOTE, bytes)
+            && files::write_whole(&*disk, NOTE, bytes).is_err()
+            // An empty one takes no room.
+            && let Err(error) = disk.create(NOTE).and_then(|_| disk.sync_names())
         {
             tracing::warn!(%error, "could not note the damage, so a restart may forget it");
         }
@@ -31,11 +33,13 @@ pub fn keep(disk: &Arc<dyn Disk>, manifest: &Header, health: &Health) {
 
 /// Fails with the damage that was noted, if any.
 pub fn check(disk: &dyn Disk, manifest: &Header) -> Result<()> {
-    match files::read_whole(disk, NOTE).ok().and_then(|bytes| postcard::from_bytes::<Note>(&bytes).ok()) {
-        Some((id, rebuilt_at, what)) if (id, rebuilt_at) == (manifest.id, manifest.rebuilt_at) => {
-            Err(damaged(what))
-        }
-        _ => Ok(()),
+    if unless_damaged(files::open(disk, NOTE))?.is_none() {
+        return Ok(());
+    }
+    match files::read_note::<Note>(disk, NOTE) {
+        Some((id, rebuilt_at, _)) if (id, rebuilt_at) != (manifest.id, manifest.rebuilt_at) => Ok(()),
+        Some((.., what)) => Err(damaged(what)),
+        None => Err(damaged("an earlier run has found damage")),
     }
 }
 

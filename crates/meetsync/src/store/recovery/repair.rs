@@ -47,6 +47,21 @@ impl Store {
         let (_no_commit, mut appender) = (self.commits.pause(), self.appender.lock());
         let damaged = self.health();
         let what = damaged.damage().cloned().unwrap_or_default();
+        if what.starts_with(opening::NOT_REWRITTEN) {
+            let health = Arc::new(damaged.after_repair());
+            match self.start(&mut manifest, &health, None) {
+                Ok((view, reopened)) => {
+                    damage_note::keep(&self.disk, &manifest, &health);
+                    (*appender, *self.current.write()) = (Some(reopened), view);
+                    return Ok(());
+                }
+                Err(StoreError::Damaged(why)) if why.starts_with(opening::NOT_REWRITTEN) => {
+                    return Err(std::io::Error::other(why).into());
+                }
+                Err(StoreError::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         if what == NOT_UNDONE && manifest.damage.is_none() {
             // The old log is whole, and has taken no commit since. The new one would pass for half of a commit.
             manifest.write(disk)?;
@@ -58,7 +73,7 @@ impl Store {
         damage_note::remove(disk)?;
         self.bad_sectors.take_back()?;
         let is_restored = self.restore(&manifest)?;
-        let head = unless_damaged(Head::read(disk))?;
+        let (head, is_head_sure) = unless_damaged(Head::read(disk))?.unzip();
         // A head that is older than the manifest cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
         let fits = head.filter(is_current).map_or(Ok(false), |head| head.fits(disk, &manifest));
@@ -114,7 +129,8 @@ impl Store {
         let is_whole = manifest.extents().iter().all(|old| covers(&repaired.closed, old, acknowledged));
         // Records beyond the head may be half of a commit, such as an enrollment without its revocation.
         let has_fragments = repaired.closed.last().is_some_and(|last| last.end > acknowledged);
-        let keeps_past = is_whole && !has_fragments;
+        let may_be_cut = is_head_sure == Some(false) && segments.iter().any(|it| it.end > acknowledged);
+        let keeps_past = is_whole && !has_fragments && !may_be_cut;
         if keeps_past {
             (repaired.caught_up, repaired.made_with) = (manifest.caught_up, manifest.made_with);
         }

@@ -189,7 +189,7 @@ impl<'a> Restoring<'a> {
     /// Whether the manifest is. If only the ids differ, the head may be the file that does not belong.
     fn is_of_another_store(&self) -> Result<bool> {
         let Self { disk, manifest, .. } = *self;
-        Ok(unless_damaged(Head::read(disk))?.is_some_and(|head| head.store != manifest.id)
+        Ok(unless_damaged(Head::read(disk))?.is_some_and(|(head, _)| head.store != manifest.id)
             && unless_damaged(manifest.log_checksum_up_to(disk, manifest.indexed))?
                 != Some(manifest.log_checksum))
     }

@@ -147,7 +147,6 @@ fn a_wiped_store_gets_past_a_bad_sector_of_the_second_copy() {
 }
 
 #[test]
-#[should_panic(expected = "it waits for a person")] // Known issue: bug 991.
 fn a_start_gets_past_a_bad_sector_of_the_manifest() {
     let net = Network::new();
     let Tablet { store, owner, .. } = Tablet::new(&net, &net.teams[20][4], &[], settings());
@@ -212,7 +211,6 @@ fn starts_after<'a>(
 }
 
 #[test]
-#[should_panic(expected = "it waits for room")] // Known issue: bug 990.
 fn a_disk_that_takes_no_write_starts_after_a_kill_in_a_commit() {
     let net = Network::new();
     let facts = net.filler(10);
@@ -225,6 +223,10 @@ fn what_such_a_start_holds_outlasts_a_power_cut() {
     let (facts, mut most) = (net.filler(10), 0);
     let starts = [DiskFault::Kill, DiskFault::Error].map(|fault| starts_after(&net, fault, &facts));
     for (store, device) in starts.into_iter().flatten() {
+        // One that only swaps revocations claims to hold none of them, like one that has not started.
+        let device = device.filter(|it| {
+            !matches!(it.fact(&facts[0].id()), Err(meetsync::Error::Disk(meetsync::DiskError::Damaged(_))))
+        });
         let held = device.map_or(0, |device| count_held(&device, &facts));
         let platform = Platform { disk: store.durable(), ..net.platform() };
         let device = Device::open(platform, net.teams[20][4].identity(), settings()).unwrap();
@@ -232,4 +234,17 @@ fn what_such_a_start_holds_outlasts_a_power_cut() {
         most = most.max(held);
     }
     assert_eq!(most, facts.len());
+}
+
+#[test]
+fn such_a_start_goes_on_once_the_disk_takes_writes_and_has_lost_nothing() {
+    let net = Network::new();
+    let facts = net.filler(10);
+    for (store, device) in starts_after(&net, DiskFault::Kill, &facts) {
+        let device = device.unwrap();
+        drop(device.maintain());
+        store.stop_failing();
+        while device.maintain().unwrap() {}
+        assert!(device.status().unwrap().caught_up);
+    }
 }

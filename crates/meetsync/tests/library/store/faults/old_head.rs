@@ -67,3 +67,23 @@ fn a_loss_is_noticed_though_every_copy_of_the_head_is_old() {
     let (held, is_caught_up) = after(&["head", "acknowledged"], 0, |log, at| log.truncate(at));
     assert!(held == 3 || !is_caught_up, "it has not noticed");
 }
+
+#[test]
+fn whole_commits_behind_a_spoilt_one_are_kept_though_every_copy_of_the_head_is_old() {
+    assert_eq!(after(&["head", "acknowledged"], 0, |log, at| log[at] ^= BEYOND_CORRECTION), (2, false));
+}
+
+#[test]
+fn a_cut_log_is_noticed_though_the_only_new_copy_of_the_head_cannot_be_read() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let (old_head, facts) = (tablet.store.image()["head"].clone(), net.filler(5));
+    give(&tablet.device, &facts);
+    let mut image = tablet.store.image();
+    image.insert("head".into(), old_head);
+    image.get_mut(LOG).unwrap().pop();
+    tablet.store.restore(image);
+    tablet.store.spoil("acknowledged", 0);
+    let tablet = tablet.mended();
+    assert_eq!((count_held(&tablet.device, &facts), tablet.device.status().unwrap().caught_up), (4, false));
+}

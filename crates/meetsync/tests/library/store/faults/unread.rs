@@ -1,16 +1,30 @@
 //! Damage must be found although nobody asks for what it hit, and not be forgotten once it is found.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use meetsync::fact::Fact;
-use meetsync::{DiskError, Error};
+use meetsync::platform::Clock;
+use meetsync::{Device, DiskError, Error, Platform};
 use meetsync_testkit::Network;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{maintain, settings};
 
-use super::support::{Tablet, find};
+use super::support::{LOG, Tablet, find};
 
 const HOUR: Duration = Duration::from_secs(60 * 60);
+
+struct WithCalendar(Arc<dyn Clock>);
+
+impl Clock for WithCalendar {
+    fn uptime(&self) -> Duration {
+        self.0.uptime()
+    }
+
+    fn date(&self) -> u32 {
+        self.uptime().as_secs() as u32
+    }
+}
 
 /// All that it holds is indexed, so a start reads none of it.
 fn depot<'a>(net: &'a Network, facts: &[Fact]) -> Tablet<'a> {
@@ -112,4 +126,38 @@ fn a_job_that_keeps_failing_does_not_keep_it_from_looking() {
     net.clock.advance(HOUR);
     drop(tablet.device.maintain());
     assert!(matches!(tablet.device.status(), Err(Error::Disk(DiskError::Damaged(_)))));
+}
+
+#[test]
+fn a_device_that_never_runs_for_two_minutes_finds_it() {
+    let net = Network::new();
+    let facts = net.filler(200);
+    let tablet = depot(&net, &facts);
+    let log = tablet.log();
+    tablet.flip(find(&log, &facts[100].signature().0), 1);
+    let Tablet { store, owner, device, .. } = tablet;
+    drop(device);
+    for _ in 0..72 {
+        net.clock.advance(HOUR);
+        let clock = Arc::new(WithCalendar(net.platform().clock));
+        let platform = Platform { disk: Arc::new(store.clone()), clock, ..net.platform() };
+        let device = Device::open(platform, owner.identity(), settings()).unwrap();
+        net.clock.advance(Duration::from_secs(100));
+        while device.needs_maintenance() {
+            device.maintain().unwrap();
+        }
+    }
+    assert!(store.image()[LOG] == log, "the damage went unseen");
+}
+
+#[test]
+fn damage_that_was_found_on_a_full_disk_outlasts_a_restart() {
+    let net = Network::new();
+    let facts = net.filler(200);
+    let mut tablet = depot(&net, &facts);
+    tablet.flip(find(&tablet.log(), &facts[100].signature().0), 1);
+    tablet = tablet.restart();
+    tablet.store.leave_free(0);
+    assert!(matches!(tablet.device.fact(&facts[100].id()), Err(Error::Disk(DiskError::Damaged(_)))));
+    assert!(tablet.restart().device.status().is_err(), "it has forgotten");
 }
