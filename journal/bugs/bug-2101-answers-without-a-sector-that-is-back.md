@@ -17,3 +17,4 @@ Failed reads before answers, on such a device only. After a try that took some t
 ## What is left
 
 While the sector stays unreadable, a device that has caught up answers without it, as after any other loss. Refusing until a person gives the sector up was not built: one dead sector would stop a phone for good, which `one_under_an_invalid_pending_fact_stops_answers_only_until_the_repair` forbids.
+The marked test is `no_answer_lacks_the_facts_of_one_that_is_still_aside`.

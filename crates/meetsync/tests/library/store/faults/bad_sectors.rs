@@ -146,20 +146,35 @@ fn one_under_an_invalid_pending_fact_stops_answers_only_until_the_repair() {
     assert!(tablet.device.is_trusted(&net.teams[1][0].key()).unwrap());
 }
 
-#[test]
-fn no_answer_lacks_the_facts_of_one_that_is_back() {
-    let net = Network::new();
+/// It has caught up since. The sector has the only copy of a roster, which removes the fourth member of team 1.
+fn with_a_removal_aside(net: &Network) -> (Tablet<'_>, Fact) {
     let team = &net.teams[1];
     let [first, removal] = [net.roster(&team[0], 1, team), net.roster(&team[0], 2, &team[..3])];
     let padding = || net.filler_in(10..20, 100);
     let history = [vec![first.clone()], padding(), vec![removal.clone()], padding()].concat();
-    let tablet = Tablet::new(&net, &net.teams[20][4], &history, settings());
+    let tablet = Tablet::new(net, &net.teams[20][4], &history, settings());
     tablet.device.release_memory().unwrap();
     tablet.store.spoil(LOG, find(&tablet.log(), &removal.signature().0));
     run_for(&tablet, 20);
     let witness = net.device(&net.root, &[first]);
     (0..2).for_each(|_| super::support::dock(&tablet.device, &witness));
     assert!(tablet.device.status().unwrap().caught_up);
+    (tablet, removal)
+}
+
+#[test]
+#[should_panic(expected = "allowed by an older roster")] // Known issue: bug 2101.
+fn no_answer_lacks_the_facts_of_one_that_is_still_aside() {
+    let net = Network::new();
+    let ((tablet, _), team) = (with_a_removal_aside(&net), &net.teams[1]);
+    let answer = tablet.device.is_allowed(&team[3].key(), &team[0].scope);
+    assert!(!matches!(answer, Ok(true)), "allowed by an older roster");
+}
+
+#[test]
+fn no_answer_lacks_the_facts_of_one_that_is_back() {
+    let net = Network::new();
+    let ((tablet, removal), team) = (with_a_removal_aside(&net), &net.teams[1]);
     tablet.store.stop_failing();
     assert!(!matches!(tablet.device.is_allowed(&team[3].key(), &team[0].scope), Ok(true)));
     maintain(&tablet.device);

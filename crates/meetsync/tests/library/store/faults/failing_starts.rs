@@ -248,3 +248,14 @@ fn such_a_start_goes_on_once_the_disk_takes_writes_and_has_lost_nothing() {
         assert!(device.status().unwrap().caught_up);
     }
 }
+
+#[test]
+#[should_panic(expected = "UnknownCursor")] // Known issue: bug 2030.
+fn a_cursor_from_a_full_disk_outlasts_a_restart() {
+    let net = Network::new();
+    let tablet = Tablet::new(&net, &net.teams[20][4], &[], settings());
+    tablet.store.fill_up();
+    give(&tablet.device, &[net.root.revoke(&net.teams[1][3])]);
+    let cursor = tablet.device.status().unwrap().cursor;
+    tablet.restart().device.watch_from(cursor).unwrap();
+}
