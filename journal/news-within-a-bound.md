@@ -33,8 +33,16 @@ Independent checks showed seven ways in which a daemon kept a revocation or a ro
 
 A handshake, a new search and the bytes in flight for each hang-up. Up to 192 KiB beyond a meter for each round. A peer that cuts every meeting gets about 15 tries for each round, where it had one every 2 s. The wire is unchanged, and 0.2.0 sees an ordinary cut.
 
+## Tests
+
+`transport/schedule/tests/histories` plays 200 seeded histories. We undid 25 parts of the design, or built a known trap in, one at a time. The histories caught 18, other tests three, and four passed. A further rule in the judge and three small tests now catch those. The daemon's own turns are only modelled there; `test_long_meetings.py` runs them.
+
+A team of 13 daemons has 2,336 meetings and 8 MB a day, as before. With a peer of 0.2.0 and a flood, a roster crossed in 2.4 s, and a later meeting was complete.
+
 ## What it does not bound
 
+- Bugs [2062](bugs/bug-2062-only-eight-late-revocations.md) in part, and [2304](bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md).
+- Patience counts both directions together. By reading, a short `meet_every` could keep cutting a large roster on a very slow uplink while a backlog comes down. That was not shown.
 - An app that does not call `began`, or `admitted` in Rust, gets no hang-ups.
 - A device that cannot call waits to be asked, as it does with no backlog.
 - False announcements still delay a first meeting. False beacons can now also cut a Bluetooth meeting after 5 to 40 s, if both places are taken.

@@ -1,4 +1,5 @@
 mod budgets;
+mod hanging_up;
 mod histories;
 
 use parking_lot::Mutex;

@@ -118,6 +118,12 @@ fn check_deadlines(story: &Story, peer: &Peer, own: &[&Call], all: &[Call]) -> V
         check(&format!("{news:?}"), at, owed + bound)?;
     }
     for agreed in own.iter().filter(|call| call.news_crossed.is_some()).filter_map(|call| call.connected) {
+        if peer.path == Path::Listed {
+            // Listed peers get a quarter of the routine tries, and rumors may have overdrawn those.
+            let listed = story.peers.iter().filter(|other| other.path == Path::Listed).count() as u32;
+            let turn = story.meet_every * (6 + 4 * listed) / 3;
+            check("asking a depot that cannot call", agreed, agreed + turn + bound)?;
+        }
         check("the meeting to keep fresh what was agreed", agreed, agreed + story.longest_wait + bound)?;
     }
     Ok(())
