@@ -111,7 +111,7 @@ impl Trust<'_> {
             }
         }
         for key in unseen {
-            dropped.extend(self.was_dropped_since(team, key, 0, None)?.then_some(*key));
+            dropped.extend(self.was_ever_dropped(team, key)?.then_some(*key));
         }
         Ok(dropped)
     }

@@ -122,26 +122,11 @@ impl Trust<'_> {
         Ok(self.is_live(&chain)?.then_some(chain))
     }
 
-    /// Whether an edit above `version` has dropped `key`, even one that is cut off. Those by `except` do not count.
-    pub(crate) fn was_dropped_since(
-        &self,
-        team: &Scope,
-        key: &Key,
-        version: u64,
-        except: Option<&Key>,
-    ) -> Result<bool> {
-        for mention in self.view.mentions(team, Some(key))? {
-            let mention = mention?;
-            if mention.version <= version {
-                break;
-            }
-            if mention.what == Mentioned::Dropped
-                && except != Some(&self.view.read(mention.at)?.fact.author())
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// Whether any edit has dropped `key`, even one that is cut off.
+    pub(super) fn was_ever_dropped(&self, team: &Scope, key: &Key) -> Result<bool> {
+        self.view
+            .mentions(team, Some(key))?
+            .process_results(|mut all| all.any(|one| one.what == Mentioned::Dropped))
     }
 
     /// Whether the highest live edit that added or dropped `key` dropped it, and was not signed by `own`.

@@ -33,12 +33,15 @@ pub fn agreed(
     plan.leave_out(&context.keys(&args.except)?);
     let listing = listing(&names, &plan);
     if args.dry_run {
-        let text =
-            format!("This would sign:{listing}\nTo sign just that, run it again with --seen {}", plan.basis);
+        let except = if args.except.is_empty() { "" } else { "the same --except and " };
+        let text = format!(
+            "This would sign:{listing}\nTo sign just that, run it again with {except}--seen {}",
+            plan.basis
+        );
         return context.output.result(&plan, &text).map(|()| None);
     }
     if let Some(basis) = args.seen {
-        // The device refuses if the plan is another by now.
+        // The device refuses if the plan is another by now, or has a key that was left out of that code.
         plan.basis = basis;
     } else if args.yes {
         refuse_unseen(&names, &plan, copies)?;

@@ -173,7 +173,7 @@ impl Device {
         Ok(edit)
     }
 
-    fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {
+    pub(super) fn next_version(&self, trust: &Trust, team: &Scope) -> Result<u64, Error> {
         let highest = trust.highest_version(team)?.unwrap_or(0);
         let is_own = || Ok::<_, Error>(trust.has_signed_version(&self.key(), team, highest)?);
         if highest > self.highest_to_follow() && !is_own()? {

@@ -194,6 +194,34 @@ fn a_late_copy_keeps_both_removals_if_hers_came_after_the_addition() {
 }
 
 #[test]
+fn a_late_copy_keeps_a_removal_at_a_lower_version_with_or_without_its_edit() {
+    let fleet = Fleet::new();
+    for sams in [fleet.edits(&fleet.sam, 1, "", &["ab", "b"]), fleet.rosters(&fleet.sam, 1, &["ab", "b"])] {
+        for hers in [&["abc"][..], &["abd", "abc"]] {
+            let known = [sams.clone(), fleet.edits(&fleet.alma, 2, "ab", hers)].concat();
+            let members = members_in_force(&fleet.newcomer(&known, true));
+            assert_eq!(
+                ["a", "b", "c", "d"].map(|name| members.contains(&key(name))),
+                [false, true, true, false]
+            );
+        }
+    }
+}
+
+#[test]
+fn a_successor_is_told_of_a_removal_at_a_lower_version() {
+    let fleet = Fleet::new();
+    for (lists, dropped) in [(["abc", "abcd"], vec![key("a")]), (["b", "ab"], vec![])] {
+        let known =
+            [fleet.edits(&fleet.sam, 1, "", &["ab", "b"]), fleet.edits(&fleet.leaver, 2, "ab", &lists)];
+        let successor = fleet.phone(&fleet.successor, &known.concat());
+        meet(&fleet.phone(&fleet.root, &[]), &successor);
+        let named = successor.plan_takeover(&fleet.leaver.key()).unwrap().dropped_since;
+        assert_eq!(Vec::from_iter(named.into_iter().flat_map(|roster| roster.members)), dropped);
+    }
+}
+
+#[test]
 fn a_removal_that_is_undone_later_is_flagged_and_a_new_member_is_not() {
     let fleet = Fleet::new();
     for (signer, is_revoked_first) in fleet.cases() {

@@ -1,15 +1,16 @@
 //! What a key below a leaver signs again under its new chain: by itself while the old one is live, and only on a
 //! person's word once that is cut off.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use itertools::Itertools;
 
 use super::chains::Chains;
 use super::facts_to_copy::{Draft, FactsToCopy};
+use super::late_rosters::without_the_dropped;
 use super::{FACTS_PER_COMMIT, Takeover, consent, is_sure_of, permits, require_for};
 use crate::device::{Device, Error, Staleness};
-use crate::fact::{Basis, Body, Fact, Key, Role, Roster};
+use crate::fact::{Basis, Body, Fact, Key, Role};
 use crate::freshness::AnswerContext;
 use crate::trust::{Grant, Trust};
 
@@ -46,7 +47,8 @@ impl Device {
     }
 
     /// What [`Device::copy_late`] would sign: all that this device had signed under a leaver who was revoked before the
-    /// device had followed the handover. Its rosters lack whomever another admin has dropped since. It is refused when stale.
+    /// device had followed the handover. Its rosters lack whomever another admin has dropped since. Where they would make a conflict
+    /// that undoes a removal, a new version settles it. It is refused when stale.
     ///
     /// Show it to a person. Those keys may since have been rescued or stolen, and those rosters replaced.
     pub fn plan_late_copy(&self) -> Result<Takeover, Error> {
@@ -77,6 +79,7 @@ impl Device {
         let Some(LateCopy { grants, drafts }) = self.draft_late_copy(&context.trust)? else {
             return Ok(Vec::new());
         };
+        let drafts = self.with_conflicts_settled(&context.trust, drafts)?;
         for grant in &grants {
             let mut under_it = drafts.iter().filter(|draft| draft.via == grant.id);
             under_it.try_for_each(|draft| require_for(&context, grant, &draft.body))?;
@@ -191,38 +194,6 @@ fn copies(
         }
     }
     Ok(drafts)
-}
-
-/// Takes out of each roster whomever another admin has dropped since. That removal may have fallen with the leaver, or
-/// fall later, and a conflict would then put the copy in force. To leave the roster out would lose her own removals.
-fn without_the_dropped(trust: &Trust, grant: &Grant, drafts: Vec<Draft>) -> Result<Vec<Draft>, Error> {
-    let (mut kept, mut last_lacking) = (Vec::new(), HashMap::new());
-    let rosters = drafts.iter().filter_map(|draft| match &draft.body {
-        Body::Roster(roster) => Some(roster),
-        _ => None,
-    });
-    for (team, rosters) in rosters.into_group_map_by(|roster| &roster.team) {
-        let keys = rosters.iter().flat_map(|roster| &roster.members).copied().unique().collect_vec();
-        last_lacking.insert(team.clone(), trust.last_lacking_without_edit(team, &keys, &grant.key)?);
-    }
-    for mut draft in drafts {
-        if let Body::Roster(Roster { team, version, members }) = &mut draft.body {
-            let listed = members.len();
-            for key in std::mem::take(members) {
-                let is_dropped = last_lacking[&*team].get(&key).is_some_and(|last| *last > *version)
-                    || trust.was_dropped_since(team, &key, *version, Some(&grant.key))?;
-                members.extend((!is_dropped).then_some(key));
-            }
-            let mut signed = trust.view().rosters_by(team, &grant.subtree())?;
-            signed.skip_down_to(*version)?;
-            // An earlier late copy has signed it, and a second list would be a conflict.
-            if members.len() < listed && signed.next_listing()?.is_some_and(|one| one.version == *version) {
-                continue;
-            }
-        }
-        kept.push(draft);
-    }
-    Ok(kept)
 }
 
 /// As [`is_sure_of`], but a key that the device has just enrolled does not wait for a meeting, which may bring the

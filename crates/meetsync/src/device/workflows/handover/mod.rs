@@ -8,6 +8,7 @@ mod chains;
 mod consent;
 mod facts_to_copy;
 mod following;
+mod late_rosters;
 mod late_words;
 mod plan;
 
@@ -100,14 +101,19 @@ impl Device {
         basis: Basis,
         draft: impl Fn() -> Result<(Vec<Draft>, Vec<Scope>), Error>,
     ) -> Result<Takeover, Error> {
+        let keys: HashSet<_> = keys.iter().collect();
         let as_planned = || {
             let (drafts, cut_short) = draft()?;
-            let is_same = Takeover::of(&drafts).basis == basis;
-            if is_same { Ok((drafts, cut_short)) } else { Err(Error::Caller(CallerError::TakeoverChanged)) }
+            let mut plan = Takeover::of(&drafts);
+            let left_out = plan.keys.iter().copied().filter(|key| !keys.contains(key)).collect_vec();
+            let whole = plan.basis;
+            plan.leave_out(&left_out);
+            if basis != whole && basis != plan.basis {
+                return Err(Error::Caller(CallerError::TakeoverChanged));
+            }
+            Ok((drafts, cut_short, HashSet::<Key>::from_iter(left_out)))
         };
-        let (keys, (mut drafts, cut_short)): (HashSet<_>, _) = (keys.iter().collect(), as_planned()?);
-        let left_out: HashSet<_> =
-            Takeover::of(&drafts).keys.into_iter().filter(|key| !keys.contains(key)).collect();
+        let (mut drafts, cut_short, left_out) = as_planned()?;
         drafts.retain(|draft| match &draft.body {
             Body::Enrollment(one) => !left_out.contains(&one.key),
             body => earlier_keys::new_key_in(body).is_none_or(|key| !left_out.contains(&key)),
@@ -229,17 +235,13 @@ impl Device {
             let (latest, team) = (&rosters[0], &rosters[0].team);
             for roster in rosters {
                 // A conflict takes a list out of force, now or after a later one, and so can undo the removal in it.
-                if trust.is_in_conflict(team, roster.version)?
-                    || trust.adds_to_anothers_roster(roster, author)?
-                {
+                if trust.has_rival(roster)? || trust.adds_to_anothers_roster(roster, author)? {
                     plan.widened.push(team.clone());
                     break;
                 }
             }
-            let mut keys = Vec::new();
-            for key in &latest.members {
-                keys.extend(trust.was_dropped_since(team, key, latest.version, None)?.then_some(*key));
-            }
+            let (removals, mut keys) = (trust.removals(team, author)?, latest.members.clone());
+            keys.retain(|key| removals.is_undone_by(key, latest.version));
             plan.dropped_since
                 .extend((!keys.is_empty()).then(|| Roster::new(team.clone(), latest.version, keys)));
         }

@@ -1,5 +1,7 @@
 //! What a successor is shown. The leaver's key may be stolen, so nothing is signed that is not listed here.
 
+use std::collections::HashSet;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -102,15 +104,17 @@ impl Takeover {
         }
         let keys = enrollments.iter().map(|one| one.key).dedup().collect();
         let teams = rosters.iter().map(|one| one.team.clone()).dedup().collect();
-        let basis = Basis::of(&(&enrollments, &rosters, &edits, &notices));
+        let basis = basis_of(&enrollments, &rosters, &edits, &notices);
         let (dropped_since, widened, cut_short) = Default::default();
         Self { keys, teams, enrollments, rosters, edits, dropped_since, widened, cut_short, notices, basis }
     }
 
-    /// Leaves keys out of what is shown. The basis stays that of the whole plan.
+    /// Leaves keys out of what is shown. The basis then names only the rest, and signs none of those keys.
     pub fn leave_out(&mut self, keys: &[Key]) {
+        let keys: HashSet<_> = keys.iter().collect();
         self.keys.retain(|key| !keys.contains(key));
         self.enrollments.retain(|one| !keys.contains(&one.key));
+        self.basis = basis_of(&self.enrollments, &self.rosters, &self.edits, &self.notices);
     }
 
     /// Whether there is nothing to sign.
@@ -120,6 +124,15 @@ impl Takeover {
             && self.edits.is_empty()
             && self.notices.is_empty()
     }
+}
+
+fn basis_of(
+    enrollments: &[HandedEnrollment],
+    rosters: &[Roster],
+    edits: &[HandedEdit],
+    notices: &[Key],
+) -> Basis {
+    Basis::of(&(enrollments, rosters, edits, notices))
 }
 
 impl Default for Takeover {
