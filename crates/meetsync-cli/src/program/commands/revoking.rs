@@ -1,7 +1,7 @@
 //! Revoking a key: alone, or with guardians who each cosign on their own device; now, or on paper for later.
 
 use itertools::Itertools;
-use meetsync::fact::Key;
+use meetsync::fact::{Cosignature, Guardians, Key};
 use meetsync::ticket::{Cosigned, Petition, Ticket};
 use meetsync::{CallerError, LaterKeys, RevocationPlan, Standing};
 use meetsync_admin::UrgentChoice;
@@ -34,7 +34,9 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
         Some(first) => first.plan.clone(),
         None => context.client()?.plan_revocation(key).map_err(|error| say_who_may(context, key, error))?,
     };
-    if (plan.key, plan.author) != (key, author) || cosigned.iter().any(|other| other.plan != plan) {
+    if (plan.key, plan.author) != (key, author)
+        || cosigned.iter().any(|other| (other.plan.key, other.plan.author) != (key, author))
+    {
         return Err(Failure::usage("a cosignature answers another petition; use those made for this one"));
     }
     let network = context.folder.network()?;
@@ -47,12 +49,32 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     consequences::show(context, key);
     let cosignatures =
         cosigned.iter().map(|each| each.cosignature).unique_by(|each| each.signer).collect_vec();
-    if cosignatures.len() < plan.cosignatures_needed.into() {
-        let signed = cosignatures.iter().map(|each| each.signer).collect_vec();
+    let Some(cosignatures) = quorum_among(context, &plan, &cosignatures)? else {
+        let signers = cosignatures.iter().map(|each| each.signer);
+        let signed = signers.filter(|signer| plan.guardians.keys.contains(signer)).collect_vec();
         return petition(context, plan, &signed, &args.carry);
-    }
+    };
     let request = RevokeRequest { key, plan: Some(plan), cosignatures };
     if args.for_later { for_later(context, &request, args) } else { now(context, &request, args) }
+}
+
+/// Those of `given` that make a quorum: of the plan's guardians, or else of those that the key has under another sponsor.
+fn quorum_among(
+    context: &Context,
+    plan: &RevocationPlan,
+    given: &[Cosignature],
+) -> Result<Option<Vec<Cosignature>>> {
+    let quorum = |guardians: &Guardians, needed: u8| {
+        let theirs = given.iter().copied().filter(|each| guardians.keys.contains(&each.signer)).collect_vec();
+        (theirs.len() >= needed.into()).then_some(theirs)
+    };
+    let planned = quorum(&plan.guardians, plan.cosignatures_needed);
+    if planned.is_some() || given.is_empty() {
+        return Ok(planned);
+    }
+    let chains = context.client()?.explain(plan.key, None)?.chains;
+    let others = chains.iter().filter_map(|chain| chain.links.last()).map(|link| &link.guardians);
+    Ok(others.filter(|one| one.quorum > 0).find_map(|one| quorum(one, one.needed_besides(&plan.author))))
 }
 
 fn now(context: &Context, request: &RevokeRequest, args: &Revoke) -> Result<Exit> {

@@ -127,6 +127,7 @@ impl Device {
 
     /// Finds the way for this device to revoke `key` that needs no cosigners, or else by the guardians of
     /// its live enrollment in the highest role that has been held longest: the key's thief can give it others.
+    /// Within a role, one that names this device as a guardian comes first.
     pub fn plan_revocation(&self, key: Key) -> Result<RevocationPlan, Error> {
         let author = self.key();
         let trust = self.trust()?;
@@ -141,12 +142,12 @@ impl Device {
         for target in first.flatten().map(Ok).into_iter().chain(trust.all_grants(&key)?) {
             let target = target?;
             let Some(needed) = cosignatures_needed(&target, &author) else { continue };
-            let rank =
-                (needed > 0, !trust.is_live(&target.chain)?, if needed > 0 { target.role as u8 } else { 0 });
-            if best.as_ref().is_none_or(|(best, ..): &((bool, bool, u8), _, _)| rank < *best) {
+            let by_guardians = (needed > 0).then(|| (target.role, !target.guardians.keys.contains(&author)));
+            let rank = (needed > 0, !trust.is_live(&target.chain)?, by_guardians);
+            if best.as_ref().is_none_or(|(best, ..)| rank < *best) {
                 best = Some((rank, needed, target));
             }
-            if rank == (false, false, 0) {
+            if rank == (false, false, None) {
                 break;
             }
         }

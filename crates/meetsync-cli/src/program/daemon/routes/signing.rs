@@ -118,13 +118,29 @@ pub async fn cosign(
     State(node): Shared,
     Json(CosignRequest { plan, even_if }): Json<CosignRequest>,
 ) -> Reply {
-    let own_key = node.device.key();
-    if plan.author == own_key || !plan.guardians.keys.contains(&own_key) {
-        let why = "only a guardian other than the revocation's author can cosign it; take it to one of them";
-        return Err(ErrorCode::NotEntitled.because(why).into());
-    }
     let shown = even_if.unwrap_or(meetsync::Standing::Trusted);
-    answer(node, move |node| Ok(node.device.cosign_even_if(&plan, shown)?)).await
+    answer(node, move |node| {
+        if plan.author == node.device.key() || !is_guardian(&node.device, &plan)? {
+            let why =
+                "only a guardian other than the revocation's author can cosign it; take it to one of them";
+            return Err(ErrorCode::NotEntitled.because(why));
+        }
+        Ok(node.device.cosign_even_if(&plan, shown)?)
+    })
+    .await
+}
+
+/// The plan names the guardians of one enrollment, but a cosignature counts for any.
+fn is_guardian(device: &Device, plan: &RevocationPlan) -> Result<bool, meetsync::Error> {
+    if plan.guardians.keys.contains(&device.key()) {
+        return Ok(true);
+    }
+    for grant in device.trust()?.all_grants(&plan.key)? {
+        if grant?.guardians.keys.contains(&device.key()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Revokes a key, for good.

@@ -1,0 +1,48 @@
+"""A key may have other guardians under each sponsor, and a quorum of any of them can revoke it."""
+
+import json
+import unittest
+
+from support import NO, ProcessTest
+
+
+def named(guardians):
+    return [word for one in guardians for word in ("--guardian", one.key)]
+
+
+class SecondGuardians(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        root = self.founder().serve()
+        wanda = root.sponsor("wanda", "--role", "admin")
+        self.ana, self.ben, self.stranger, *self.first = (root.sponsor(f"phone{n}") for n in range(5))
+        tablet, request = root.request("tablet", *named(self.first))
+        tablet.ok("accept", root.ok("enroll", request, "--even-if-stale", "--yes")["welcome"])
+        self.key = tablet.key
+        for one in tablet, wanda, self.ana, self.ben, self.stranger, self.first[0]:
+            one.meet(root)
+        invitation = wanda.ok("invite", *named([self.ana, self.ben]))["invitation"]
+        request = tablet.ok("join", invitation, "--keep-key", "--yes", "--even-if-stale")["request"]
+        wanda.ok("enroll", request, "--even-if-known", "--even-if-stale", "--yes")
+        for one in wanda, self.ana, self.ben, self.stranger:
+            one.meet(root)
+
+    def revoke(self, author, *guardians):
+        petition = json.loads(author.run("--json", "revoke", self.key, "--yes").stdout)["petition"]
+        answers = [f"--cosignature={one.ok('cosign', petition, '--yes')['cosignature']}" for one in guardians]
+        return author.run("--json", "revoke", self.key, "--yes", *answers)
+
+    def test_a_guardian_asks_her_fellows(self):
+        self.assertEqual(json.loads(self.revoke(self.ana).stdout)["guardians"], [self.ben.key])
+        self.revoke(self.ana, self.ben)
+        self.assertEqual(self.ana.standing(self.key), "revoked")
+
+    def test_they_answer_a_petition_that_names_the_others(self):
+        self.assertEqual(self.revoke(self.stranger, self.first[0], self.ana).returncode, NO)
+        self.assertEqual(self.stranger.standing(self.key), "trusted")
+        self.revoke(self.stranger, self.first[0], self.ana, self.ben)
+        self.assertEqual(self.stranger.standing(self.key), "revoked")
+
+
+if __name__ == "__main__":
+    unittest.main()
