@@ -40,7 +40,7 @@ pub struct Preview {
     pub falling: Falling,
     /// The keys enrolled below it that stay trusted, through another sponsor.
     pub surviving: u64,
-    /// Those of them that would have a lower role, or be admins of less.
+    /// Those of them that would have a lower role, be admins of less, or as subkeys lose a sponsor and so its teams.
     pub demoted: u64,
     /// How many teams would have another roster in force, or none.
     pub teams: u64,
@@ -116,10 +116,11 @@ impl HandoverProgress {
 
     /// The same as far as this device has heard, however long ago.
     pub fn looks_complete(&self) -> bool {
-        let Preview { falling, demoted, teams, exact, .. } = &self.preview;
+        // For any demoted key but a subkey of the leaver's own, a sponsor falls or is waited for.
+        let Preview { falling, teams, exact, .. } = &self.preview;
         *exact
             && falling.admins + falling.devices + falling.subkeys == self.own_subkeys
-            && (*demoted, *teams) == (0, 0)
+            && *teams == 0
             && self.to_take_over.is_empty()
             && self.to_sign_again.is_empty()
     }
@@ -137,6 +138,10 @@ pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
 
 pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {
     let (trust, stale) = device.trust_and_staleness_below(leaver)?;
+    // The consents and copies that it lacks would look like steps that nobody has taken.
+    if stale == Some(Staleness::NotKept) {
+        return Err(Error::Stale(Staleness::NotKept));
+    }
     let mut progress = look(device, &trust, stale, leaver, HANDOVER_READS_TIMES)?;
     // A key that outlives the leaver only by an ordinary second sponsor signs nothing again, whomever it meets. It
     // waits for the takeover of the key above it that the leaver enrolled, which may be itself.
@@ -197,6 +202,7 @@ fn look(
         found,
         reads_times,
         seen: HashSet::from([*key]),
+        surviving: HashSet::new(),
         demoted: HashSet::new(),
     };
 
@@ -222,6 +228,7 @@ struct Look<'a> {
     found: HandoverProgress,
     reads_times: usize,
     seen: HashSet<Key>,
+    surviving: HashSet<Key>,
     demoted: HashSet<Key>,
 }
 
@@ -322,19 +329,22 @@ impl Look<'_> {
         Ok(())
     }
 
-    /// A key that stays trusted under another sponsor may have a lesser role or scope there.
+    /// A key that stays trusted under another sponsor may have a lesser role or scope there. A subkey acts for the teams
+    /// of each sponsor, so no other makes up for one.
     fn note_if_demoted(&mut self, falling: &Enrollment, sponsor: &Key) -> Result<()> {
         let Enrollment { key, role, scope, .. } = falling;
-        if *role == Role::Subkey || self.demoted.contains(key) || !self.after.looks_trusted(key)? {
+        if !self.surviving.contains(key) {
             return Ok(());
         }
-        let is_as_good =
-            |grant: &Grant| grant.role <= *role && (*role != Role::Admin || grant.scope.holds(scope));
+        let is_as_good = |grant: &Grant| match role {
+            Role::Admin => grant.role == Role::Admin && grant.scope.holds(scope),
+            Role::Device => grant.role <= Role::Device,
+            Role::Subkey => grant.role == Role::Subkey && grant.chain.last() == Some(sponsor),
+        };
         if self.after.live_grants(key)?.iter().any(is_as_good) {
             return Ok(());
         }
-        self.demoted.insert(*key);
-        self.found.preview.demoted += 1;
+        self.found.preview.demoted += u64::from(self.demoted.insert(*key));
         self.note_as_not_copied(*key, sponsor)
     }
 
@@ -371,6 +381,7 @@ impl Look<'_> {
             Ok(only) => Some(only?),
             Err(_) if self.after.looks_trusted(&key)? => {
                 self.found.preview.surviving += 1;
+                self.surviving.insert(key);
                 None
             }
             Err(_) => self.before.best_grant(&key)?,

@@ -260,7 +260,7 @@ fn status(context: &Context, leaver: &KeyName, occasion: Occasion) -> Result<Exi
             cut_short.iter().join(", ")
         ));
     }
-    lines.push(match (is_done, own_subkeys) {
+    lines.push(match (is_done, own_subkeys + preview.demoted) {
         (true, _) if occasion == Occasion::Standing => {
             "The deputy stands in for everything, as far as this device has heard: the region outlasts this key.".into()
         }
