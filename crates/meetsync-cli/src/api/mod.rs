@@ -74,6 +74,10 @@ pub struct Status {
     pub unmet_peers: Vec<UnmetPeer>,
     /// Whether a flush, a merge or a repair is under way or waiting.
     pub maintaining: bool,
+    /// Whether the key is encrypted, and this process has no file or terminal to get the passphrase from. A daemon could
+    /// then not go on with a new key.
+    #[serde(default)]
+    pub lacks_passphrase: bool,
     /// The first few roster conflicts that are not settled.
     #[serde(flatten)]
     pub conflicts: Conflicts,

@@ -85,6 +85,11 @@ impl DeviceFolder {
         Ok(matches!(self.own_key_file()?.0, KeyFile::Public(_)))
     }
 
+    /// Whether the key is known to be encrypted, and this process cannot get its passphrase.
+    pub fn lacks_passphrase(&self) -> bool {
+        !passphrase::has_source() && matches!(self.own_key_file(), Ok((KeyFile::Encrypted(..), _)))
+    }
+
     /// The request that the present key has made, if there is one that can be understood.
     pub fn last_request(&self) -> Result<Option<WholeRequest>> {
         let (file, comment) = self.own_key_file()?;

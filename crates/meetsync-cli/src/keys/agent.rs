@@ -73,9 +73,21 @@ impl Signer for AgentKey {
     /// Checks the signature here: a wrong one would otherwise show only on other devices.
     fn sign(&self, message: &[u8]) -> Result<Signature, SignError> {
         let request = [&[SIGN_REQUEST][..], &string(&self.blob()), &string(message), &NO_FLAGS].concat();
-        let unreachable = |error| SignError::KeyStore(KeyError::NoAgent(self.key, error).to_string());
+        let answer = match (self.ask(&request), &self.opener) {
+            (Ok(answer), _) => answer,
+            // An agent ends with its login, and a daemon does not. One that is there and refuses is obeyed.
+            (Err(_), Some(secret)) => return Signer::sign(secret, message),
+            (Err(error), None) => {
+                return Err(SignError::KeyStore(format!(
+                    "the key {:.8} is kept in the ssh-agent at {}, which cannot be reached ({error}); start it there \
+                     again, or restart the daemon with the new SSH_AUTH_SOCK",
+                    self.key,
+                    self.socket.display()
+                )));
+            }
+        };
         let holds = |signature: &Signature| self.key.has_signed(message, signature);
-        signature_in(&self.ask(&request).map_err(unreachable)?).filter(holds).ok_or_else(|| {
+        signature_in(&answer).filter(holds).ok_or_else(|| {
             SignError::KeyStore("ssh-agent refused; unlock it, or load the key again with `ssh-add`, without `-h`, which allows only logins".into())
         })
     }

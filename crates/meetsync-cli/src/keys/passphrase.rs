@@ -33,6 +33,10 @@ pub fn new_for(path: &Path, replaces_one: bool) -> Result<Passphrase, KeyError> 
     passphrase.filter(|passphrase| !passphrase.is_empty()).ok_or(KeyError::BadNewPassphrase)
 }
 
+pub(crate) fn has_source() -> bool {
+    std::env::var_os(FILE).map_or_else(|| io::stdin().is_terminal(), |file| Path::new(&file).exists())
+}
+
 pub(crate) fn from_file() -> Option<Result<Passphrase, KeyError>> {
     let file = File::open(std::env::var_os(FILE)?);
     Some(file.and_then(|file| first_line(BufReader::new(file))).map_err(KeyError::Unreadable))

@@ -100,7 +100,8 @@ too many came to remember them all: give it them all, and then declare that they
     /// It lacks the members' secret, so a device that does not know its key cannot tell it of any revocation.
     #[error(
         "it does not have the members' secret, so it might not be told that a key is revoked; accept its welcome, or \
-         meet a device that has the secret and knows its key, such as the one that enrolled it"
+         meet a device that has the secret and knows its key, such as the one that enrolled it. A key that only \
+         signs, as in ssh-agent, needs that meeting"
     )]
     NoMembersSecret,
     /// It keeps only some scopes, and the answer could depend on another.

@@ -112,6 +112,13 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     {
         context.output.advise(&format!("TAKE CARE: {}.", CallerError::OwnScopeNotKept(own.scope.clone())));
     }
+    // With `--json` no advice is printed, and this must not be missed.
+    if !status.has_members_secret {
+        tracing::warn!(
+            "this device could not get the members' secret from that welcome, and answers nothing without it: meet a \
+             device that has it. ssh-agent cannot open a welcome, but the passphrase in MEETSYNC_PASSPHRASE_FILE can"
+        );
+    }
     if !status.caught_up {
         context.output.advise("Next: run `meetsync serve`, and catch up with `meetsync meet HOST:PORT`.");
     }

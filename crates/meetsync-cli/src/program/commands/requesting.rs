@@ -178,6 +178,12 @@ fn change_key(context: &Context, args: &Join, invitation: &Invitation) -> Result
     // All that can be refused comes before the first revocation.
     let new = own_key::new_secret()?;
     let (file, mut made) = (folder.next_key_file(&new)?, request(&new)?);
+    if context.embedded.get().is_none() && client.status()?.lacks_passphrase {
+        return Err(Failure::usage(
+            "nothing was done, since the daemon lacks the passphrase and so could not open a new key; stop the daemon, \
+             run this again, and replace the old key in ssh-agent with the new one before you start it",
+        ));
+    }
     made.follow(&*current, plan.used_as, last.as_ref(), &new)?;
     agree(context, args, &plan)?;
     if plan_move(context, sponsor)?.risks != plan.risks && !args.give_up_key {
