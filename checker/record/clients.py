@@ -132,7 +132,9 @@ class Clients:
             self.ask(device, key=consent["key"])
             if random.random() < 0.3:  # a key with two sponsors outlives one of them
                 second = random.choice(self.machine.devices)
-                second.api().post("enrollments", consent=self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0], role=role)
+                another = self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0]
+                if another != consent:  # A sponsor refuses the consent that it has just enrolled.
+                    second.api().post("enrollments", consent=another, role=role)
 
     def remember(self, key, sponsor, guardians):
         self.keys.append(key)

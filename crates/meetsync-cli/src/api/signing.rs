@@ -27,7 +27,7 @@ pub struct ConsentRequest {
 #[serde(deny_unknown_fields)]
 pub struct EnrollRequest {
     pub consent: Consent,
-    /// The ticket that the consent came in. Without it, nothing is reviewed, and nobody is told of earlier keys.
+    /// The ticket that the consent came in. Without it, nobody is told of earlier keys.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request: Option<String>,
     pub role: Role,
@@ -42,7 +42,7 @@ pub struct EnrollRequest {
     // use it as a founder, or when no peer can be reached. See journal/agreement.md.
     #[serde(default)]
     pub even_if_stale: bool,
-    /// With a `request`: a team whose roster may list the key already, though it is a new one.
+    /// A team whose roster may list the key already, though it is a new one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listed_in: Option<Scope>,
     // Off by default, since the key's thief may be the one who asks. It gives a key a second sponsor (gain not
@@ -53,6 +53,14 @@ pub struct EnrollRequest {
     // measured): use it only with the tablet in your hands. See journal/bugs/bug-1017-the-api-rescues-a-revoked-key.md.
     #[serde(default)]
     pub even_if_revoked: bool,
+}
+
+impl EnrollRequest {
+    pub fn terms(&self) -> meetsync::Terms {
+        let Self { role, scope, label, allowance_mb, listed_in, even_if_known, even_if_revoked, .. } =
+            self.clone();
+        meetsync::Terms { role, scope, label, allowance_mb, listed_in, even_if_known, even_if_revoked }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -26,8 +26,7 @@ impl Device {
         label: Option<Label>,
         even_if_known: bool,
     ) -> Result<Fact> {
-        self.inner()?.check_is_new(&consent.key, even_if_known)?;
-        let terms = Terms { role, scope, label, allowance_mb: 0 };
+        let terms = Terms { scope, label, even_if_known, ..Terms::new(role) };
         Ok(self.inner()?.enroll_with(consent, terms, when_stale(even_if_stale))?.into())
     }
 

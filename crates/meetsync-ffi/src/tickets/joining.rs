@@ -199,13 +199,12 @@ impl Device {
         even_if_known: bool,
         even_if_revoked: bool,
     ) -> Result<crate::Fact> {
-        let (whole, terms) = (WholeRequest::read(&text)?, Terms { role, scope, label, allowance_mb: 0 });
-        // A revocation may have come while the admin compared the keys.
+        let whole = WholeRequest::read(&text)?;
+        let terms = Terms { scope, label, even_if_known, even_if_revoked, ..Terms::new(role) };
         let review = self.review(&whole, even_if_revoked)?;
         if review.old.is_some() && role == Role::Admin && terms.scope.is_none() {
             return Err(Error::from(meetsync::CallerError::ScopeNeeded).into());
         }
-        review.check_is_new(None, even_if_known).map_err(Error::from)?;
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
     }
 

@@ -129,7 +129,7 @@ impl Invitation {
 }
 
 /// From the device that wants to join, or to be rescued.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Request {
     /// The network of the invitation.
     pub network: NetworkId,

@@ -11,7 +11,7 @@ use crate::trust::earlier_keys::{MAX_DIRECT, Word};
 const ROOM_BYTES: usize = 1024;
 
 /// A request, with all that may follow it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct WholeRequest {
     /// What every release reads.
     pub request: Request,

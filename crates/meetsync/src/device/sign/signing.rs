@@ -38,12 +38,30 @@ pub struct Terms {
     pub label: Option<Label>,
     /// Zero leaves it at the default.
     pub allowance_mb: u32,
+    /// A team whose roster may list the key already, though it is a new one.
+    pub listed_in: Option<Scope>,
+    /// Enrolls a key that has been enrolled before, or that a roster lists, unless it is revoked.
+    // Off by default, since the key's thief may be the one who asks. It gives a key a second sponsor (gain not
+    // measured): use it only with its owner in front of you. See journal/bugs/bug-512-an-app-enrolls-a-known-key.md.
+    pub even_if_known: bool,
+    /// Grants the request of a device whose earlier key is revoked.
+    // Off by default, since the thief may be the one who asks. It gives a revoked tablet a new key (gain not
+    // measured): use it only with the tablet in your hands. See journal/bugs/bug-754-an-app-rescues-a-revoked-key.md.
+    pub even_if_revoked: bool,
 }
 
 impl Terms {
     /// The role in the sponsor's scope, with no label and the default allowance.
     pub fn new(role: Role) -> Self {
-        Self { role, scope: None, label: None, allowance_mb: 0 }
+        Self {
+            role,
+            scope: None,
+            label: None,
+            allowance_mb: 0,
+            listed_in: None,
+            even_if_known: false,
+            even_if_revoked: false,
+        }
     }
 }
 
@@ -65,7 +83,8 @@ pub struct RevocationPlan {
 }
 
 impl Device {
-    /// Sponsors the key that gave `consent`. Without a scope, it gets that of this device.
+    /// Sponsors the key that gave `consent`. Without a scope, it gets that of this device. It refuses a key that
+    /// [is not new](Device::check_is_new).
     pub fn enroll(
         &self,
         consent: Consent,
@@ -76,10 +95,9 @@ impl Device {
         self.enroll_with(consent, Terms { scope, ..Terms::new(role) }, when_stale)
     }
 
-    /// As [`Device::enroll`], with a label or an allowance.
+    /// As [`Device::enroll`], with further [`Terms`].
     pub fn enroll_with(&self, consent: Consent, terms: Terms, when_stale: WhenStale) -> Result<Fact, Error> {
-        let (fact, under) = self.sign_enrollment(consent, terms, when_stale)?;
-        self.keep_while_live(std::slice::from_ref(&fact), &[under]).map(|()| fact)
+        Ok(self.enroll_all(vec![(consent, terms)], when_stale)?.swap_remove(0))
     }
 
     /// As [`Device::enroll_with`] for each, in one commit. After an error some of them may be in force.
@@ -197,7 +215,7 @@ impl Device {
         terms: Terms,
         when_stale: WhenStale,
     ) -> Result<(Fact, Subtree), Error> {
-        let Terms { role, scope, label, allowance_mb } = terms;
+        let Terms { role, scope, label, allowance_mb, .. } = terms;
         let fits = |grant: &Grant| grant.may_enroll(role, scope.as_ref().unwrap_or(&grant.scope));
         let via = self.grant_to_sign(when_stale, None, fits)?;
         let under = via.subtree();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{CallerError, Device, Error, Terms, WhenStale};
 use crate::fact::{Consent, Fact, Key, KeyUse, Role, Scope};
-use crate::ticket::WholeRequest;
+use crate::ticket::{Request, WholeRequest};
 use crate::trust::{Grant, Standing, Trust};
 
 /// What a sponsor must know of a request before it enrolls the key.
@@ -54,7 +54,7 @@ impl RequestReview {
 }
 
 impl Device {
-    /// Reviews requests that have passed [`Request::check`](crate::ticket::Request::check). It reads every team's roster,
+    /// Reviews requests that have passed [`Request::check`]. It reads every team's roster,
     /// so give it many at once.
     pub fn review_requests(&self, requests: &[WholeRequest]) -> Result<Vec<RequestReview>, Error> {
         let trust = self.trust()?;
@@ -82,8 +82,8 @@ impl Device {
         requests.iter().map(review).collect()
     }
 
-    /// Refuses a key that has been enrolled before, or that a roster lists already. Call it before enrolling a key that
-    /// someone asks for, and say `even_if_known` only if its owner is there and wants to keep it.
+    /// Refuses a key that has been enrolled before, or that a roster lists already. Every way to enroll does the same, so
+    /// this is only for telling a person sooner. See [`Terms::even_if_known`].
     pub fn check_is_new(&self, key: &Key, even_if_known: bool) -> Result<(), Error> {
         let trust = self.trust()?;
         let standing = trust.standing(key)?;
@@ -116,6 +116,7 @@ impl Device {
         requests: &[WholeRequest],
         when_stale: WhenStale,
     ) -> Result<Vec<Fact>, Error> {
+        self.check_may_enroll(&keys, requests)?;
         let (mut facts, mut under, mut revocations) = (Vec::new(), Vec::new(), Vec::new());
         for (consent, terms) in keys {
             let whole = requests.iter().find(|whole| whole.request.consent == consent);
@@ -138,6 +139,22 @@ impl Device {
         self.keep_while_live(&facts, &under)?;
         facts.retain(|fact| fact.as_enrollment().is_some());
         Ok(facts)
+    }
+
+    /// A bare consent is reviewed as a request that says nothing more.
+    fn check_may_enroll(&self, keys: &[(Consent, Terms)], requests: &[WholeRequest]) -> Result<(), Error> {
+        let (network, sponsor) = (self.network(), self.key());
+        let request_of = |(consent, _): &(Consent, Terms)| {
+            let bare =
+                || Request { network, sponsor, consent: consent.clone(), name: None, rescue: None }.into();
+            requests.iter().find(|whole| whole.request.consent == *consent).cloned().unwrap_or_else(bare)
+        };
+        let reviews = self.review_requests(&Vec::from_iter(keys.iter().map(request_of)))?;
+        for ((_, terms), review) in keys.iter().zip(reviews) {
+            review.check_not_revoked(terms.even_if_revoked)?;
+            review.check_is_new(terms.listed_in.as_ref(), terms.even_if_known)?;
+        }
+        Ok(())
     }
 }
 

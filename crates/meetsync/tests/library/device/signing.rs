@@ -86,8 +86,7 @@ fn a_sponsor_raises_an_allowance_without_the_key_and_changes_nothing_else() {
         Guardians::new([second.key()], 1),
     )
     .unwrap();
-    let terms =
-        Terms { role: Role::Device, scope: Some(scope("n")), label: "Ana".parse().ok(), allowance_mb: 0 };
+    let terms = Terms { scope: Some(scope("n")), label: "Ana".parse().ok(), ..Terms::new(Role::Device) };
     let first = sponsor.enroll_with(consent, terms, SignAnyway).unwrap();
     let raise = |phone: &Phone, mb| phone.raise_allowance(&tablet.key(), mb, SignAnyway);
 

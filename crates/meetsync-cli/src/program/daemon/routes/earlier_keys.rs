@@ -71,29 +71,13 @@ pub async fn review_requests(
 }
 
 /// The ticket that comes with an enrollment, if one does.
-fn ticket_of(device: &Device, asked: &EnrollRequest) -> Result<Option<WholeRequest>, ApiError> {
+pub fn ticket_of(device: &Device, asked: &EnrollRequest) -> Result<Option<WholeRequest>, ApiError> {
     match asked.request.as_ref().map(|text| checked(device, text)).transpose()? {
         Some(whole) if whole.request.consent != asked.consent => {
             Err(bad_request("body", "the request has another consent"))
         }
         whole => Ok(whole),
     }
-}
-
-/// The tickets that come with `asked`, if each passes the review that `enroll` makes.
-pub fn reviewed_tickets(device: &Device, asked: &[EnrollRequest]) -> Result<Vec<WholeRequest>, ApiError> {
-    let with_tickets = || asked.iter().filter(|one| one.request.is_some());
-    let tickets = with_tickets().filter_map(|one| ticket_of(device, one).transpose());
-    let tickets = tickets.collect::<Result<Vec<_>, _>>()?;
-    if !tickets.is_empty() {
-        for (one, review) in with_tickets().zip(device.review_requests(&tickets)?) {
-            review
-                .check_not_revoked(one.even_if_revoked)
-                .and(review.check_is_new(one.listed_in.as_ref(), one.even_if_known))
-                .map_err(meetsync::Error::from)?;
-        }
-    }
-    Ok(tickets)
 }
 
 fn checked(device: &Device, text: &str) -> Result<WholeRequest, ApiError> {

@@ -1,13 +1,13 @@
 //! Enrolling many keys at once, and handing a leaver's keys over.
 
 use axum::extract::State;
+use meetsync::Takeover;
 use meetsync::fact::Fact;
 use meetsync::ticket::{Invitation, Ticket};
-use meetsync::{Takeover, Terms};
 use meetsync_admin::{DeviceExt, HandoverNeeds, HandoverProgress};
 use meetsync_cli::api::{
-    BatchEnrolled, BatchRequest, EnrollRequest, FactView, KeyQuery, LateCopyRequest, MAX_FACTS,
-    SuccessorConsentRequest, TakeoverRequest,
+    BatchEnrolled, BatchRequest, FactView, KeyQuery, LateCopyRequest, MAX_FACTS, SuccessorConsentRequest,
+    TakeoverRequest,
 };
 
 use super::Shared;
@@ -27,12 +27,12 @@ pub async fn enroll_all(
         return Err(too_large().into());
     }
     let when_stale = when_stale(enrollments.iter().all(|one| one.even_if_stale));
-    let split = |EnrollRequest { consent, role, scope, label, allowance_mb, .. }| {
-        (consent, Terms { role, scope, label, allowance_mb })
-    };
     answer(node, move |node| {
-        let tickets = super::earlier_keys::reviewed_tickets(&node.device, &enrollments)?;
-        let keys = enrollments.into_iter().map(split).collect();
+        let tickets = enrollments
+            .iter()
+            .filter_map(|one| super::earlier_keys::ticket_of(&node.device, one).transpose());
+        let tickets = tickets.collect::<Result<Vec<_>, _>>()?;
+        let keys = enrollments.iter().map(|one| (one.consent.clone(), one.terms())).collect();
         let facts = node.device.enroll_all_with_requests(keys, &tickets, when_stale)?;
         Ok(BatchEnrolled { ids: facts.iter().map(Fact::id).collect() })
     })

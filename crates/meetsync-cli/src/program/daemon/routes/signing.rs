@@ -3,7 +3,7 @@
 use axum::extract::State;
 use meetsync::fact::{Consent, Cosignature};
 use meetsync::ticket::{Invitation, Ticket, Welcome};
-use meetsync::{Credentials, Device, RevocationPlan, Terms, WhenStale};
+use meetsync::{Credentials, Device, RevocationPlan, WhenStale};
 use meetsync_admin::{DeviceExt, Preview};
 use meetsync_cli::api::{
     AllowanceRequest, ApiError, ConsentRequest, CosignRequest, EnrollRequest, Enrolled, ErrorCode, FactList,
@@ -35,9 +35,9 @@ pub async fn consent(State(node): Shared, Json(request): Json<ConsentRequest>) -
 pub async fn enroll(State(node): Shared, Json(request): Json<EnrollRequest>) -> Reply {
     answer(node, move |node| {
         let device = &node.device;
-        let whole = super::earlier_keys::reviewed_tickets(device, std::slice::from_ref(&request))?.pop();
-        let EnrollRequest { consent, role, scope, label, allowance_mb, even_if_stale, .. } = request;
-        let (key, terms) = (consent.key, Terms { role, scope, label, allowance_mb });
+        let whole = super::earlier_keys::ticket_of(device, &request)?;
+        let (key, terms) = (request.consent.key, request.terms());
+        let EnrollRequest { consent, even_if_stale, .. } = request;
         let fact = match whole {
             Some(whole) => device.enroll_request(&whole, terms, when_stale(even_if_stale))?,
             None => device.enroll_with(consent, terms, when_stale(even_if_stale))?,
