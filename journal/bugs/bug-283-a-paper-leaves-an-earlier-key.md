@@ -21,7 +21,7 @@ Three in `test_earlier_keys.py` failed before: `test_a_paper_…` and `test_a_da
 
 ## What it cost
 
-A paper is longer by a revocation and a notice for each earlier key. `import` looks at the first few keys that it has revoked, and with `--json` these three commands name nothing: a program asks `/v1/earlier-keys`. A paper from `/v1/revocations-for-later` or the bindings is still for one key.
+A paper is longer by a revocation and a notice for each earlier key. `import` looks at the first few keys that it has revoked, and with `--json` these three commands name nothing: a program asks `/v1/earlier-keys`. A paper from `/v1/revocations-for-later` is still for one key.
 
 ## An independent check
 

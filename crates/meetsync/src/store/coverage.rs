@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::manifest::Manifest;
-use super::{Result, Store, StoreError, View};
+use super::{Result, Store, StoreError, Subtree, View};
 use crate::fact::{FactId, Scope};
 use crate::platform::Disk;
 
@@ -59,9 +59,10 @@ impl Manifest {
         match Keep::covers(wanted.as_ref(), self.coverage.keep.as_ref()) {
             _ if wanted == self.coverage.keep => Ok(()),
             false => Err(StoreError::KeepsMore(held)),
-            true => {
-                self.update(disk, |manifest| (manifest.caught_up, manifest.coverage.keep) = (false, wanted))
-            }
+            true => self.update(disk, |manifest| {
+                (manifest.caught_up, manifest.coverage.keep) = (false, wanted);
+                manifest.unconfirmed_branch = Some(Subtree::default());
+            }),
         }
     }
 }
@@ -86,6 +87,12 @@ impl Store {
     /// `None` if the store is whole. It does not change while the store is open.
     pub fn keep(&self) -> Option<&Keep> {
         self.options.keep.as_ref()
+    }
+
+    /// Whether it was widened, and has not caught up since.
+    pub(crate) fn has_unseen_scopes(&self) -> bool {
+        let manifest = self.manifest_cache.read();
+        !manifest.caught_up && manifest.unconfirmed_branch.as_ref().is_some_and(|keys| keys.is_empty())
     }
 
     pub(crate) fn briefing(&self) -> Option<Briefing> {

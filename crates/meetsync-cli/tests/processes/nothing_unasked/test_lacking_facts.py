@@ -3,7 +3,8 @@
 import shutil
 import unittest
 
-from support import ProcessTest, comes_to_hold
+from known_issues import known_issue
+from support import STALE, YES, ProcessTest, comes_to_hold
 
 
 class TwoRegions(ProcessTest):
@@ -177,6 +178,43 @@ class Bulletins(TwoRegions):
         (phone.dir / "config.toml").write_text('keep = ["north/t", "south"]\n')
         phone.ok("provision", self.home / "stick")
         self.assertEqual(phone.serve().api("GET", f"/v1/facts/{bulletin}")[0], 200)
+
+
+class DeclaringCurrent(TwoRegions):
+    def declare_a_phone_that_was_once_wiped(self, keep):
+        phone = self.member(self.root, "phone", "--scope", "north", keep="north")
+        self.root.ok("roster", "sign", "north/t", phone.key, "--even-if-stale")
+        shutil.rmtree(phone.dir / "store")
+        self.gather(phone)
+        (phone.dir / "config.toml").write_text(f"keep = {keep}\n")
+        # Each command is a start of its own.
+        phone.ok("status")
+        return phone, phone.run("declare-current", "--yes").returncode
+
+    def test_not_after_a_widening_until_it_has_caught_up(self):
+        phone, code = self.declare_a_phone_that_was_once_wiped([""])
+        self.assertEqual(code, STALE)
+        self.gather(phone)
+        phone.dir = shutil.copytree(phone.dir, self.home / "moved")
+        self.assertFalse(phone.ok("status")["caught_up"])
+        phone.ok("declare-current", "--yes")
+
+    def test_control_without_a_widening(self):
+        self.assertEqual(self.declare_a_phone_that_was_once_wiped(["north"])[1], YES)
+
+    @known_issue(2504, "it is a witness")
+    def test_not_after_a_loss_that_the_store_has_noticed(self):
+        alma = self.admin("alma", "north")
+        for members in [alma.key, self.root.key], [alma.key]:
+            alma.ok("roster", "sign", "north/t", *members, "--even-if-stale", "--yes")
+        (log,) = alma.dir.glob("store/facts-*")
+        with log.open("r+b") as file:
+            file.truncate(len(file.read().rstrip(b"\0")) - 200)
+        alma.serve()
+        self.assertTrue(comes_to_hold(lambda: alma.api("GET", "/v1/status")[1].get("mended")))
+        self.assertFalse(alma.ok("status")["caught_up"])
+        alma.run("declare-current", "--yes")
+        self.assertFalse(alma.ok("status")["confirmed"], "it is a witness")
 
 
 if __name__ == "__main__":

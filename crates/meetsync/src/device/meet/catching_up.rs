@@ -17,7 +17,8 @@ impl Device {
     /// the device and its peers then trust the keys that it has forgotten to be revoked.
     ///
     /// It lasts until the next boot, or the next start if the disk cannot name its mount. A store that has not caught
-    /// up, and is new or holds only its own chain and revocations, gives [`Staleness::NotCaughtUp`]: it would vouch for knowing nothing.
+    /// up, and is new, was widened or holds only its own chain and revocations, gives [`Staleness::NotCaughtUp`]: it
+    /// would vouch for what it has never seen.
     pub fn declare_current(&self) -> Result<(), Error> {
         self.check_process()?;
         let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
@@ -26,7 +27,8 @@ impl Device {
         let is_empty = || {
             view.revoked_keys(0..view.end(), usize::MAX).map(|keys| view.len() <= (chain + keys.len()) as u64)
         };
-        if !self.store().is_caught_up() && (is_empty()? || self.store().is_made_with(&self.key())) {
+        let is_unseen = self.store().is_made_with(&self.key()) || self.store().has_unseen_scopes();
+        if !self.store().is_caught_up() && (is_unseen || is_empty()?) {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
