@@ -27,7 +27,7 @@ class FallenTeam(ProcessTest):
             signed = b"meetsync\x02" + self.network + b"\x01" + bytes.fromhex(key) + above + b"\x00"
             signature = self.secrets[key].sign(signed).hex()
             consent = {"key": key, "guardians": {"keys": [], "quorum": 0}, "signature": signature}
-            return {"consent": consent, "role": "device", "even_if_stale": True}
+            return {"consent": consent, "role": "device", "even_if_stale": True, "even_if_known": True}
 
         for start in range(0, len(keys), 500):
             some = [enrollment(key) for key in keys[start : start + 500]]

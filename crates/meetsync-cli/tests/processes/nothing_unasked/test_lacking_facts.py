@@ -4,7 +4,7 @@ import shutil
 import unittest
 
 from known_issues import known_issue
-from support import STALE, YES, ProcessTest, comes_to_hold
+from support import ERROR, YES, ProcessTest, comes_to_hold
 
 
 class TwoRegions(ProcessTest):
@@ -193,7 +193,7 @@ class DeclaringCurrent(TwoRegions):
 
     def test_not_after_a_widening_until_it_has_caught_up(self):
         phone, code = self.declare_a_phone_that_was_once_wiped([""])
-        self.assertEqual(code, STALE)
+        self.assertEqual(code, ERROR)
         self.gather(phone)
         phone.dir = shutil.copytree(phone.dir, self.home / "moved")
         self.assertFalse(phone.ok("status")["caught_up"])

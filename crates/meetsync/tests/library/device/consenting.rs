@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Guardians, Role};
 use meetsync::ticket::{Invitation, TicketError};
-use meetsync::{CallerError, ConsentRefusal, Device, Error, WhenStale};
+use meetsync::{CallerError, ConsentRefusal, Device, Error, Terms, WhenStale};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::{Member, key, roots};
 
@@ -32,7 +32,10 @@ fn a_second_sponsor_gets_a_consent_only_from_a_fresh_device_whose_owner_agrees()
     assert!(matches!(consent(true), Err(Error::Stale(_))));
     meet(&phone, &sponsor);
     assert!(matches!(consent(false), Err(Error::Caller(CallerError::NoConsent(ConsentRefusal::NotAgreed)))));
-    sponsor.enroll(consent(true).unwrap(), Role::Device, None, WhenStale::Refuse).unwrap();
+    let unasked = sponsor.enroll(consent(true).unwrap(), Role::Device, None, WhenStale::Refuse);
+    assert!(matches!(unasked, Err(Error::Caller(CallerError::KnownKey(_)))));
+    let terms = Terms { even_if_known: true, ..Terms::new(Role::Device) };
+    sponsor.enroll_with(consent(true).unwrap(), terms, WhenStale::Refuse).unwrap();
 }
 
 #[test]

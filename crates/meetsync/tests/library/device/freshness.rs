@@ -123,7 +123,8 @@ fn a_stale_device_revokes_and_takes_facts_but_signs_nothing_else_unasked() {
     let tablet = root.enroll("tablet", Role::Device, "n");
     let phone = Phone::caught_up(&root).holding(&tablet.chain);
     let consent = Consent::sign(&tablet.secret, root.charter.id(), root.key(), Guardians::default()).unwrap();
-    let enroll = |when_stale| phone.enroll(consent.clone(), Role::Admin, None, when_stale);
+    let terms = meetsync::Terms { even_if_known: true, ..meetsync::Terms::new(Role::Admin) };
+    let enroll = |when_stale| phone.enroll_with(consent.clone(), terms.clone(), when_stale);
     let sign_roster = |when_stale| phone.sign_roster(scope("n"), None, Vec::new(), when_stale);
     assert!(matches!(
         [enroll(WhenStale::Refuse), sign_roster(WhenStale::Refuse)],

@@ -210,7 +210,8 @@ fn is_whole_after_repair(device: &Device) -> Result<bool, Error> {
 async fn declare_current(State(node): Shared) -> Reply {
     answer(node, |node| match node.device.declare_current() {
         Err(Error::Stale(_)) => Err(ErrorCode::BadRequest.because(
-            "this store is new or empty, so it has nothing to vouch for; let it meet a confirmed device, or provision it",
+            "this store is new or empty, or was widened by scopes in which it has nothing to vouch for; let it meet a \
+             confirmed device that keeps as much, or provision it",
         )),
         declared => Ok(declared.map(|()| serde_json::Map::new())?),
     })
