@@ -126,12 +126,15 @@ impl Follower {
         if self.rests_until.is_some_and(|end| end > Instant::now()) {
             return self.rests_until;
         }
-        let (signed, used) = with_core_time(|| device.follow_handovers().and(device.sign_bulletins()));
-        if let Err(error) = signed {
-            tracing::debug!(%error, "could not follow a handover or sign a bulletin, and will try again after the next change");
-        }
+        let ((), used) = with_core_time(|| sign_what_is_due(device));
         *self = Self { rings_seen: rings, rests_until: Some(Instant::now() + used * REST_PER_WORK) };
         None
+    }
+}
+
+fn sign_what_is_due(device: &meetsync::Device) {
+    if let Err(error) = device.follow_handovers().and(device.sign_bulletins()) {
+        tracing::debug!(%error, "could not follow a handover or sign a bulletin, and will try again after the next change");
     }
 }
 
@@ -153,6 +156,10 @@ fn maintain(
             tracing::warn!(%error, "maintenance failed, and will be tried again");
             retry_at = Some(Instant::now() + RETRY_AFTER);
         }
+    }
+    // A bulletin is due only until the device is closed, and not at its next start.
+    if follower.is_some() {
+        sign_what_is_due(device);
     }
     // An app may never keep the device open for longer than one question takes.
     device.prepare_to_stop();

@@ -3,10 +3,20 @@
 import time
 from datetime import timedelta
 
-from meetsync import MeetsyncError, Role, Settings, Staleness
-from support import NetworkTest
+from meetsync import Device, MeetsyncError, Role, Settings, Signer, Staleness
+from support import NO_BULLETINS, NetworkTest, OpenSslKey
 
 HOUR = timedelta(hours=1)
+
+
+class CostlyKey(OpenSslKey):
+    """After each signature, the thread that signs bulletins rests for four seconds."""
+
+    def sign(self, message):
+        end = time.thread_time() + 0.2
+        while time.thread_time() < end:
+            pass
+        return super().sign(message)
 
 
 class Bulletins(NetworkTest):
@@ -34,3 +44,19 @@ class Bulletins(NetworkTest):
         self.assertLessEqual(cleared.date, time.time())
         self.assertEqual(depot.check_access(key, "north").unrevoked_as_of, cleared)
         self.assertEqual(self.meet(depot, coordinator)[0].peer_build, coordinator.status().build)
+
+    def test_one_that_is_due_is_signed_before_a_shutdown(self):
+        signer = Signer.from_key_store(CostlyKey(self.home / "key"))
+        coordinator = self.join(signer, role=Role.ADMIN, settings=Settings(bulletin_every=timedelta(seconds=1)))
+
+        def signed(device):
+            return sum(fact.author == signer.key() for fact in device.arrivals(0, 1000).facts)
+
+        self.meet(coordinator, self.root)
+        self.eventually(lambda: signed(coordinator) == 1)
+        time.sleep(2.1)
+        self.meet(coordinator, self.root)
+        coordinator.shut_down()
+        credentials = self.root.credentials(signer.key())
+        again = self.keep(Device.open(self.folder(signer.key()), signer, credentials, NO_BULLETINS))
+        self.assertEqual(signed(again), 2)
