@@ -1,6 +1,6 @@
 # Bug 1760: a repeated revocation is refused, and stops an import
 
-**Found by** an independent check of the fix of [bug 1640](bug-1640-held-in-the-log-alone.md), which caused it.
+**Found by** an independent check of the fix of [bug 1640](bug-1640-held-in-the-log-alone.md), which caused it. **Partly fixed.**
 
 Until the store has been checked against its second copy, a call fails if it has a revocation of a key that is revoked already. That has two further effects.
 
@@ -9,6 +9,8 @@ Until the store has been checked against its second copy, a call fails if it has
 
 Nothing that was acknowledged is lost, the reasons are true, and the same call succeeds once the check is done.
 
-It is left open, since the fix that it came with ends a loss. To refuse only that fact, and not the call, would let an import go on. A repair has no refusal of one fact that says why, though, so that needs a new one.
+## The fix
 
-`test_an_import_goes_on_to_a_new_revocation` shows the first effect.
+After any error of the disk, `import` goes on with the revocations of the later parts and bundles, and then ends with that error. So a failing import takes longer. The test is `test_an_import_goes_on_to_a_new_revocation`.
+
+The second effect stays: in the last step of a repair, a call with a repeated revocation gives `damaged`, although its new facts are stored. To acknowledge it would bring back bug 1640.

@@ -190,6 +190,10 @@ pub fn import(context: &Context, arguments: &[String], yes: bool) -> Result<Exit
         });
         vouchers.extend(taken?);
     }
+    if let Some(error) = importer.disk_error.take() {
+        unread.iter().for_each(|error| context.output.advise(error));
+        return Err(error.into());
+    }
     // Only now, since junk behind one bundle must not keep the other files' revocations out.
     if !unread.is_empty() {
         let (errors, others) = (unread.join("\n"), importer.summary.to_text());
@@ -301,9 +305,9 @@ fn import_one(
                 return Ok(());
             }
             let before = importer.misgivings();
-            importer
-                .add_part(&part, &progress)
-                .map(|()| last = (importer.misgivings() == before).then_some(hash))
+            importer.add_part(&part, &progress).map(|()| {
+                last = (importer.misgivings() == before && importer.disk_error.is_none()).then_some(hash)
+            })
         })?;
         done += part.len() as u64;
         progress.set(done, size.max(done));
@@ -318,6 +322,9 @@ fn import_one(
     let signer =
         reader.attestation().and_then(|(contents, voucher)| bundle::signer(network, &contents, &voucher));
     importer.finish_bundle(signer, &progress)?;
+    if importer.disk_error.is_some() {
+        return Ok((None, next));
+    }
     taken.finish();
     let (Some(start), Some((contents, voucher)), 0) =
         (start, reader.attestation(), importer.summary.refused + importer.summary.pending)

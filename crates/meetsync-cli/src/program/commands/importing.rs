@@ -12,6 +12,7 @@ use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::{Fact, Key, Role};
 use meetsync_admin::fact_file;
+use meetsync_cli::api::ErrorCode;
 use meetsync_cli::{Client, ClientError};
 
 use super::describe::count;
@@ -26,6 +27,8 @@ const MAX_WAITING_BYTES: usize = 4 << 20;
 pub struct Importer {
     pub client: Client,
     pub summary: AddSummary,
+    /// The first, with which the import is to end.
+    pub disk_error: Option<ClientError>,
     output: Output,
     /// The unknown keys whose revocations it has stored. `None` once the operator has agreed to any number.
     strays: Option<HashSet<Key>>,
@@ -46,7 +49,16 @@ struct Commit<'a> {
 impl Importer {
     pub fn new(client: Client, output: Output, yes: bool) -> Self {
         let (summary, waiting, waiting_bytes, enrolled) = Default::default();
-        Self { client, summary, output, strays: (!yes).then(HashSet::new), waiting, waiting_bytes, enrolled }
+        Self {
+            client,
+            summary,
+            disk_error: None,
+            output,
+            strays: (!yes).then(HashSet::new),
+            waiting,
+            waiting_bytes,
+            enrolled,
+        }
     }
 
     /// Does `work`, while another connection prepares the part that is to be added `next`. If that fails, adding it only
@@ -74,7 +86,7 @@ impl Importer {
 
     pub fn add_part(&mut self, part: &[u8], progress: &ProgressDisplay) -> Result<()> {
         if self.strays.is_none() {
-            return self.summary.add_part(&mut self.client, part).map(drop);
+            return self.add(part).map(drop);
         }
         let facts = fact_file::entries(part).flatten().collect_vec();
         let suspects = self.suspects_among(&facts)?;
@@ -116,7 +128,7 @@ impl Importer {
         }
         self.waiting_bytes = 0;
         for facts in std::mem::take(&mut self.waiting).chunks(MAX_UNKNOWN_UNASKED) {
-            self.summary.add_part(&mut self.client, &fact_file::encode(facts))?;
+            self.add(&fact_file::encode(facts))?;
         }
         Ok(())
     }
@@ -160,8 +172,27 @@ impl Importer {
         })
     }
 
+    /// A disk that has failed may still take revocations, so those go on.
+    fn add(&mut self, file: &[u8]) -> Result<Vec<Key>> {
+        let revocations = || fact_file::entries(file).flatten().filter(|fact| revoked_key(fact).is_some());
+        let reduced = self.disk_error.is_some().then(|| fact_file::encode(revocations()));
+        match self.summary.add_part(&mut self.client, reduced.as_deref().unwrap_or(file)) {
+            Err(Failure::Client(error))
+                if matches!(
+                    error.code(),
+                    Some(ErrorCode::DiskFull | ErrorCode::Damaged | ErrorCode::Failed)
+                ) =>
+            {
+                self.disk_error.get_or_insert(error);
+                Ok(Vec::new())
+            }
+            added => added,
+        }
+    }
+
     fn store(&mut self, fact_file: &[u8], suspects: Vec<Key>) -> Result<()> {
-        self.enrolled.extend(self.summary.add_part(&mut self.client, fact_file)?);
+        let enrolled = self.add(fact_file)?;
+        self.enrolled.extend(enrolled);
         // It may have enrolled the strays of an earlier part.
         if let Some(strays) = &self.strays {
             let keys = strays.iter().copied().chain(suspects).unique().collect();

@@ -4,7 +4,6 @@ import resource
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, ProcessTest, comes_to_hold
 from test_kept_in_repair import enroll, shrink_home
 from test_passing_on import ALL_FAILS, limit_files, post, revocations
@@ -42,7 +41,6 @@ class HeldInTheLogAlone(ProcessTest):
         shutil.rmtree(self.tablet.dir / "store")
         self.assertEqual(self.tablet.standing(self.held), "revoked")
 
-    @known_issue(1760, "the second bundle was not read")
     def test_an_import_goes_on_to_a_new_revocation(self):
         post(self.root, "facts", facts=[self.of_new])
         for key in self.held, self.new:
