@@ -36,3 +36,12 @@ Nothing in the program. Not reached: the simulator still drops a device that lac
 
 An independent check agrees that the loss of every copy is forced, and that the simulator's check is stricter than before. The helper in `found/forgetting.rs` lost nothing, since the case that it no longer counts now fails the script.
 Another agrees. One excuse is wider than needed, and was left: a second copy that was ever damaged excuses for good, also once it has been mended.
+
+## On a full disk
+
+[An independent check](../home-check.md) lost the log and the second copy one after the other, while the disk stayed too full to mend the first loss. The device knew that one copy was left, so that is not forced.
+
+If the second copy goes first, the home stands in for it. Now it does so for the store too: when a repair or a restore finds no room, the home keeps the names of the second copy's keys. If that is lost as well, those keys are doubted until a holder is met. Otherwise the names go with the repair.
+A flag for the alarm would need no room, but would stop all answers until the operator speaks.
+
+These names take at most three quarters of their room, about 580,000, so that new revocations raise no alarm. A second loss before any start or maintenance has seen the first is still limit C. The tests are in `never_forgotten/long_full_disk.rs`.

@@ -10,6 +10,8 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use super::second_copy::appending::Copying;
 use super::{HomeRecord, Origin, Stake};
 use crate::fact::Key;
@@ -32,7 +34,7 @@ pub(crate) fn write(
     }
     let before = ledger.store().view()?;
     if commit.facts().all(|fact| fact.via().is_none())
-        && let new = new_records(&before, commit)?
+        && let new = new_records(&before, commit, needs_share)?
         && new.len() == commit.facts().count()
     {
         let logged = ledger.home.bring_first(ledger, &new, || commit.try_append());
@@ -108,9 +110,18 @@ fn write_log_first(ledger: &Ledger, commit: &mut Commit, before: &View) -> Resul
     Ok(())
 }
 
-fn new_records(before: &View, commit: &Commit) -> Result<NewRecords> {
+/// A further revocation of a revoked key goes through the home only if it `needs_share`.
+fn new_records(before: &View, commit: &Commit, needs_share: bool) -> Result<NewRecords> {
     let with_stake = |(key, record)| Stake::of(before, &key).map(|stake| (record, stake));
-    new_revocations(before, commit)?.into_iter().map(with_stake).collect()
+    let mut new: NewRecords = new_revocations(before, commit)?.into_iter().map(with_stake).try_collect()?;
+    for fact in commit.facts().filter(|_| needs_share) {
+        if let Some(key) = fact.revoked_key()
+            && (before.is_revoked(&key)? || commit.view().revocation(&key)?.as_ref() != Some(fact))
+        {
+            new.push((HomeRecord::of(Origin::Committed(before.durable_end()), fact), Stake::Operator));
+        }
+    }
+    Ok(new)
 }
 
 fn new_revocations(before: &View, commit: &Commit) -> Result<Vec<(Key, HomeRecord)>> {

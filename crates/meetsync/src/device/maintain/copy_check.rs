@@ -17,7 +17,7 @@ impl Device {
         if self.check_process().is_ok() {
             self.0.ledger.remove_stuck_note();
             self.0.ledger.finish_copy_check();
-            self.0.ledger.seals().retry(self.store());
+            self.make_owed_writes();
             self.note_rest();
         }
     }

@@ -1,5 +1,7 @@
 //! Gives a store back what it may lack after a start, a repair or a disk that took nothing.
 
+use std::time::Duration;
+
 use crate::device::meet::datagram;
 use crate::device::{Device, Error};
 use crate::fact::Fact;
@@ -15,7 +17,7 @@ impl Device {
         let ledger = &self.0.ledger;
         self.check_process().is_ok()
             && (ledger.home.is_behind()
-                || ledger.seals().is_owed()
+                || self.owed_writes_at().is_some()
                 || ledger.lacks_own_chain()
                 || ledger.migration_due_at().is_some())
     }
@@ -82,11 +84,25 @@ impl Device {
         })
     }
 
+    /// The uptime at which to try again with the small files that the disk has not taken.
+    fn owed_writes_at(&self) -> Option<Duration> {
+        self.0.ledger.seals().retry_at().into_iter().chain(self.0.ledger.awaited_save_at()).min()
+    }
+
+    pub(in crate::device) fn are_owed_writes_due(&self) -> bool {
+        self.owed_writes_at().is_some_and(|at| at <= self.clock().uptime())
+    }
+
+    pub(super) fn make_owed_writes(&self) {
+        self.0.ledger.seals().retry(self.store());
+        self.0.ledger.retry_saving_awaited();
+    }
+
     /// Tries again to store what the disk did not take, and returns whether that got anywhere.
     pub(in crate::device) fn retry_unstored(&self) -> bool {
         let ledger = &self.0.ledger;
-        if ledger.seals().needs_maintenance() {
-            ledger.seals().retry(self.store());
+        if self.are_owed_writes_due() {
+            self.make_owed_writes();
         }
         let has_stored = ledger.retry_own_chain() | ledger.migrate();
         ledger.home.maintain(ledger) || has_stored

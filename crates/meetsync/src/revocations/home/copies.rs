@@ -1,5 +1,6 @@
 //! The home's files as one: a start reads their union, and finds out whether that lacks anything.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -31,12 +32,22 @@ pub(super) struct Copies {
 
 impl Copies {
     /// The first disk is the store's.
-    pub fn on(disks: impl Iterator<Item = Arc<dyn Disk>>, network: NetworkId, room: u64) -> Self {
+    pub fn on(
+        disks: impl Iterator<Item = Arc<dyn Disk>>,
+        network: NetworkId,
+        room: u64,
+        reserve: u64,
+    ) -> Self {
         let disks = disks.collect_vec();
-        let (was_made, seen) =
-            (disks[0].open(MADE).is_ok(), disks.iter().map(|_| Reading::default()).collect());
+        let (was_made, seen) = (
+            !disks[0].open(MADE).is_err_and(|error| error.kind() == ErrorKind::NotFound),
+            disks.iter().map(|_| Reading::default()).collect(),
+        );
         let is_alone = disks.len() == 1;
-        let files = disks.into_iter().map(|disk| HomeFile::on(disk, network, room, is_alone)).collect();
+        let files = disks
+            .into_iter()
+            .map(|disk| HomeFile::on(disk, network, room, is_alone).leaving(reserve))
+            .collect();
         Self { files, label: Label::default(), was_made, seen, is_checked: false, unreadable_since: None }
     }
 

@@ -24,6 +24,8 @@ const SECTOR_BYTES: usize = 512;
 /// Each failed read of a dying disk can take seconds.
 const MAX_BAD_SECTORS: usize = 24;
 const MAX_RECORD_BYTES: usize = 2048;
+/// Just above the disk's reserve, it allocates only this part of its room ahead. That holds one team's share.
+const TIGHT_PART: u64 = 8;
 
 /// The first bytes of a key.
 pub type Name = [u8; 8];
@@ -181,6 +183,8 @@ pub struct HomeFile {
     name: String,
     /// Its length, with all its zeros.
     size: u64,
+    /// The free bytes below which the disk takes only revocations.
+    reserve: u64,
     /// There is no other file. So it has each record twice, against a flipped bit, and its label is synced.
     is_alone: bool,
     /// For when the process has no descriptor left.
@@ -207,6 +211,7 @@ impl HomeFile {
             disk,
             name,
             size,
+            reserve: 0,
             is_alone,
             handle,
             condition: Condition::Unread,
@@ -215,6 +220,10 @@ impl HomeFile {
             saved,
             found,
         }
+    }
+
+    pub(super) fn leaving(self, reserve: u64) -> Self {
+        Self { reserve, ..self }
     }
 
     /// Gives the file `name` of `to` the records and the losses of the one on `from`.
@@ -315,11 +324,19 @@ impl HomeFile {
         if size == 2 * self.size - FIRST_RECORD && self.end == FIRST_RECORD {
             _ = file.truncate(self.size);
         }
-        match self.size.saturating_sub(size) {
-            0 => Ok(()),
-            missing if missing > self.disk.free_bytes()? => Err(StoreError::Full),
-            missing => Ok(file.write_at(&vec![0; missing as usize], size).and_then(|()| file.sync())?),
+        if size >= self.size {
+            return Ok(());
         }
+        // A disk in its reserve stops the answers, so the zeros alone must not bring it there.
+        let free = self.disk.free_bytes()?;
+        let is_tight =
+            free.checked_sub(self.reserve).is_some_and(|spare| spare < self.size - size + self.size / 4);
+        match (if is_tight { self.size / TIGHT_PART } else { self.size }).saturating_sub(size) {
+            0 => {}
+            missing if missing > free => return Err(StoreError::Full),
+            missing => file.write_at(&vec![0; missing as usize], size).and_then(|()| file.sync())?,
+        }
+        if is_tight { Err(StoreError::Full) } else { Ok(()) }
     }
 
     /// Leaves it only `all`. Unless `in_place`, a crash leaves the old records or the new.

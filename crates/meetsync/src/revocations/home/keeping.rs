@@ -9,6 +9,7 @@ use super::contents::{JUDGED_NAMES, Stake, bytes_of, merged_names, records_of};
 use super::doubts::revoked_name;
 use super::draining::is_worth_emptying;
 use super::{Home, HomeHost, State};
+use crate::fact::Fact;
 use crate::revocations::{HomeRecord, Loss, NAMES, Name, REVOCATIONS};
 use crate::store::{Result, StoreError};
 
@@ -77,6 +78,22 @@ impl Home {
         let names = names.filter(|name| !self.is_doubted(name)).unique().collect_vec();
         self.mend_soon();
         state.copies.label.loss.is_uncopied |= self.insert_names(state, &names, &Stake::CutOff) < names.len();
+        self.save(state);
+    }
+
+    /// The same for those that the second copy alone may have. A quarter of the room stays free for new ones, which would
+    /// otherwise raise the alarm.
+    pub(in crate::revocations) fn keep_names_of_copied<'f>(&self, copied: impl Iterator<Item = &'f Fact>) {
+        let state = &mut *self.state.lock();
+        _ = self.read(state);
+        let left = (state.contents.room(NAMES) / 4 * 3).saturating_sub(state.contents.used(NAMES));
+        let names = copied.filter_map(revoked_name).filter(|name| !self.is_doubted(name)).unique();
+        self.insert_names(
+            state,
+            &names.take(left as usize / size_of::<Name>()).collect_vec(),
+            &Stake::CutOff,
+        );
+        self.mend_soon();
         self.save(state);
     }
 
@@ -162,6 +179,12 @@ impl Home {
         self.mend_soon();
         host.store().notify();
         is_all && copies >= 2 && self.unapplied.lock().is_empty()
+    }
+
+    /// Further revocations of revoked keys change no verdict, so they leave most of the room to those that do.
+    pub(crate) fn has_room_for_repeats(&self, bytes: u64) -> bool {
+        let contents = &self.state.lock().contents;
+        contents.used(REVOCATIONS) + bytes <= contents.room(REVOCATIONS) / 8
     }
 
     /// Whether keeping so many more revocations could raise the alarm.

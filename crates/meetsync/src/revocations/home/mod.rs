@@ -95,10 +95,12 @@ impl Home {
         disks: impl Iterator<Item = Arc<dyn Disk>>,
         network: NetworkId,
         room: [u64; 2],
+        reserve: u64,
         clock: Arc<dyn Clock>,
         may_spawn: bool,
     ) -> Self {
-        let (contents, copies) = (Contents::new(room), Copies::on(disks, network, room.iter().sum()));
+        let (contents, copies) =
+            (Contents::new(room), Copies::on(disks, network, room.iter().sum(), reserve));
         let state = State { copies, contents, given_to: None, new: Vec::new() }.into();
         let (applying, is_alarm, is_whole, doubts, places, unapplied, due_at, is_behind) = Default::default();
         let applied_in = NEVER.into();

@@ -21,12 +21,8 @@ impl Seals {
         }
     }
 
-    pub(crate) fn is_owed(&self) -> bool {
-        *self.retry_at.lock() != [None; 2]
-    }
-
-    pub(crate) fn needs_maintenance(&self) -> bool {
-        self.retry_at.lock().iter().flatten().any(|at| *at <= self.clock.uptime())
+    pub(crate) fn retry_at(&self) -> Option<Duration> {
+        self.retry_at.lock().iter().flatten().min().copied()
     }
 
     /// Makes the renewals that are owed.

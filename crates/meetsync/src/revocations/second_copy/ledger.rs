@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::{CopyEntry, CopyFile, CopyOwner, HomeRecord, Origin, SecondCopy, Stake};
 use crate::fact::{Fact, Key};
 use crate::ingest::Ledger;
-use crate::store::{Record, Result, View};
+use crate::store::{Record, Result, StoreError, View};
 
 impl CopyOwner for Ledger {
     fn check_seals(&self, view: &View, is_whole: &mut dyn FnMut() -> Result<bool>) -> Result<()> {
@@ -68,7 +68,26 @@ impl Ledger {
     }
 
     pub fn maintain_second_copy(&self) -> Result<bool> {
-        self.second_copy.as_ref().map_or(Ok(false), |copy| copy.maintain(self.store(), self))
+        let maintained =
+            self.second_copy.as_ref().map_or(Ok(false), |copy| copy.maintain(self.store(), self));
+        maintained.inspect_err(|error| self.stand_in_for_store(error))
+    }
+
+    /// For a store that has no room to be repaired, or to take back what it has lost. The copy may then be the only one for
+    /// weeks, so the home keeps the names of its keys.
+    pub(crate) fn stand_in_for_store(&self, error: &StoreError) {
+        let (Some(copy), StoreError::Full) = (&self.second_copy, error) else { return };
+        if self.store().view().is_ok_and(|view| copy.is_restored(&view)) {
+            return;
+        }
+        let state = &mut *copy.state.lock();
+        let name_all = || -> Result<()> {
+            for entries in state.file.salvage()? {
+                self.home.keep_names_of_copied(entries?.iter().map(|(fact, _)| fact));
+            }
+            Ok(())
+        };
+        state.is_named = state.is_named || name_all().is_ok();
     }
 
     pub fn fill_second_copy(&self) -> Result<()> {

@@ -86,6 +86,8 @@ struct CopyState {
     rewritten: Rewritten,
     /// The owner keeps all that the copy lacks. Finding that reads the whole file, so it is not done at each failure.
     is_handed_over: bool,
+    /// The home has been given the names of all its keys, since the store was last restored.
+    is_named: bool,
 }
 
 impl CopyState {
@@ -126,6 +128,7 @@ impl SecondCopy {
                 rewrite_has_failed: false,
                 rewritten: Rewritten::default(),
                 is_handed_over: false,
+                is_named: false,
             }
             .into(),
         }
@@ -338,6 +341,7 @@ impl SecondCopy {
         self.copy_up_to(store, state, &now);
         _ = self.fill_all(store, state, &now);
         state.hand_over_uncopied(store, owner)?;
+        state.is_named = false;
         self.restored.store(view.generation().into(), Ordering::Release);
         Ok(())
     }

@@ -255,3 +255,27 @@ fn the_rest_are_awaited_below_more_than_eight_sponsors() {
     assert_eq!(trusted_below_tablets(8), 0);
     assert_eq!(trusted_below_tablets(12), 0, "nothing is awaited below the other tablets");
 }
+
+#[test]
+fn a_wait_that_the_disk_did_not_take_is_saved_by_maintenance_or_at_a_stop() {
+    for stops in [false, true] {
+        let net = Network::new();
+        let [admin, tablet, ..] = &net.teams[0][..] else { unreachable!() };
+        let mut west = Node::new(&net, 16, &[]);
+        fill(&net, &west, tablet, DEVICE_BYTES);
+        let (keys, groups) = revoked(&net, tablet, Role::Subkey, 260);
+        west.disk.fail_writes_to(&["awaited"]);
+        west.ledger().deliver(&groups, || ()).unwrap();
+        west.disk.stop_failing();
+        if stops {
+            west.prepare_to_stop();
+        } else {
+            net.clock.advance(Duration::from_secs(10));
+            meetsync_testkit::network::maintain(&west);
+        }
+        west.restart();
+        give(&west, &[raise(admin, tablet)]);
+        west.hear(&enrollments(&keys));
+        assert_eq!(trusted(&west, &keys), 0);
+    }
+}

@@ -1,0 +1,116 @@
+//! A disk that stays full or nearly so.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use meetsync::platform::Disk;
+use meetsync::{Device, Intake};
+use meetsync_testkit::FaultyDisk;
+use meetsync_testkit::network::{give, is_revoked, maintain};
+
+use crate::bulk::says_yes;
+use crate::tablet::{Room, Tablet};
+
+const LOG: (usize, &str) = (0, "facts-");
+const SECOND_COPY: (usize, &str) = (1, "revocations-");
+
+fn try_to_maintain(tablet: &Device) {
+    (0..20).for_each(|_| _ = tablet.maintain());
+}
+
+/// Only the log and the second copy have the stolen key's revocation.
+fn with_emptied_home() -> Tablet {
+    let scene = Tablet::with(Room::Small);
+    let tablet = scene.set_up(&[]);
+    give(&tablet, &scene.revocation());
+    give(&tablet, &[scene.net.depose(3)]);
+    maintain(&tablet);
+    assert!(!scene.read_home(1).windows(32).contains(&&scene.stolen().key().0[..]));
+    scene
+}
+
+fn lose(scene: &Tablet, (folder, start): (usize, &str)) {
+    let disk = scene.disks()[folder];
+    disk.list()
+        .unwrap()
+        .iter()
+        .filter(|name| name.starts_with(start))
+        .for_each(|name| disk.remove(name).unwrap());
+}
+
+fn fill_both(scene: &Tablet) {
+    scene.store.fill_up();
+    scene.copy.leave_free(0);
+}
+
+fn run_on_full_disks(scene: &Tablet) {
+    fill_both(scene);
+    try_to_maintain(&scene.start());
+    scene.disks().into_iter().for_each(FaultyDisk::make_room);
+}
+
+#[test]
+fn a_second_loss_before_there_is_room_to_mend_the_first_brings_no_yes() {
+    for [first, second] in [[SECOND_COPY, LOG], [LOG, SECOND_COPY]] {
+        println!("{first:?} first");
+        let scene = with_emptied_home();
+        lose(&scene, first);
+        run_on_full_disks(&scene);
+        lose(&scene, second);
+        let tablet = scene.start();
+        maintain(&tablet);
+        scene.assert_no_yes_after_meetings(&tablet, &[], std::slice::from_ref(scene.stolen()));
+        assert!(says_yes(&tablet, &scene.net.teams[5][3]));
+    }
+}
+
+#[test]
+fn one_loss_leaves_no_doubt_once_there_is_room() {
+    for lost in [SECOND_COPY, LOG] {
+        let scene = with_emptied_home();
+        lose(&scene, lost);
+        run_on_full_disks(&scene);
+        let tablet = scene.start();
+        scene.assert_thief_stays_out(&tablet);
+        assert!(tablet.status().unwrap().partly_stale.is_none());
+    }
+}
+
+#[test]
+fn a_second_revocation_of_a_key_is_stored_and_outlasts_a_restart() {
+    let scene = Tablet::new();
+    let (tablet, second) =
+        (scene.set_up(&scene.revocation()), scene.net.revoke(scene.stolen(), scene.stolen()));
+    fill_both(&scene);
+    assert_eq!(tablet.add_facts(&[&second]).unwrap(), [Intake::Stored]);
+    drop(tablet);
+    assert_eq!(scene.start().fact(&second.id()).unwrap(), Some(second));
+}
+
+#[test]
+fn no_snapshot_lacks_a_revocation_that_only_the_home_has() {
+    let scene = Tablet::new();
+    let tablet = scene.set_up(&[]);
+    fill_both(&scene);
+    assert_eq!(tablet.add_facts(&scene.revocation()).unwrap(), [Intake::Stored]);
+    assert!(tablet.snapshot(&FaultyDisk::default()).is_err() && is_revoked(&tablet, scene.stolen()));
+}
+
+/// As after an upgrade from a release that had none.
+#[test]
+fn a_new_home_does_not_bring_the_disk_into_its_reserve() {
+    let scene = Tablet::new();
+    drop(scene.set_up(&[]));
+    let whole = scene.read_home(0).len();
+    scene.remove_home(0);
+    scene.store.leave_free(scene.settings().disk_reserve_bytes + whole as u64 / 2);
+    let tablet = scene.start();
+    maintain(&tablet);
+    assert_eq!(tablet.add_facts(&scene.net.filler(1)).unwrap(), [Intake::Stored]);
+    assert!(scene.read_home(0).len() >= whole / 8);
+
+    scene.store.make_room();
+    scene.net.clock.advance(Duration::from_secs(10));
+    maintain(&tablet);
+    assert_eq!(scene.read_home(0).len(), whole);
+}
