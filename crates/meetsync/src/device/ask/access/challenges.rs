@@ -1,9 +1,11 @@
 //! The challenges that a device has given out since it started.
 //!
 //! Anyone may ask for any number, so none is stored. Each holds its own serial number and deadline, sealed with a
-//! secret that is only in memory. All that is kept is one bit for each recent serial, as in IPsec's replay window.
+//! secret that is only in memory. All that is kept is a window of recent serials, as in IPsec, with a short
+//! fingerprint of the request that has spent each.
 
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use aes_gcm_siv::Aes256GcmSiv;
@@ -14,16 +16,21 @@ use crate::device::Error;
 use crate::fact::Challenge;
 
 const LIFETIME: Duration = Duration::from_secs(120);
-/// 128 KiB at most. A challenge expires early only if a million others are given out before it is answered.
-const WINDOW_WORDS: usize = 1 << 14;
-const WORD_BITS: u64 = u64::BITS as u64;
+/// 128 KiB at most, and 4 MiB more if all are spent. A challenge expires early only if a million others are given out
+/// before it is answered.
+const WINDOW_PAGES: usize = 1 << 14;
+const PAGE_SLOTS: u64 = 64;
+const UNSPENT: u32 = 0;
+
+/// A fingerprint for each serial. It takes memory only once one of them has had a yes.
+type Page = Option<Box<[u32; PAGE_SLOTS as usize]>>;
 
 #[derive(Default)]
 pub struct Challenges {
     secret: Option<[u8; 32]>,
     issued: u64,
-    /// One bit for each serial, ending in the word of the latest.
-    spent: VecDeque<u64>,
+    /// It ends in the page of the latest serial.
+    spent: VecDeque<Page>,
 }
 
 impl Challenges {
@@ -35,32 +42,51 @@ impl Challenges {
         let secret = *self.secret.insert(self.secret.map_or_else(new_secret, Ok)?);
         let serial = self.issued;
         self.issued += 1;
-        if serial.is_multiple_of(WORD_BITS) {
-            if self.spent.len() == WINDOW_WORDS {
+        if serial.is_multiple_of(PAGE_SLOTS) {
+            if self.spent.len() == WINDOW_PAGES {
                 self.spent.pop_front();
             }
-            self.spent.push_back(0);
+            self.spent.push_back(None);
         }
         Ok(seal(&secret, serial, now.saturating_add(LIFETIME).as_secs()))
     }
 
-    pub fn check(&mut self, challenge: &Challenge, now: Duration) -> Result<(), Denial> {
-        self.unspent(challenge, now).map(drop)
+    pub fn check(&mut self, challenge: &Challenge, request: impl Hash, now: Duration) -> Result<(), Denial> {
+        self.unspent(challenge, self.fingerprint(request), now).map(drop)
     }
 
-    pub fn spend(&mut self, challenge: &Challenge, now: Duration) -> Result<(), Denial> {
-        self.unspent(challenge, now).map(|(word, bit)| *word |= bit)
+    pub fn spend(&mut self, challenge: &Challenge, request: impl Hash, now: Duration) -> Result<(), Denial> {
+        let fingerprint = self.fingerprint(request);
+        let (page, slot) = self.unspent(challenge, fingerprint, now)?;
+        page.get_or_insert_with(|| Box::new([UNSPENT; PAGE_SLOTS as usize]))[slot] = fingerprint;
+        Ok(())
     }
 
-    /// The challenge's word in the window, and its bit.
-    fn unspent(&mut self, challenge: &Challenge, now: Duration) -> Result<(&mut u64, u64), Denial> {
+    /// It only chooses between two reasons for a no.
+    fn fingerprint(&self, request: impl Hash) -> u32 {
+        let mut hasher = DefaultHasher::new();
+        (self.secret, request).hash(&mut hasher);
+        (hasher.finish() as u32).max(UNSPENT + 1)
+    }
+
+    /// The challenge's page in the window, and its slot there.
+    fn unspent(
+        &mut self,
+        challenge: &Challenge,
+        fingerprint: u32,
+        now: Duration,
+    ) -> Result<(&mut Page, usize), Denial> {
         let opened = self.secret.and_then(|secret| open(&secret, challenge));
         let (serial, _) = opened.filter(|(_, deadline)| now.as_secs() < *deadline).ok_or(Denial::Expired)?;
-        let first_word = self.issued.div_ceil(WORD_BITS) - self.spent.len() as u64;
-        let place = (serial / WORD_BITS).checked_sub(first_word);
-        let word = place.and_then(|place| self.spent.get_mut(place as usize)).ok_or(Denial::Expired)?;
-        let bit = 1 << (serial % WORD_BITS);
-        if *word & bit == 0 { Ok((word, bit)) } else { Err(Denial::Replayed) }
+        let first_page = self.issued.div_ceil(PAGE_SLOTS) - self.spent.len() as u64;
+        let place = (serial / PAGE_SLOTS).checked_sub(first_page);
+        let page = place.and_then(|place| self.spent.get_mut(place as usize)).ok_or(Denial::Expired)?;
+        let slot = (serial % PAGE_SLOTS) as usize;
+        match page.as_ref().map_or(UNSPENT, |page| page[slot]) {
+            UNSPENT => Ok((page, slot)),
+            spender if spender == fingerprint => Err(Denial::Replayed),
+            _ => Err(Denial::Expired),
+        }
     }
 }
 
@@ -97,10 +123,10 @@ mod tests {
         for bit in 0..256 {
             let mut changed = all[0];
             changed.0[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(challenges.spend(&changed, NOW), Err(Denial::Expired));
+            assert_eq!(challenges.spend(&changed, (), NOW), Err(Denial::Expired));
         }
         for outcome in [Ok(()), Err(Denial::Replayed)] {
-            assert!(all.iter().rev().all(|challenge| challenges.spend(challenge, NOW) == outcome));
+            assert!(all.iter().rev().all(|challenge| challenges.spend(challenge, (), NOW) == outcome));
         }
     }
 
@@ -108,14 +134,14 @@ mod tests {
     fn a_flood_takes_bounded_memory_and_never_revives_a_spent_challenge() {
         let mut challenges = Challenges::default();
         let [spent, waiting] = [(); 2].map(|()| issue(&mut challenges));
-        challenges.spend(&spent, NOW).unwrap();
+        challenges.spend(&spent, (), NOW).unwrap();
         (0..1_000_000).for_each(|_| _ = issue(&mut challenges));
-        assert_eq!(challenges.check(&waiting, NOW), Ok(()));
-        assert_eq!(challenges.check(&spent, NOW), Err(Denial::Replayed));
+        assert_eq!(challenges.check(&waiting, (), NOW), Ok(()));
+        assert_eq!(challenges.check(&spent, (), NOW), Err(Denial::Replayed));
 
         let last = (0..100_000).map(|_| issue(&mut challenges)).last().unwrap();
-        assert_eq!([spent, waiting].map(|old| challenges.check(&old, NOW)), [Err(Denial::Expired); 2]);
-        assert_eq!(challenges.spend(&last, NOW), Ok(()));
+        assert_eq!([spent, waiting].map(|old| challenges.check(&old, (), NOW)), [Err(Denial::Expired); 2]);
+        assert_eq!(challenges.spend(&last, (), NOW), Ok(()));
         assert!(challenges.spent.capacity() * size_of::<u64>() <= 128 << 10);
     }
 }

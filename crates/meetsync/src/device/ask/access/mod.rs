@@ -61,13 +61,13 @@ pub enum Denial {
     /// It was signed for another device or team.
     #[error("the request was signed for another device or another team")]
     Misaddressed,
-    /// Its challenge is too old, or from before this device started.
+    /// Its challenge is too old, from before this device started, or used by another request.
     #[error(
-        "the request's challenge is too old, or was not given out since this device started; ask for another"
+        "the request's challenge is too old, was used by another request, or was not given out since this device started; ask for another"
     )]
     Expired,
-    /// Its challenge has been used.
-    #[error("the request's challenge has been used")]
+    /// An earlier try of this same request has had its yes.
+    #[error("the request's challenge has been used, by an earlier try of the same request")]
     Replayed,
 }
 
@@ -187,8 +187,8 @@ impl Device {
         if (*verifier, signed_for) != (self.key(), team) {
             return Err(Denial::Misaddressed.into());
         }
-        let now = || self.0.platform.clock.uptime();
-        self.0.challenges.lock().check(challenge, now())?;
+        let (asked, now) = ((signer, team.as_str(), envelope.body), || self.0.platform.clock.uptime());
+        self.0.challenges.lock().check(challenge, asked, now())?;
 
         let shows_cut_off = self.take_carried(&envelope.carried)?;
         let Answer { witness, age_seconds, unrevoked_as_of, .. } = match self.check_access(signer, team, need)
@@ -197,7 +197,7 @@ impl Device {
             answer => answer,
         }?;
         // Only a yes spends the challenge, or anyone who had overheard it could spend it.
-        self.0.challenges.lock().spend(challenge, now())?;
+        self.0.challenges.lock().spend(challenge, asked, now())?;
         Ok(Accepted { signer: *signer, body: envelope.body.to_vec(), witness, age_seconds, unrevoked_as_of })
     }
 
