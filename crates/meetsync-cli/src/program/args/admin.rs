@@ -65,6 +65,9 @@ pub struct Join {
     // such a device (no gain to measure): use it once the sponsor has agreed. See journal/one-secret.md.
     #[arg(long, requires = "yes")]
     pub give_up_key: bool,
+    /// For the console: the plan that its page has shown
+    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<meetsync::MovePlan>(text))]
+    pub shown: Option<meetsync::MovePlan>,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
     // script whose input has been checked. See journal/admin-tools.md.

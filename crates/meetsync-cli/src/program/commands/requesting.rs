@@ -227,6 +227,13 @@ fn agree(
     args: &Join,
     MovePlan { standing, used_as, subkeys, risks }: &MovePlan,
 ) -> Result<()> {
+    if let Some(shown) = &args.shown
+        && (shown.subkeys != *subkeys || risks.iter().any(|risk| !shown.risks.contains(risk)))
+    {
+        return Err(Failure::usage(
+            "this device's subkeys or risks have changed meanwhile, so nothing was done; scan the invitation again",
+        ));
+    }
     if *used_as == KeyUse::Unused && risks.is_empty() {
         return Ok(());
     }

@@ -13,8 +13,8 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Router};
-use meetsync::Standing;
 use meetsync::fact::{Key, Label, Role, Scope};
+use meetsync::{MovePlan, Standing};
 use meetsync_cli::api::{self, ErrorCode};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -83,10 +83,8 @@ enum ConsoleAction {
     },
     Rescue {
         ticket: String,
-        // Off by default, since an erased secret is gone for good. The page sets it once a person has ticked each
-        // risk (no gain to measure). See journal/one-secret.md.
-        #[serde(default)]
-        give_up_key: bool,
+        /// The plan that a person has agreed to, each risk by a tick.
+        shown: MovePlan,
     },
     HandOver {
         ticket: String,
@@ -130,9 +128,9 @@ impl ConsoleAction {
                 line.extend(flags.into_iter().filter(|(is_set, _)| *is_set).map(|(_, flag)| flag.into()));
                 (line, ticket)
             }
-            Self::Rescue { ticket, give_up_key } => {
-                let mut line = words("rescue - --yes");
-                line.extend(give_up_key.then(|| "--give-up-key".into()));
+            Self::Rescue { ticket, shown } => {
+                let mut line = words("rescue - --yes --give-up-key");
+                line.push(format!("--shown={}", json!(shown)));
                 (line, ticket)
             }
             Self::HandOver { ticket, leaver, even_if_stale } => {

@@ -49,7 +49,8 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
   step("Ask this admin for a rescue?", async () => {
     const status = await get("status");
     const [{ standing }] = await summaries([sponsor]);
-    const { subkeys, risks } = await get("move-plan", { key: sponsor });
+    const shown = await get("move-plan", { key: sponsor });
+    const { subkeys, risks } = shown;
     return [
       keyList([sponsor]),
       standing === "unknown" &&
@@ -68,7 +69,7 @@ export const askToBeRescued = ({ sponsor, guardians, ticket }) =>
       confirmation({
         statements: ["I know this admin, who is here with me.", ...risks.map((risk) => RISKS[risk])],
         verb: "Take a new key",
-        work: () => rescue({ ticket, give_up_key: risks.length > 0 }),
+        work: () => rescue({ ticket, shown }),
       }),
     ];
   });
