@@ -140,7 +140,8 @@ impl Tally {
             self.dated_ahead += 1;
             return;
         }
-        signer.last_signed = signer.last_signed.max(Some(date));
+        // A consent to a successor has the date 0, which stands for none.
+        signer.last_signed = signer.last_signed.max((date > 0).then_some(date));
         if date >= self.since {
             signer.recent_facts += 1;
             signer.recent_bytes += bytes;

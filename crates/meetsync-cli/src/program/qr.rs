@@ -3,14 +3,15 @@
 use std::io::Cursor;
 
 use image::imageops::{self, FilterType};
-use image::{GrayImage, ImageFormat, Luma};
+use image::{DynamicImage, GrayAlphaImage, GrayImage, ImageFormat, Luma};
+use itertools::Itertools;
 use qrcode::render::unicode::Dense1x2;
 use qrcode::{EcLevel, QrCode};
 
 use crate::failure::{Failure, Result};
 
 const PIXELS_PER_MODULE: u32 = 6;
-/// A photo is turned and shrunk until a code is found in it, but not below this many pixels across.
+/// A photo is turned and shrunk step by step, but not below this many pixels across.
 const MIN_PIXELS: u32 = 300;
 /// The decoder misses codes whose modules are only three or four pixels wide, as in a screenshot. So a small image
 /// gets a second search, enlarged to at most this.
@@ -54,33 +55,60 @@ pub fn is_image(bytes: &[u8]) -> bool {
 /// The text of the one QR code in a PNG or JPEG image. For a stranger's image, use [`crate::picture::read`].
 pub fn read(bytes: &[u8]) -> Result<String> {
     let unreadable = |error| Failure::Usage(format!("the image cannot be read ({error}); copy it again"));
-    let image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma8();
-    let (width, height) = image.dimensions();
-    let times = ENLARGED_PIXELS / width.max(height).max(1);
-    let enlarged = || imageops::resize(&image, width * times, height * times, FilterType::Triangle);
-    let found = match search(image.clone())? {
-        None if times > 1 => search(enlarged())?,
-        found => found,
-    };
-    found.ok_or_else(|| {
+    let image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma_alpha8();
+    let shades = || [false, true].into_iter().map(|is_inverted| on_white(&image, is_inverted));
+    let codes = shades().flat_map(search).next().ok_or_else(|| {
         Failure::usage(
             "no QR code can be read in the image; take it again, flat and sharp, with its white border",
         )
+    })?;
+    // A second code may show only at another size. The decoder panics over some patterns, which are then no code.
+    let has_another = || {
+        shades()
+            .map(reduced)
+            .flat_map(ever_smaller)
+            .flat_map(|image| codes_in(&image))
+            .any(|other| other != codes[0])
+    };
+    if !codes.iter().all_equal() || std::panic::catch_unwind(has_another).unwrap_or(false) {
+        return Err(Failure::usage("the image has several QR codes; crop it to one"));
+    }
+    Ok(codes[0].clone())
+}
+
+/// The codes at each size at which any can be read.
+fn search(image: GrayImage) -> impl Iterator<Item = Vec<String>> {
+    let (width, height) = image.dimensions();
+    let times = ENLARGED_PIXELS / width.max(height).max(1);
+    let enlarged =
+        (times > 1).then(|| imageops::resize(&image, width * times, height * times, FilterType::Triangle));
+    let sizes = [image].into_iter().chain(enlarged).flat_map(ever_smaller);
+    sizes.map(|image| codes_in(&image)).filter(|codes| !codes.is_empty())
+}
+
+/// To search all of a large photo takes many seconds.
+fn reduced(image: GrayImage) -> GrayImage {
+    if image.width().max(image.height()) <= ENLARGED_PIXELS {
+        return image;
+    }
+    DynamicImage::from(image).resize(ENLARGED_PIXELS, ENLARGED_PIXELS, FilterType::Triangle).into_luma8()
+}
+
+/// The decoder reads only dark codes on a light ground.
+fn on_white(image: &GrayAlphaImage, is_inverted: bool) -> GrayImage {
+    GrayImage::from_fn(image.width(), image.height(), |x, y| {
+        let [grey, alpha] = image.get_pixel(x, y).0;
+        let ink = u16::from(if is_inverted { grey } else { !grey }) * u16::from(alpha) / 255;
+        Luma([!(ink as u8)])
     })
 }
 
-fn search(mut image: GrayImage) -> Result<Option<String>> {
-    loop {
-        match &codes_in(&image)[..] {
-            [text] => return Ok(Some(text.clone())),
-            [_, ..] => return Err(Failure::usage("the image has several QR codes; crop it to one")),
-            [] if shrunk(image.width().min(image.height())) < MIN_PIXELS => return Ok(None),
-            [] => {
-                let (width, height) = (shrunk(image.width()), shrunk(image.height()));
-                image = imageops::rotate90(&imageops::resize(&image, width, height, FilterType::Triangle));
-            }
-        }
-    }
+fn ever_smaller(image: GrayImage) -> impl Iterator<Item = GrayImage> {
+    std::iter::successors(Some(image), |image| {
+        let (width, height) = (shrunk(image.width()), shrunk(image.height()));
+        (width.min(height) >= MIN_PIXELS)
+            .then(|| imageops::rotate90(&imageops::resize(image, width, height, FilterType::Triangle)))
+    })
 }
 
 /// The decoder misses some codes at one size and angle that it finds at the next, so the steps are small.

@@ -195,3 +195,48 @@ test("a phone's link ends with the next link", async () => {
   await sees(page.locator("#freshness"), "No answer");
   await page.finish();
 });
+
+test("a rescue revokes no subkey that it has not shown", async () => {
+  const root = await founded();
+  const [alma, tablet] = [root.sponsor("admin", TEAM), root.sponsor("device", TEAM)];
+  await tablet.serve();
+  gather(root, tablet);
+  const [page, { invitation }] = [await screenOf(tablet), alma.run("invite")];
+  await paste(page, invitation);
+  await page.getByLabel("I know this admin").check();
+  const laptop = tablet.sponsor("subkey", TEAM);
+  await tap(page, "Take a new key");
+  await sees(page, /changed meanwhile|Show this to the admin/);
+  assert.deepEqual([tablet.run("key").key, tablet.outcome("explain", laptop.key).standing], [tablet.key, "trusted"]);
+
+  await tap(page, "Cancel");
+  await paste(page, invitation);
+  await sees(dialogOf(page), laptop.short);
+  await page.getByLabel("I know this admin").check();
+  await tap(page, "Take a new key");
+  await sees(page, "Show this to the admin");
+  await page.finish();
+});
+
+test("a picture of a code on a transparent ground is read", async () => {
+  const { root, alma } = await team();
+  const page = await screenOf(alma);
+  const { invitation } = root.run("invite");
+  for (const colour of ["black", "white"]) {
+    await tap(page, "Scan a code");
+    const png = await page.evaluate(async ([text, fillStyle]) => {
+      const { rows } = await (await import("./api.js")).post("/console/qr", { text });
+      const size = 6 * (rows.length + 8);
+      const canvas = Object.assign(window.document.createElement("canvas"), { width: size, height: size });
+      const pen = Object.assign(canvas.getContext("2d"), { fillStyle });
+      rows.forEach((row, y) => [...row].forEach((module, x) => module === "#" && pen.fillRect(6 * x + 24, 6 * y + 24, 6, 6)));
+      return canvas.toDataURL().split(",")[1];
+    }, [invitation, colour]);
+    await page.locator("input[type=file]").setInputFiles({ name: "code.png", mimeType: "image/png", buffer: Buffer.from(png, "base64") });
+    await sees(page, /No code was read|Ask this admin/);
+    assert.match(await dialogOf(page).innerText(), /Ask this admin/);
+    await sees(page, "I know this admin");
+    await tap(page, "Cancel");
+  }
+  await page.finish();
+});

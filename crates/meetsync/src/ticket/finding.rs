@@ -10,11 +10,17 @@ use super::{PREFIX, TicketError};
 
 /// The CRC-32 of any bytes that are followed by their own.
 const CRC_RESIDUE: u32 = 0x2144_df1c;
+/// Even a wrapped ticket begins with this many letters in a row, as few words do.
+const LONG_WORD: usize = 20;
+/// Each try may read the rest of the message.
+const LONG_WORDS_TRIED: usize = 16;
 
 /// The ticket in a message, as it was printed, if there is one. A damaged one is returned too, and fails to parse.
 pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     let (mut letters, mut breaks) = (String::new(), Vec::new());
+    let (mut word_start, mut long_words) = (0, Vec::new());
     for c in message.chars() {
+        let before = letters.len();
         match c {
             'A'..='Z' | 'a'..='z' | '0'..='9' | ':' => letters.push(c),
             // These can also stand right behind a ticket, as in `_italics_`.
@@ -27,6 +33,13 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
             _ if breaks.last() != Some(&letters.len()) => breaks.push(letters.len()),
             _ => {}
         }
+        // A line is often wrapped behind a hyphen.
+        let goes_on = matches!(letters.as_bytes()[word_start..], [.., letter, b'-'] if letter != b'-');
+        if c == ':' || (letters.len() == before && !goes_on) {
+            word_start = letters.len();
+        } else if letters.len() - word_start == LONG_WORD {
+            long_words.push(word_start);
+        }
     }
     let lower = letters.to_ascii_lowercase();
     let mut tickets = lower.match_indices(PREFIX).filter_map(|(start, _)| {
@@ -38,9 +51,19 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     if tickets.next().is_some() {
         return Err(TicketError::Several);
     }
-    let body = letters[body_start..].split(':').next().unwrap_or_default();
-    let ends = breaks.iter().filter_map(|end| end.checked_sub(body_start)).filter(|end| *end < body.len());
-    let end = last_checked_end(body, ends.chain([body.len()])).unwrap_or(body.len());
+    let body_at = |start: usize| {
+        let body = letters[start..].split(':').next().unwrap_or_default();
+        let ends = breaks.iter().filter_map(|end| end.checked_sub(start)).filter(|end| *end < body.len());
+        (body, last_checked_end(body, ends.chain([body.len()])))
+    };
+    let (body, end) = body_at(body_start);
+    let end = end.unwrap_or(body.len());
+    // A ticket that has lost its prefix is known by its checksum.
+    let beside =
+        long_words.into_iter().filter(|word| *word + LONG_WORD <= start || *word >= body_start + end);
+    if beside.take(LONG_WORDS_TRIED).chain([body_start + end]).any(|word| body_at(word).1.is_some()) {
+        return Err(TicketError::Several);
+    }
     Ok(Some([&lower[start..body_start], &body[..end]].concat()))
 }
 

@@ -280,7 +280,8 @@ fn import_one(
     let progress = ProgressDisplay::start("Importing");
     let (mut done, refused_before) = (0, importer.summary.refused);
     let held = |summary: &AddSummary| summary.stored + summary.already_held;
-    let held_before = held(&importer.summary);
+    let not_held = |summary: &AddSummary| summary.refused + summary.pending;
+    let (held_before, not_held_before) = (held(&importer.summary), not_held(&importer.summary));
     // A damaged device cannot answer this yet. The error then shows when the first part is added.
     let start = importer.client.start_bundle().ok();
     let (mut taken, mut last) = (TakenParts::read(&context.folder, &mut importer.client), None);
@@ -327,7 +328,7 @@ fn import_one(
     }
     taken.finish();
     let (Some(start), Some((contents, voucher)), 0) =
-        (start, reader.attestation(), importer.summary.refused + importer.summary.pending)
+        (start, reader.attestation(), not_held(&importer.summary) - not_held_before)
     else {
         return Ok((None, next));
     };

@@ -123,6 +123,15 @@ pub fn enroll(context: &Context, args: &Enroll) -> Result<Exit> {
     };
     let enrolled = if let Some(enrolled) = already_enrolled(context, &request)? {
         context.output.advise(&format!("Already signed: {}", describe::body(&enrolled.enrollment.body)));
+        if let Some(team) = args.team.as_ref().filter(|_| args.yes && joins.is_some())
+            && rosters::was_dropped(context, team, key)?
+        {
+            let key = spelling(&names, &key);
+            return Err(Failure::Usage(format!(
+                "{key} was taken off the roster of {team}, so nothing was signed; if it belongs there, run \
+                 `meetsync roster add {team} {key}`"
+            )));
+        }
         if !args.yes && (joins.is_some() || name.as_ref() != names.of(&key)) {
             confirm(&request)?;
         }

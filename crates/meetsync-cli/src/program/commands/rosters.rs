@@ -5,7 +5,9 @@ use meetsync::fact::{Key, Scope};
 use meetsync::{InForce, Standing};
 use meetsync_admin::Conflict;
 use meetsync_cli::ClientError;
-use meetsync_cli::api::{Conflicts, ConflictsQuery, ErrorCode, FactView, RosterRequest, TeamView};
+use meetsync_cli::api::{
+    Conflicts, ConflictsQuery, ErrorCode, FactView, RosterRequest, SuccessorQuery, TeamView,
+};
 use serde::Serialize;
 
 use super::settling::Dispute;
@@ -164,6 +166,13 @@ pub fn remove(
 /// This works when the device is stale. Signing is what refuses then.
 pub fn in_force(context: &Context, team: &Scope) -> Result<Option<InForce>> {
     Ok(context.client()?.team(team)?.roster)
+}
+
+/// Whether the device with `key` was taken off, under any of its keys, and has not been added since.
+pub fn was_dropped(context: &Context, team: &Scope, key: Key) -> Result<bool> {
+    const NOBODY: Key = Key([0; 32]);
+    let query = SuccessorQuery { team: team.clone(), old: key, new: NOBODY };
+    Ok(context.client()?.successor_roster(&query)?.was_dropped)
 }
 
 pub fn members(roster: Option<InForce>) -> Vec<Key> {

@@ -6,15 +6,13 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 use meetsync::InForce;
 use meetsync::fact::{Body, Key, Scope};
-use meetsync_cli::api::{ConflictsQuery, SuccessorQuery};
+use meetsync_cli::api::ConflictsQuery;
 
-use super::{Context, KeyNames, describe};
+use super::{Context, KeyNames, describe, rosters};
 use crate::failure::{Failure, Result};
 
 /// More versions in conflict than this are a thief's work, and too many to read.
 const MAX_VERSIONS: usize = 8;
-
-const NOBODY: Key = Key([0; 32]);
 
 type MemberSet = BTreeSet<Key>;
 
@@ -79,10 +77,9 @@ impl Dispute {
         };
         let mut dropped = Vec::new();
         for &key in members.iter().sorted().dedup() {
-            let query = SuccessorQuery { team: self.team.clone(), old: key, new: NOBODY };
             if self.lists.iter().any(|list| was_dropped_by(list, &key))
                 || (self.lists.iter().any(|list| !list.members.contains(&key))
-                    && context.client()?.successor_roster(&query)?.was_dropped)
+                    && rosters::was_dropped(context, &self.team, key)?)
             {
                 dropped.push(key);
             }

@@ -58,6 +58,12 @@ pub fn read(path: &Path) -> Result<Sheet> {
     if let Some(twice) = heads.iter().duplicates().find(|head| COLUMNS.contains(&head.as_str())) {
         return Err(bad(&format!("row {} names the column `{twice}` twice", header.number)));
     }
+    if let Some((head, column)) = misspelt(&heads) {
+        return Err(Failure::Usage(format!(
+            "nothing was signed, since the column `{head}` may be meant as `{column}`; correct it, or give it a name \
+             that is less alike"
+        )));
+    }
 
     let (mut rows, mut mistakes, mut row_of, mut has_title) = (Vec::new(), Vec::new(), HashMap::new(), false);
     let mut filled = HashSet::new();
@@ -89,6 +95,12 @@ pub fn read(path: &Path) -> Result<Sheet> {
         name => (!COLUMNS.contains(&name)).then_some(head),
     });
     Ok(Sheet { rows, has_title, other_columns: others.collect() })
+}
+
+/// A heading that is one slip away from a column that the sheet lacks, and that column.
+fn misspelt(heads: &[String]) -> Option<(&String, &'static str)> {
+    let lacking = COLUMNS.into_iter().filter(|column| !heads.iter().any(|head| head == column));
+    heads.iter().cartesian_product(lacking).find(|(head, column)| strsim::osa_distance(head, column) == 1)
 }
 
 /// The first row with a cell `request`, and the separator under which it has that.

@@ -2,7 +2,7 @@
 
 use meetsync_cli::api::ErrorBody;
 use utoipa::OpenApi;
-use utoipa::openapi::{Content, Ref, RefOr, ResponseBuilder};
+use utoipa::openapi::{Components, Content, Ref, RefOr, ResponseBuilder, Schema};
 
 use super::plumbing::{Reply, respond};
 
@@ -30,8 +30,21 @@ pub async fn openapi() -> Reply {
         let responses = &mut operation.responses.responses;
         if let Some(RefOr::T(success)) = responses.get_mut("200") {
             success.description = "Success.".into();
+            for content in success.content.values() {
+                allow_more_fields(content, description.components.get_or_insert_default());
+            }
         }
         responses.insert("default".into(), error.clone().into());
     }
     respond(&description)
+}
+
+/// Some responses are arguments too, and then take no unknown field. But any response can gain `labels`.
+fn allow_more_fields(response: &RefOr<Content>, components: &mut Components) {
+    if let RefOr::T(Content { schema: Some(RefOr::Ref(named)), .. }) = response
+        && let Some((_, name)) = named.ref_location.rsplit_once('/')
+        && let Some(RefOr::T(Schema::Object(object))) = components.schemas.get_mut(name)
+    {
+        object.additional_properties = None;
+    }
 }

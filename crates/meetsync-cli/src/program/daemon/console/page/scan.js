@@ -69,7 +69,10 @@ const read = (body) => upload("/console/scan", body);
 async function readPicture(source, width, height) {
   const scale = Math.min(1, MAX_PIXELS / Math.max(width, height));
   const canvas = el("canvas", { width: width * scale, height: height * scale });
-  canvas.getContext("2d").drawImage(source, 0, 0, canvas.width, canvas.height);
+  // A JPEG has no transparency. On grey, both a black and a white code show.
+  const pen = Object.assign(canvas.getContext("2d"), { fillStyle: "grey" });
+  pen.fillRect(0, 0, canvas.width, canvas.height);
+  pen.drawImage(source, 0, 0, canvas.width, canvas.height);
   // Not `toBlob`, which waits until the browser is idle, for seconds if need be.
   const jpeg = atob(canvas.toDataURL("image/jpeg", 0.9).split(",")[1]);
   return read(Uint8Array.from(jpeg, (byte) => byte.charCodeAt(0)));
