@@ -35,5 +35,22 @@ def _lower_bool(cls, value):
 _UniffiFfiConverterBoolean.check_lower = classmethod(_require_bool)
 _UniffiFfiConverterBoolean.lower = classmethod(_lower_bool)
 
+
+# Python would go through a string letter by letter, so `keep="north"` would keep five scopes.
+def _refuse_strings(converter: typing.Any) -> None:
+    check = converter.check_lower
+
+    def check_lower(value: object) -> None:
+        if isinstance(value, (str, bytes)):
+            raise TypeError(f"this needs a list, not {type(value).__name__}")
+        check(value)
+
+    converter.check_lower = staticmethod(check_lower)
+
+
+for _name, _converter in list(globals().items()):
+    if _name.startswith("_UniffiFfiConverterSequence"):
+        _refuse_strings(_converter)
+
 # A forked worker would keep the folders locked after the app was killed.
 os.register_at_fork(after_in_child=release_inherited_folders)

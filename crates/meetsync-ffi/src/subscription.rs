@@ -1,10 +1,11 @@
 //! Calls the app back with events. Each subscription has a thread, so a slow listener delays only itself.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use meetsync::{Changes, Event, Watcher};
+use parking_lot::Mutex;
 
 use crate::background::{Background, Bell};
 use crate::error::{AppError, Result};
@@ -34,23 +35,46 @@ impl Subscription {
     }
 }
 
+/// Empty once the device has shut down.
+type HeldWatcher = Mutex<Option<Watcher>>;
+
+/// A watcher keeps the store open, and a listener that shuts its device down is still on that watcher's thread.
+#[derive(Default)]
+pub(crate) struct Watchers(Mutex<Vec<Weak<HeldWatcher>>>);
+
+impl Watchers {
+    pub(crate) fn hold(&self, watcher: Watcher) -> Arc<HeldWatcher> {
+        let (held, mut all) = (Arc::new(Mutex::new(Some(watcher))), self.0.lock());
+        all.retain(|other| other.strong_count() > 0);
+        all.push(Arc::downgrade(&held));
+        held
+    }
+
+    pub(crate) fn release(&self) {
+        let all = std::mem::take(&mut *self.0.lock());
+        all.iter().filter_map(Weak::upgrade).for_each(|held| drop(held.lock().take()));
+    }
+}
+
 impl Subscription {
     pub(crate) fn start(
         background: &Background,
-        watcher: Watcher,
+        watcher: Arc<HeldWatcher>,
         listener: Arc<dyn EventListener>,
     ) -> Result<Self> {
         let subscription = Self { is_cancelled: Arc::default(), bell: background.bell().clone() };
         let is_cancelled = subscription.is_cancelled.clone();
-        background.spawn("meetsync-events", move |bell| deliver(watcher, &*listener, bell, &is_cancelled))?;
+        background
+            .spawn("meetsync-events", move |bell| deliver(&watcher, &*listener, bell, &is_cancelled))?;
         Ok(subscription)
     }
 }
 
-fn deliver(mut watcher: Watcher, listener: &dyn EventListener, bell: &Bell, is_cancelled: &AtomicBool) {
+fn deliver(watcher: &HeldWatcher, listener: &dyn EventListener, bell: &Bell, is_cancelled: &AtomicBool) {
     let rings_if_wanted = || bell.rings().filter(|_| !is_cancelled.load(Ordering::Acquire));
     while let Some(rings) = rings_if_wanted() {
-        let Changes { events, wake_in } = watcher.poll().unwrap_or_else(|error| {
+        let Some(polled) = watcher.lock().as_mut().map(Watcher::poll) else { return };
+        let Changes { events, wake_in } = polled.unwrap_or_else(|error| {
             tracing::warn!(%error, "events could not be read, and will be tried again");
             Changes { events: Vec::new(), wake_in: Some(RETRY_AFTER) }
         });

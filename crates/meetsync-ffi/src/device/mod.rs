@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use crate::background::Background;
 use crate::error::{MeetsyncError, Result, check_process};
+use crate::subscription::Watchers;
 use crate::{EventListener, Invitation, Meeting, Schedule, Settings, Signer, Subscription};
 pub use asking::EncodedFacts;
 pub use credentials::read_credentials;
@@ -37,6 +38,7 @@ pub struct Device {
     /// Empty once it is shut down.
     open: Mutex<Option<meetsync::Device>>,
     background: Background,
+    watchers: Watchers,
 }
 
 #[uniffi::export]
@@ -164,7 +166,7 @@ impl Device {
     pub fn subscribe(&self, listener: Arc<dyn EventListener>, after: Option<u64>) -> Result<Subscription> {
         let device = self.inner()?;
         let watcher = after.map_or_else(|| Ok(device.watch()), |cursor| device.watch_from(cursor))?;
-        Subscription::start(&self.background, watcher, listener)
+        Subscription::start(&self.background, self.watchers.hold(watcher), listener)
     }
 
     /// Call it when the app wakes. Timers stand still while a phone sleeps, so the `Stale` event can be late
@@ -184,6 +186,7 @@ impl Device {
         if self.background.bell().opener.is_current() {
             self.open.lock().take();
             self.background.stop();
+            self.watchers.release();
         }
     }
 }
@@ -191,7 +194,13 @@ impl Device {
 impl Device {
     fn start(device: meetsync::Device) -> Result<Self> {
         let background = Background::start(&device)?;
-        Ok(Self { key: device.key(), network: device.network(), open: Mutex::new(Some(device)), background })
+        Ok(Self {
+            key: device.key(),
+            network: device.network(),
+            open: Mutex::new(Some(device)),
+            background,
+            watchers: Watchers::default(),
+        })
     }
 
     pub(crate) fn inner(&self) -> Result<meetsync::Device> {

@@ -315,6 +315,23 @@ class Background(NetworkTest):
         with self.assertRaises(MeetsyncError.Stale):
             phone.roster("north")
 
+    def test_a_listener_may_shut_the_device_down_and_open_it_again(self):
+        signer, outcomes = new_signer(), []
+        phone, folder, credentials = self.join(signer), self.folder(signer.key()), self.root.credentials(signer.key())
+
+        class Restarter(EventListener):
+            def on_event(self, event):
+                phone.shut_down()
+                try:
+                    Device.open(folder, signer, credentials).shut_down()
+                    outcomes.append("opened")
+                except MeetsyncError as error:
+                    outcomes.append(str(error))
+
+        phone.subscribe(Restarter())
+        self.eventually(lambda: outcomes)
+        self.assertEqual(outcomes, ["opened"])
+
     def test_a_listener_may_throw_and_may_shut_the_device_down(self):
         root, done = self.root, threading.Event()
 

@@ -26,6 +26,13 @@ class Truth(NetworkTest):
         self.assertRaises(TypeError, bool, self.root.explain(self.root.key()))
         self.assertRaises(TypeError, bool, self.root.status())
 
+    def test_a_string_is_no_list(self):
+        with self.assertRaisesRegex(TypeError, "needs a list"):
+            self.join(settings=Settings(keep="north"))
+        with self.assertRaisesRegex(TypeError, "needs a list"):
+            self.root.sign_roster("north", "", even_if_stale=True)
+        self.assertEqual(self.join(settings=Settings(keep=["north"])).status().keep, ["north"])
+
     def test_only_true_is_a_yes(self):
         phone, admin = self.join(), self.join(role=Role.ADMIN)
         self.meet(phone, self.root)
