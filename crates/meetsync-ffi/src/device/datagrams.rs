@@ -21,6 +21,8 @@ enum Heard {
     Invalid,
     /// It is damaged or from another network, or this device lacks the members' secret.
     Unreadable,
+    /// It is only a piece of a long revocation. A broadcast joins the pieces that it hears.
+    Piece,
 }
 
 #[uniffi::export]

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
 use itertools::Itertools;
-use meetsync::fact::Fact;
+use meetsync::fact::{Fact, FactId};
 use meetsync::platform::work;
 use meetsync::{Heard, Staleness};
 use meetsync_admin::DeviceExt;
@@ -58,6 +58,21 @@ pub fn hear(input: &[u8]) {
         }
         _ => assert!(revoked.is_empty()),
     }
+    hear_in_pieces(input, heard[1]);
+}
+
+/// A radio hears the input as the rest of a piece, and then cut in two.
+fn hear_in_pieces(input: &[u8], at_once: Heard) {
+    const PIECE: u8 = 4;
+    let device = owner();
+    let mut radio = device.broadcast(usize::MAX).expect("it is sound");
+    let mut hear = |rest: &[u8]| radio.hear(&seal(&[&[PIECE], rest].concat())).expect("the disk is sound");
+    hear(input);
+    let (hash, (first, second)) = (FactId::of(input).0, input.split_at(input.len() / 2));
+    let [_, joined] =
+        [(0, first), (1, second)].map(|(place, half)| hear(&[&hash[..4], &[place, 2], half].concat()));
+    assert!(joined == at_once || !matches!(at_once, Heard::Revoked { .. }) || input[0] == PIECE);
+    FIXTURE.assert_genuine(&device);
 }
 
 /// Each valid revocation, whole and as a device packs it.

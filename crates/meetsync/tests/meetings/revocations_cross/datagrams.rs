@@ -149,7 +149,7 @@ fn news_is_sent_at_once_then_ever_more_rarely_and_in_the_end_no_more() {
     let mut radio = device.broadcast(IPHONE_BYTES).unwrap();
     assert!(sending_turns(&mut radio, 3).is_empty());
     let subkey = net.enroll(&net.teams[0][3], Role::Subkey);
-    let unsent = [subkey.enrollment(), net.revoke(&net.teams[0][3], &subkey), net.depose(2)];
+    let unsent = [subkey.enrollment(), net.revoke(&net.teams[0][3], &subkey)];
     give(&device, &[&[net.revoke(&net.teams[0][0], &net.teams[0][4])], &unsent[..]].concat());
 
     let turns = sending_turns(&mut radio, 2 * ALL_TURNS);
@@ -224,4 +224,42 @@ fn a_crate_is_announced_also_after_more_old_revocations_than_the_stores_list_hol
     let sent: HashSet<_> = (0..100).filter_map(|_| radio.next_turn().unwrap()).collect();
     let heard = sent.iter().map(|datagram| format!("{:?}", relay.hear_datagram(datagram).unwrap()));
     assert_eq!(heard.unique().count(), 20);
+}
+
+/// Sends all that `sender` has to say, and loses every third datagram.
+fn over_a_lossy_radio(sender: &Device, hearer: &Device, max_bytes: usize) {
+    let [mut sending, mut hearing] = [sender, hearer].map(|device| device.broadcast(max_bytes).unwrap());
+    for (count, datagram) in (0..ALL_TURNS).filter_map(|_| sending.next_turn().unwrap()).enumerate() {
+        assert!(datagram.len() <= max_bytes);
+        if count % 3 != 0 {
+            hearing.hear(&datagram).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_second_sponsors_revocation_reaches_a_hearer_that_knows_only_the_first() {
+    for max_bytes in [IPHONE_BYTES, 256] {
+        let net = Network::new();
+        let (stolen, deputy) = (&net.teams[0][1], &net.teams[3][0]);
+        let copy = net.enroll_again(deputy, stolen, Role::Device);
+        let sender = net.device(&net.root, &[copy.enrollment(), net.revoke(deputy, &copy)]);
+        let hearer = net.device(&net.teams[1][1], &[]);
+        over_a_lossy_radio(&sender, &hearer, max_bytes);
+        assert!(is_revoked(&hearer, stolen));
+    }
+}
+
+#[test]
+fn a_revocation_by_four_guardians_crosses_a_radio_that_it_does_not_fit() {
+    for max_bytes in [IPHONE_BYTES, 256] {
+        let root = Member::founder("root");
+        let pool = (0..4).map(|n| root.enroll(&format!("guardian {n}"), Role::Device, "")).collect_vec();
+        let stolen =
+            root.enroll_guarded("admin", Role::Admin, "", Guardians::new(pool.iter().map(Member::key), 4));
+        let [sender, hearer] = [0, 1].map(|n| holding(&pool[n], &[stolen.enrollment()]));
+        give(&sender, &[pool[0].revoke_with(&stolen, &pool.iter().collect_vec())]);
+        over_a_lossy_radio(&sender, &hearer, max_bytes);
+        assert!(is_revoked(&hearer, &stolen));
+    }
 }

@@ -2,13 +2,14 @@
 //! and those that are due share the radio fairly down the tree. Time is counted in turns, whose length the
 //! app chooses to suit its radio.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use itertools::Itertools;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
-use super::Heard;
+use super::pieces::{self, Unfinished};
+use super::{Heard, packing, sealing};
 use crate::device::{Device, Error};
 use crate::fact::Key;
 use crate::store::{Subtree, View, in_fair_order};
@@ -44,6 +45,9 @@ pub struct Broadcast {
     served: HashMap<Subtree, u64>,
     /// While the store cannot be read: how often each of the home's revocations has been sent, and its next turn.
     unjudged: HashMap<Key, (u32, u64)>,
+    /// The pieces that are left of the last of those.
+    unsent: VecDeque<Vec<u8>>,
+    unfinished: Unfinished,
     random: ChaCha20Rng,
 }
 
@@ -57,10 +61,13 @@ struct Timer {
     awaits_enrollment: bool,
     /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
     overheard: Option<u32>,
+    /// How often it has been begun, and the pieces that are left of the last time.
+    times: u32,
+    unsent: VecDeque<Vec<u8>>,
 }
 
 impl Device {
-    /// Starts to broadcast on a radio whose datagrams have at most `max_bytes`. Longer ones are left out.
+    /// Starts to broadcast on a radio whose datagrams have at most `max_bytes`. A longer revocation goes in pieces.
     pub fn broadcast(&self, max_bytes: usize) -> Result<Broadcast, Error> {
         let mut broadcast = Broadcast {
             device: self.clone(),
@@ -71,6 +78,8 @@ impl Device {
             latest: None,
             served: HashMap::new(),
             unjudged: HashMap::new(),
+            unsent: VecDeque::new(),
+            unfinished: Unfinished::default(),
             random: ChaCha20Rng::from_seed(self.seed()?),
         };
         // If the store cannot be read now, all that it holds will count as news.
@@ -93,7 +102,7 @@ impl Broadcast {
         }
     }
 
-    /// The short forms name an enrollment, so without the store a revocation goes whole, if the radio takes that.
+    /// The short forms name an enrollment, so without the store a revocation goes whole.
     fn next_from_home(&mut self) -> Result<Option<Vec<u8>>, Error> {
         let latest = self.device.latest_at_home();
         let keyed = latest.iter().filter_map(|fact| Some((fact.revoked_key()?, fact))).collect_vec();
@@ -101,15 +110,12 @@ impl Broadcast {
         self.turn += 1;
         for (key, fact) in keyed.into_iter().sorted_by_key(|(key, _)| self.unjudged.get(key).copied()) {
             let (times, due) = self.unjudged.entry(key).or_default();
-            if *times <= DOUBLINGS
-                && *due <= self.turn
-                && let Some(datagram) = self.device.whole_datagram(fact, self.max_bytes)?
-            {
+            if *times <= DOUBLINGS && *due <= self.turn && self.unsent.is_empty() {
                 (*times, *due) = (*times + 1, self.turn + wait(*times + 1, &mut self.random));
-                return Ok(Some(datagram));
+                self.unsent = pieces::cut(packing::whole(fact).bytes, sealing::room_in(self.max_bytes));
             }
         }
-        Ok(None)
+        self.unsent.pop_front().map_or(Ok(None), |bytes| self.device.seal_datagram(&bytes))
     }
 
     fn next_from_store(&mut self) -> Result<Option<Vec<u8>>, Error> {
@@ -129,17 +135,19 @@ impl Broadcast {
         while let Some(key) = self.next_due(&recent)
             && let Some(timer) = self.timers.get_mut(&key)
         {
-            if timer.overheard >= Some(ENOUGH_OVERHEARD) {
+            if timer.overheard >= Some(ENOUGH_OVERHEARD) && timer.unsent.is_empty() {
                 timer.back_off(self.turn, &mut self.random);
             } else if !view.is_enrolled(&key)? {
                 (timer.due, timer.awaits_enrollment) = (None, true);
-            } else if let Some(datagram) = self.device.datagram(&key, self.max_bytes)? {
-                timer.back_off(self.turn, &mut self.random);
+            } else if let Some(bytes) = timer.next_piece(&self.device, &view, &key, self.max_bytes)? {
+                if timer.unsent.is_empty() {
+                    timer.back_off(self.turn, &mut self.random);
+                }
                 self.served.extend(
                     (1..=timer.first_subtree.len())
                         .map(|depth| (timer.first_subtree.up_to(depth), self.turn)),
                 );
-                return Ok(Some(datagram));
+                return self.device.seal_datagram(&bytes);
             } else {
                 timer.due = None;
             }
@@ -147,9 +155,9 @@ impl Broadcast {
         Ok(None)
     }
 
-    /// As [`Device::hear_datagram`]. It also repeats less of what others are sending.
+    /// As [`Device::hear_datagram`]. It also joins pieces, and repeats less of what others are sending.
     pub fn hear(&mut self, datagram: &[u8]) -> Result<Heard, Error> {
-        let heard = self.device.hear_datagram(datagram)?;
+        let heard = self.device.hear_joining(datagram, &mut self.unfinished)?;
         if let Heard::AlreadyRevoked { key } = heard
             && let Some(Timer { overheard: Some(times), .. }) = self.timers.get_mut(&key)
         {
@@ -214,6 +222,8 @@ impl Broadcast {
                     due: Some(due),
                     awaits_enrollment: false,
                     overheard: None,
+                    times: 0,
+                    unsent: VecDeque::new(),
                 },
             );
         }
@@ -248,6 +258,20 @@ impl Broadcast {
 }
 
 impl Timer {
+    fn next_piece(
+        &mut self,
+        device: &Device,
+        view: &View,
+        key: &Key,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, Error> {
+        if self.unsent.is_empty() {
+            let packed = device.form_to_repeat(view, key, self.times, max_bytes)?;
+            (self.times, self.unsent) = (self.times + 1, pieces::cut(packed, sealing::room_in(max_bytes)));
+        }
+        Ok(self.unsent.pop_front())
+    }
+
     fn back_off(&mut self, turn: u64, random: &mut ChaCha20Rng) {
         self.doublings += 1;
         self.due = (self.doublings <= DOUBLINGS).then(|| turn + wait(self.doublings, random));

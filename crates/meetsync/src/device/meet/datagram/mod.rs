@@ -6,6 +6,7 @@
 
 mod broadcast;
 mod packing;
+mod pieces;
 mod sealing;
 
 use std::collections::HashMap;
@@ -20,6 +21,7 @@ use crate::store::{self, View};
 
 pub use broadcast::Broadcast;
 use packing::{PackedRevocation, UnpackOutcome};
+use pieces::{Piece, Unfinished};
 
 /// What came of a datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +45,8 @@ pub enum Heard {
     Invalid,
     /// It is damaged or from another network, or this device lacks the members' secret. It changed nothing.
     Unreadable,
+    /// It is only a piece of a long revocation, and has revoked nothing. A broadcast joins the pieces that it hears.
+    Piece,
 }
 
 /// Packed revocations that were heard and verified, and that suit a datagram better than the one stored for
@@ -74,31 +78,51 @@ impl Device {
     ///
     /// To let the library choose what to send and when, use [`Device::broadcast`].
     pub fn datagram(&self, key: &Key, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
-        self.seal_best(self.packed_revocations(self.trust()?.view(), key)?, max_bytes)
+        let best = self.best_form(self.trust()?.view(), key, max_bytes)?;
+        if best.len() <= sealing::room_in(max_bytes) { self.seal_datagram(&best) } else { Ok(None) }
     }
 
-    fn whole_datagram(&self, revocation: &Fact, max_bytes: usize) -> Result<Option<Vec<u8>>, Error> {
-        self.seal_best(vec![packing::whole(revocation)], max_bytes)
+    /// The best that fits one datagram, if any does.
+    fn best_form(&self, view: &View, key: &Key, max_bytes: usize) -> Result<Vec<u8>, Error> {
+        let rank =
+            |packed: &PackedRevocation| (packed.bytes.len() > sealing::room_in(max_bytes), packed.rank());
+        let best = self.packed_revocations(view, key)?.into_iter().min_by_key(rank);
+        Ok(best.ok_or(CallerError::NotRevoked(*key))?.bytes)
     }
 
-    fn seal_best(
-        &self,
-        candidates: Vec<PackedRevocation>,
-        max_bytes: usize,
-    ) -> Result<Option<Vec<u8>>, Error> {
-        let fits = |packed: &PackedRevocation| packed.bytes.len() + sealing::OVERHEAD_BYTES <= max_bytes;
-        let best = candidates.into_iter().filter(fits).min_by_key(PackedRevocation::rank);
-        let Some((packed, secret)) = best.zip(self.members_secret()) else { return Ok(None) };
-        Ok(sealing::seal(secret, &packed.bytes, self.seed()?))
+    /// What to broadcast after so many `times`. A short form names one enrollment, and a hearer may know the key by
+    /// another. So for such a key every second time it goes whole.
+    fn form_to_repeat(&self, view: &View, key: &Key, times: u32, max_bytes: usize) -> Result<Vec<u8>, Error> {
+        let best = self.best_form(view, key, max_bytes)?;
+        if times % 2 == 1
+            && view.has_more_enrollments_than(key, 1)?
+            && let Some(revocation) = unpack_kept(view, &best)?
+        {
+            return Ok(packing::whole(&revocation).bytes);
+        }
+        Ok(best)
+    }
+
+    fn seal_datagram(&self, bytes: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let Some(secret) = self.members_secret() else { return Ok(None) };
+        Ok(sealing::seal(secret, bytes, self.seed()?))
     }
 
     /// Takes whatever a radio has received. It costs at most nine signature checks, and none unless a holder of the
     /// members' secret made it. It never makes the device fresh.
     pub fn hear_datagram(&self, datagram: &[u8]) -> Result<Heard, Error> {
+        self.hear_joining(datagram, &mut Unfinished::default())
+    }
+
+    fn hear_joining(&self, datagram: &[u8], unfinished: &mut Unfinished) -> Result<Heard, Error> {
         self.check_process()?;
-        let Some(bytes) = self.members_secret().and_then(|secret| sealing::open(secret, datagram)) else {
+        let Some(mut bytes) = self.members_secret().and_then(|secret| sealing::open(secret, datagram)) else {
             return Ok(Heard::Unreadable);
         };
+        if let Some(piece) = Piece::read(&bytes) {
+            let Some(joined) = unfinished.add(piece) else { return Ok(Heard::Piece) };
+            bytes = joined;
+        }
         self.0.ledger.without_note(|| self.hear_or_keep(bytes))
     }
 

@@ -8,9 +8,14 @@ use crate::fact::limits::MAX_REVOCATION_BYTES;
 
 const NONCE_BYTES: usize = 12;
 /// The nonce and the tag.
-pub const OVERHEAD_BYTES: usize = NONCE_BYTES + 16;
+const OVERHEAD_BYTES: usize = NONCE_BYTES + 16;
 /// The largest revocation, behind the number of its form.
 const MAX_DATAGRAM_BYTES: usize = OVERHEAD_BYTES + 1 + MAX_REVOCATION_BYTES;
+
+/// How much a datagram of that size can say.
+pub fn room_in(max_bytes: usize) -> usize {
+    max_bytes.saturating_sub(OVERHEAD_BYTES)
+}
 
 /// The nonce is random, so that two datagrams of one sender look no more alike than any others.
 pub fn seal(secret: &MembersSecret, packed: &[u8], seed: [u8; 32]) -> Option<Vec<u8>> {
