@@ -18,7 +18,8 @@ pub enum Staleness {
     /// It is new, wiped or a copy, or lost facts to damage, and has had no complete meeting since. A new device that has
     /// met a key above it refuses only what lies beyond admins, devices and its own team.
     #[error(
-        "it has not caught up yet; finish a meeting with {WITNESS}, or provision it from a snapshot. If there is \
+        "it has not caught up yet; finish a meeting with {WITNESS} and that keeps every scope that this one does. \
+         Or, if this one is whole, provision it from a snapshot. If there is \
          neither, and its folder was only moved or copied, declare it current. A new device answers for its own team \
          sooner, once it has met its sponsor"
     )]
@@ -127,8 +128,8 @@ fn not_agreed(subtree: &Option<Key>) -> String {
         None => ("all that this answer rests on".into(), "a subtree"),
     };
     format!(
-        "no recent meeting has settled {what}; meet {WITNESS} until the meeting is complete. If {which} has used \
-         up its allowance, its sponsor must first raise that"
+        "no recent meeting has settled {what}; meet {WITNESS} and that keeps that scope, until the meeting is \
+         finished. If {which} has used up its allowance, its sponsor must first raise that"
     )
 }
 

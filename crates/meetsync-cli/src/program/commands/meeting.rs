@@ -115,6 +115,10 @@ fn next_steps(report: &Report, now: &Status) -> impl Iterator<Item = &'static st
         Outcome::Complete if report.reason.is_some() => {
             Some("The facts crossed. Free some space or repair the disk, and meet again.")
         }
+        Outcome::Partial if !report.witnessed && !now.caught_up => Some(
+            "The facts crossed, but this device has not caught up. The peer must be confirmed, and keep every scope \
+             that this one does. If `meetsync status` on the peer says both, meet it once more. If not, meet another.",
+        ),
         Outcome::Complete | Outcome::Partial if !report.witnessed => Some(
             "The facts crossed, but the meeting does not count for this device's answers: the peer had not caught up, \
              or was not confirmed. If `meetsync status` on the peer says that it is now, meet it once more. If not, \

@@ -191,6 +191,13 @@ class BeyondKeptScopes(ProcessTest):
             device.run("meet", self.root.address)
             device.ok(*command)
 
+    def test_it_is_told_that_a_peer_which_keeps_less_cannot_catch_it_up(self):
+        narrow, wide = self.phone("narrow", "north/a"), self.phone("wide")
+        self.reconcile(narrow, self.root)
+        met, refusal = wide.run("meet", narrow.address), wide.run("check", narrow.key)
+        for said in met, refusal:
+            self.assertIn("every scope that this one does", " ".join((said.stdout + said.stderr).split()))
+
     @known_issue(1721, "the notice stays behind")
     def test_it_passes_on_a_notice_that_it_signs_outside_its_scopes(self):
         admin = self.enroll(self.root, "admin", "--role", "admin", "--scope", "south")[0]
