@@ -1,6 +1,6 @@
 # Bug 1750: refused calls add up in memory
 
-**Open.** No answer is wrong, and nothing is lost.
+**Partly fixed.** No answer is wrong, and nothing is lost.
 
 In [the run of 40,000](../whole-fleet.md#the-outliers) four machines had a device above 64 MiB. A sample does not name it. But at each peak a revoked or cut-off device of that machine had refused calls that overlapped.
 
@@ -18,3 +18,8 @@ It yields its turn meanwhile, so the calls build their lists side by side, and `
 It matters for an honest device whose admin was revoked: a phone may kill it while it hands its revocations over. Building one list at a time should end it. That was not tried.
 
 It has no test, since it needs a store of that size.
+
+## The fix
+
+`draw_marks` passes over the marks in the order of the tree, and holds at each level only the 8,192 that can still be drawn. By arithmetic that is under 1 MB for each level, whatever the store's size. The draw itself is as before.
+`a_flood_is_not_held_and_leaves_its_neighbour_a_turn` tests that bound. **The nine processes were not measured again,** so it is not shown that this was all of the 16 MiB, and the list is still not counted against the meetings' memory.

@@ -31,3 +31,7 @@ An app that makes a whole bundle through the API must add the new part. The bund
 
 It ran whole and urgent bundles with 1,300 orphans, the whole one into `d65c0dc` too. The honest revocation always arrived. The question that a thief can bring about is now bug [294](bug-294-a-thiefs-orphans-stop-an-import.md).
 The two replaced tests are as strict, by reading: each pins the same revocations in the same first places, and the number of all.
+
+## Since release 0.1.0
+
+By its source, that release already exports the orphans. So only a bundle from before any release lacks them.

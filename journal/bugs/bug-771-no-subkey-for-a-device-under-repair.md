@@ -28,3 +28,5 @@ A device under repair now keeps whole revocations in the home, where 224 old one
 ## With the home
 
 Old revocations no longer crowd out a new one. A device under repair is still handed only a carrier's latest, in a meeting that is cut and makes no agreement. See [the home](../home.md).
+
+It is still open. `one_under_repair_is_handed_more_than_the_latest_in_some_meetings` is marked.

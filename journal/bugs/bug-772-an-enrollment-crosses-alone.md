@@ -23,3 +23,7 @@ Of a bare key there is no revocation to send, and its enrollment still crosses. 
 ## With the home
 
 A full disk has the revocation itself. One that has only the name is no witness for that key. See [the home](../home.md).
+
+## Still open for a name
+
+`its_enrollment_is_not_passed_on` is marked. To hold such an enrollment back would leave its span unagreed, which is often all of tier 1. So it needs the leader to divide around it, and was not tried.

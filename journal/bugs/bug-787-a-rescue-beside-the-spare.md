@@ -25,3 +25,7 @@ Nothing. If the spare has only the bare key, the rescue still goes ahead; that h
 ## With the home
 
 A full disk has the revocation itself, so the rescue warns. See [the home](../home.md).
+
+## With only the name
+
+**Fixed.** `review_requests` goes by the doubted keys, which include those. The test is `its_rescue_is_refused_as_that_of_a_revoked_key`. It adds no refusal for a key that nobody has revoked.

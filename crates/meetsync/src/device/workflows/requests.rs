@@ -65,7 +65,7 @@ impl Device {
             let mut revoked = None;
             for key in since.into_iter().rev() {
                 // In this order, so that a revocation which is stored meanwhile is found in either.
-                if self.0.ledger.unapplied_revocation(&key).is_some() || self.trust()?.is_revoked(&key)? {
+                if self.0.ledger.doubts().is_on(&[key]) || self.trust()?.is_revoked(&key)? {
                     revoked = Some(key);
                 }
             }

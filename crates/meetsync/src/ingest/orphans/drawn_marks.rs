@@ -76,3 +76,21 @@ impl Draw {
         in_order.enumerate().map(|(turn, (_, lot, at))| (turn, lot, at))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_not_held_and_leaves_its_neighbour_a_turn() {
+        let mut draw = Draw { most: 8, levels: vec![Vec::new(); 2] };
+        for at in 0..1000 {
+            draw.add([(0, at, at)]);
+            assert!(draw.levels.iter().map(Vec::len).sum::<usize>() < 16);
+        }
+        draw.close_below(0);
+        draw.levels.push(vec![(0, 5000, 5000)]);
+        draw.close_below(0);
+        assert_eq!(draw.close().map(|(.., at)| at).collect_vec(), [0, 5000, 1, 2, 3, 4, 5, 6]);
+    }
+}

@@ -63,3 +63,18 @@ fn one_that_takes_no_write_hands_on_all_in_some_meetings_and_none_is_complete() 
     }
     assert_eq!(count_held(&peer, &all), all.len());
 }
+
+#[test]
+#[should_panic(expected = "stay behind")] // Known issue: bug 771.
+fn one_under_repair_is_handed_more_than_the_latest_in_some_meetings() {
+    let scene = Scene::new();
+    let (history, all) = scene.junk(&scene.net.teams[1][0], Role::Subkey, 600);
+    let tablet = under_repair(&scene, &history);
+    let carrier = scene.net.device(&scene.net.teams[8][4], &[&history[..], &all].concat());
+    for _ in 0..20 {
+        meet(&carrier, &tablet);
+    }
+    maintain(&tablet);
+    assert_eq!(count_held(&tablet, &all[599..]), 1);
+    assert_eq!(count_held(&tablet, &all[..1]), 1, "the oldest stay behind");
+}

@@ -3,6 +3,7 @@
 mod damage;
 mod handing_on;
 mod many_harms;
+mod names_only;
 mod room;
 
 use std::io::ErrorKind;
