@@ -203,7 +203,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 
 ## Bugs
 
-Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../docs/known-issues.md).
+Each file says how the bug showed, what caused it, how it was fixed, which test shows it and what that cost. Where one is partly fixed, its file says what is left, and so do [the known issues](../README.md#known-issues).
 **Forced** means that the file argues why no fix is possible. **Not tried** means that none was built, though the file may weigh some.
 Some numbers were never given out. [Some admitted limits](limits-that-are-no-bugs.md) turned out to be no bugs.
 

@@ -134,7 +134,7 @@ Each failure was narrowed down by putting caps back to their defaults, which lef
 On the final code, a run of 1,600 seeds from 0 was stopped after 200 s on a busy machine, with no result. Run again in pieces, 1025 of them finished in the time that was left, and 0 failed.
 A seed with a flood and a tiny `queued_spans` can be very slow. 1271000400 with `--wide-damage` passes in 142 s, and in under 45 s with that cap at its default. The cause is not traced.
 
-Seeds 1899, and 1270000980 with `--at-home`, fail in the same way without any of this work. Both are refusals, and are [open](../docs/known-issues.md).
+Seeds 1899, and 1270000980 with `--at-home`, fail in the same way without any of this work. Both are refusals, and are [open](../README.md#known-issues).
 
 ### What the judges learned
 
@@ -151,6 +151,6 @@ No test was restated. [An independent check](jobs-and-tests-check.md) has read t
 
 ### 20,000 fresh seeds
 
-At `ae546e76`, after the work on speed, 10 of 20,000 seeds from 930000000 failed. [The known issues](../docs/known-issues.md) list them, and none is traced. Just before, 4,000 from 920000000 had passed at `e414951a`.
+At `ae546e76`, after the work on speed, 10 of 20,000 seeds from 930000000 failed. [The known issues](../README.md#known-issues) list them, and none is traced. Just before, 4,000 from 920000000 had passed at `e414951a`.
 Five were replayed at `f4fc2944`, before that work and with few caps shrunk. The forgotten revocation (930002888) and 930017465 fail there with the same message. The other three complete meetings pass there, in what may be other stories.
 Seed 535 seemed to hang, but passes in two minutes. In a profile of its first seconds the time went to the judges' model, which is asked about each orphan that tiny rooms leave behind.
