@@ -19,7 +19,7 @@ The others are no limit: the device knows, or could read, where the later copy i
 
 A start unites every copy that it can find into the new place, syncs that, and only then moves the pointer (`revocations/moving.rs`). Entries that the second copy lacked get a checkpoint that no store has passed, so the usual restore verifies them and takes them in. The home's records and losses are united too.
 
-- If that fails, or the pointer cannot be read or written, the device does not start, and says what to do. A failed read used to count as no pointer.
+- If that fails, or the pointer cannot be read, or cannot be written after a move, the device does not start, and says what to do. A failed read used to count as no pointer.
 - The former folder is read without a lock, so a renamed or copied device follows its pointer too.
 - If neither the former nor the new folder has a copy, the device waits for that volume, or for the pointer to be deleted.
 
@@ -27,7 +27,7 @@ A start unites every copy that it can find into the new place, syncs that, and o
 
 **What is left.** With a changed setting and an old or lost store, the copy is still missed if the pointer is lost too. So it is if the former folder is not mounted, and either the device's folder was renamed or the new folder has an earlier copy. That looks the same as a move to another machine, or a folder that the host has moved itself.
 
-The tests are in `test_moved_second_copy.py` and `seals/moving.rs`.
+The tests are in `test_moved_second_copy.py` and `seals/moving.rs`. Two in the first are marked: the lost pointer, and the unmounted folder with an earlier copy.
 
 ## Measured before the fix
 

@@ -5,7 +5,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -19,6 +19,7 @@ const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files there, in any release.
 const WITHOUT_REVOCATIONS: [&str; 6] = [SEAL, MOVING, "at-rest", "awaited", "dropped-keys", "given-up"];
 const MOVING: &str = "moving";
+const MEND: &str = "Mend that, or put never_restored back if you have changed it";
 
 impl Platform {
     /// The operating system's platform, with the store in `folder`. The folder is created if need be, and
@@ -32,7 +33,7 @@ impl Platform {
     }
 
     /// The same, with the second disk in a folder of its own that [is never restored](Self::is_never_restored). A file
-    /// beside `folder`, with `.revocations` added to its name, says where that is. So the second copy follows if a later
+    /// beside `folder`, with `.revocations-at` added to its name, says where that is. So the second copy follows if a later
     /// start names another folder, or none. If it cannot follow, that start fails.
     pub fn with_never_restored(folder: &Path, never_restored: &Path) -> io::Result<Self> {
         let disk = Arc::new(Folder::lock(folder)?);
@@ -51,58 +52,81 @@ fn follow(
     place: &Path,
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
 ) -> io::Result<Arc<dyn Disk>> {
-    pointer.make_way_for(place)?;
     let named = pointer.read()?;
+    pointer.make_way_for(place)?;
     let second: Arc<dyn Disk> = Arc::new(lock(place)?);
     let (place, default) = (resolved(place), resolved(&pointer.default));
-    let has_moved = *named.first().map_or(&default, |former| &former.folder) != place;
-    let failed = |from: &Path, error: &dyn std::fmt::Display| {
-        io::Error::other(format!(
-            "could not move the second copy from {} to {}: {error}. Mend that, or set never_restored as it was",
-            from.display(),
-            place.display()
-        ))
-    };
-    for former in named.iter().filter(|former| former.folder != place) {
-        take_named(former, &second, &place).map_err(|error| failed(&former.folder, &error))?;
-    }
-    if place == default {
-        if !named.is_empty() {
-            pointer.remove()?;
-        }
-        return Ok(second);
+    let has_moved = *named.as_ref().map_or(&default, |former| &former.folder) != place;
+    let mut has_taken = false;
+    if let Some(former) = named.as_ref().filter(|_| has_moved) {
+        has_taken |= take_named(former, pointer, &second, &place)
+            .map_err(|error| refusal(&former.folder, &place, pointer, &error))?;
     }
     // A release that knows no pointer may have used it, whatever the pointer says.
-    let take_default = || -> Result<()> {
-        take_files(&default, &files_in(&default)?, has_moved, &second, &place)?;
-        let is_right = |former: &FormerPlace| former.folder == place;
-        if has_moved || !named.iter().all(is_right) {
-            pointer.write(&place)?;
+    if place != default {
+        let take_default = || take_files(&default, &files_in(&default)?, has_moved, &second, &place);
+        has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))?;
+    }
+    if has_moved || named.is_some_and(|former| !former.is_expected) {
+        let noted = if place == default { pointer.remove() } else { pointer.write(&place) };
+        if let Err(error) = noted {
+            let why =
+                format!("could not note in {} where the second copy is: {error}", pointer.path.display());
+            // A later start would take the copy that is left behind for the latest.
+            if has_moved && has_taken {
+                return Err(io::Error::other(format!("{why}. {MEND}")));
+            }
+            tracing::warn!("{why}");
         }
-        Ok(())
-    };
-    take_default().map_err(|error| failed(&default, &error))?;
-    // The pointer is right and all has arrived, so the rest may be left to a later start.
-    let tidy = || {
-        if named.iter().any(|former| !former.is_expected) {
-            pointer.write(&place)?;
-        }
-        empty(&default).and_then(|()| pointer.replace_folder())
-    };
-    if let Err(error) = tidy() {
+    }
+    // All has arrived, so this may be left to a later start.
+    if place != default
+        && let Err(error) = empty(&default).and_then(|()| pointer.bar_default())
+    {
         tracing::warn!(%error, folder = %default.display(), "could not remove the former folder of the second copy");
     }
     Ok(second)
 }
 
-fn take_named(former: &FormerPlace, second: &Arc<dyn Disk>, place: &Path) -> Result<()> {
+/// It says how to do without `former` only if that cannot be read, and never has a copy deleted.
+fn refusal(former: &Path, place: &Path, pointer: &Pointer, error: &dyn std::fmt::Display) -> io::Error {
+    let Some((path, error)) = unreadable(former) else {
+        let (from, to) = (former.display(), place.display());
+        return io::Error::other(format!(
+            "could not move the second copy from {from} to {to}: {error}. {MEND}"
+        ));
+    };
+    let last_resort = if former == resolved(&pointer.default) {
+        format!("rename {}", pointer.default.display())
+    } else {
+        format!("delete {}", pointer.path.display())
+    };
+    io::Error::other(format!(
+        "could not read {}, which may have revocations that the store has lost: {error}. {MEND}. If it is past \
+         mending, {last_resort} to start without it",
+        path.display()
+    ))
+}
+
+fn unreadable(folder: &Path) -> Option<(PathBuf, io::Error)> {
+    let read = |path: &Path| io::copy(&mut fs::File::open(path)?, &mut io::sink());
+    match files_in(folder) {
+        Ok(names) => names
+            .iter()
+            .map(|name| folder.join(name))
+            .find_map(|path| read(&path).err().map(|error| (path, error))),
+        Err(error) => Some((folder.into(), error)),
+    }
+}
+
+fn take_named(former: &FormerPlace, pointer: &Pointer, second: &Arc<dyn Disk>, place: &Path) -> Result<bool> {
     let names = match files_in(&former.folder) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied && !former.is_expected => Vec::new(),
         names => names?,
     };
-    // If only the new folder has a copy, the host has moved it there.
+    // If only the new folder has a copy, the host has moved it there, or the pointer is damaged.
     if names.is_empty() && former.is_expected && files_in(place)?.is_empty() {
-        let pointer = former.pointer.display();
+        let pointer = pointer.path.display();
         let why = format!("it is not there. Mount its volume, or delete {pointer} if it is gone for good");
         return Err(io::Error::other(why).into());
     }
@@ -117,24 +141,27 @@ fn files_in(folder: &Path) -> io::Result<Vec<String>> {
 }
 
 fn list(folder: &Path) -> io::Result<Vec<String>> {
+    use ErrorKind::{InvalidFilename, InvalidInput, NotADirectory, NotFound};
     match fs::read_dir(folder) {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | InvalidInput | InvalidFilename) => {
             Ok(Vec::new())
         }
         entries => entries?.filter_map_ok(|entry| entry.file_name().into_string().ok()).try_collect(),
     }
 }
 
-/// It neither locks nor changes `former`, which may have been given to another device since.
+/// It neither locks nor changes `former`, which may have been given to another device since. Returns whether that had any.
+///
+/// A file that fails does not hold back the others, since the host may then give up the folder.
 fn take_files(
     former: &Path,
     names: &[String],
     has_moved: bool,
     second: &Arc<dyn Disk>,
     place: &Path,
-) -> Result<()> {
+) -> Result<bool> {
     let present = second.list()?;
-    for name in names {
+    let take = |name: &String| -> Result<()> {
         // One from an earlier stay must not vouch for these files.
         if has_moved || !present.contains(name) {
             remove_if_there(&**second, SEAL)?;
@@ -147,9 +174,10 @@ fn take_files(
             second.open(MOVING)?.sync()?;
             second.rename(MOVING, name)?;
         }
-        second.sync_names()?;
-    }
-    Ok(())
+        Ok(second.sync_names()?)
+    };
+    let failures = names.iter().filter_map(|name| take(name).err()).collect_vec();
+    failures.into_iter().next().map_or(Ok(!names.is_empty()), Err)
 }
 
 fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<()> {

@@ -1,10 +1,12 @@
 """`never_restored` says where the second copy of the revocations is kept."""
 
 import os
+import re
 import shutil
 import subprocess
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 
@@ -54,6 +56,80 @@ class MovedSecondCopy(ProcessTest):
             depot.dir = depot.dir.rename(self.home / "renamed")
 
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=rename)
+
+    def test_a_changed_place_and_a_folder_restored_as_the_guide_says(self):
+        def restore(depot):
+            (depot.dir / "store.revocations").unlink()
+            self.restore(depot)
+
+        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=restore)
+
+    def test_the_pointer_as_release_0_2_0_leaves_it_is_not_overwritten(self):
+        root, thief, pointer = self.root_with_a_place()
+        shutil.copytree(self.home / "first", self.home / "earlier")
+        root.ok("revoke", thief.key, "--yes")
+        later = (self.home / "first").rename(self.home / "later")
+        (self.home / "earlier").rename(self.home / "first")
+        pointer.write_text(f"{pointer}\n{later}")
+        shutil.rmtree(root.dir / "store")
+        self.keep_it_in(root, "")
+        self.assertIn("it was revoked", root.run("explain", thief.key).stdout)
+
+    def root_with_a_place(self):
+        root = self.founder()
+        self.keep_it_in(root, "../first")
+        return root, root.sponsor("thief"), root.dir.resolve() / "store.revocations-at"
+
+    def test_the_pointer_is_where_release_0_2_0_reads_it(self):
+        _, _, pointer = self.root_with_a_place()
+        self.assertEqual(pointer.read_text(), f"{pointer}\n{self.home.resolve() / 'first'}")
+
+    def test_a_damaged_pointer_is_written_again(self):
+        root, thief, pointer = self.root_with_a_place()
+        for place in "/fir\0t", "/" + "x" * 300:
+            pointer.write_text(f"{pointer}\n{place}")
+            self.assertEqual(root.standing(thief.key), "trusted")
+            self.assertTrue(pointer.read_text().endswith("/first"))
+
+    def test_a_pointer_that_cannot_be_written_stops_only_a_move(self):
+        root, thief, pointer = self.root_with_a_place()
+        for file in root.dir.glob("store.revocations*"):
+            file.unlink()
+        pointer.with_name("store.revocations-at.new").mkdir()
+        root.ok("revoke", thief.key, "--yes")
+        pointer.write_text(f"{pointer}\n{self.home / 'first'}")
+        self.keep_it_in(root, "../second")
+        refusal = root.run("status")
+        self.assertEqual(refusal.returncode, ERROR)
+        self.assertIn("could not note", refusal.stderr)
+
+    def test_the_cure_for_an_unreadable_former_file_works_and_keeps_the_other(self):
+        root, thief, _ = self.root_with_a_place()
+        root.ok("revoke", thief.key, "--yes")
+        [file] = (self.home / "first").glob("home-*")
+        file.unlink()
+        file.symlink_to(file)
+        shutil.rmtree(root.dir / "store")
+        self.keep_it_in(root, "../second")
+        refusal = root.run("status")
+        self.assertEqual(refusal.returncode, ERROR)
+        [to_delete] = re.findall("delete (.*) to start without it", refusal.stderr)
+        os.remove(to_delete)
+        self.assertIn("it was revoked", root.run("explain", thief.key).stdout)
+
+    @known_issue(1720, "the thief gets the exit code 0")
+    def test_a_changed_place_a_lost_store_and_a_lost_pointer(self):
+        def lose(depot):
+            (depot.dir / "store.revocations-at").unlink()
+
+        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=lose)
+
+    @known_issue(1720, "the thief gets the exit code 0")
+    def test_an_earlier_place_a_lost_store_and_a_former_folder_that_is_not_mounted(self):
+        def unmount(_):
+            (self.home / "first").rename(self.home / "unmounted")
+
+        self.assert_the_thief_stays_out("../second", loses_store=True, was_there=True, mishap=unmount)
 
     def assert_it_outlasts(self, restoring):
         root = self.founder().serve()

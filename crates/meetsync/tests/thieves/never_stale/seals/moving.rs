@@ -8,7 +8,8 @@ use meetsync_testkit::network::{give, is_revoked, maintain, settings};
 
 use super::support::Home;
 
-const POINTER: &str = "home/store.revocations";
+const POINTER: &str = "home/store.revocations-at";
+const DEFAULT: &str = "home/store.revocations";
 
 /// The place is a folder under the home's, or empty for the default.
 fn start(net: &Network, home: &Home, place: &str) -> io::Result<Device> {
@@ -65,7 +66,8 @@ fn an_old_pointer_puts_no_old_copy_over_the_latest() {
     let net = Network::new();
     let home = informed(&net, &["a"]);
     fs::remove_file(home.path(POINTER)).unwrap();
-    fs::create_dir(home.path(POINTER)).unwrap();
+    fs::remove_file(home.path(DEFAULT)).unwrap();
+    fs::create_dir(home.path(DEFAULT)).unwrap();
     for entry in fs::read_dir(home.path("a")).unwrap() {
         fs::write(home.path("home/store.revocations").join(entry.unwrap().file_name()), "old").unwrap();
     }
@@ -149,17 +151,17 @@ fn a_pointer_that_cannot_be_read_does_not_count_as_none() {
 
 /// Release 0.2.0 leaves it so, and so does a kill.
 #[test]
-fn a_pointer_that_is_set_aside_counts() {
+fn a_pointer_counts_without_the_bar() {
     let net = Network::new();
     for (place, has_folder) in itertools::iproduct!(["", "a", "b"], [true, false]) {
         let home = informed(&net, &["a"]);
-        fs::rename(home.path(POINTER), home.path("home/store.revocations-at")).unwrap();
+        fs::remove_file(home.path(DEFAULT)).unwrap();
         if has_folder {
-            fs::create_dir(home.path(POINTER)).unwrap();
-            fs::write(home.path(POINTER).join("seal"), "").unwrap();
+            fs::create_dir(home.path(DEFAULT)).unwrap();
+            fs::write(home.path(DEFAULT).join("seal"), "").unwrap();
         }
         home.remove("home/store");
         assert!(remembers(&net, &home, place));
-        assert_eq!(home.path(POINTER).is_dir(), place.is_empty());
+        assert_eq!(home.path(DEFAULT).is_dir(), place.is_empty());
     }
 }
