@@ -4,7 +4,7 @@ from bisect import bisect_left
 from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
-from .history import Run
+from .history import DAMAGE, Run
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -38,13 +38,23 @@ def following(calls, status):
     return calls[slice(*(bisect_left(calls, time, key=lambda call: call.start) for time in (status.end, status.end + STATUS_SECONDS)))]
 
 
+def may_be_handed_over(history, call, before, after):
+    """A lost store may have held a handover. So the fall of its old chain proves nothing, until a trusted peer refuses it."""
+    run, own_key = call.run, history.keys[call.run.device]
+    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] <= run.start)
+    has_lost_its_store = any(event["event"] == "emptied" or event.get("kind") in ("wipe", "restore", *DAMAGE) for event in events)
+    refused = (meeting for meeting in run.answers("meetings") if meeting.end < call.start and meeting.body["outcome"] == "refused")
+    is_told = any(after.trusted(history.keys[peer.device]) for meeting in refused for peer in history.far_ends(meeting))
+    return has_lost_its_store and not before.revoked(own_key) and not is_told
+
+
 def may_be_true(history, call, said, before, after):
     """`said` has the first time in this run at which the device showed that it had caught up, was confirmed, or was fresh."""
     run, staleness = call.run, call.staleness
     own_key, period = history.keys[run.device], history.boots[0]["stale_after"]
     match staleness["reason"]:
         case "not_caught_up":
-            return call.start < said["caught_up"] and not before.finished(own_key)
+            return call.start < said["caught_up"] and (not before.finished(own_key) or may_be_handed_over(history, call, before, after))
         case "just_started":
             return call.start < said["fresh"] and not before.finished(own_key)
         case "expired":
