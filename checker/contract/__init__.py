@@ -11,6 +11,9 @@ from . import as_whole, handovers, keeping, refusals, witnesses
 from .lines import ASKED, CONVERGES, FRESH, KEPT, SAME, VERDICTS, FiledUnder
 
 LEFT_OUT = "left out subtrees that no thief can have filled"
+# Of the finished meetings, with those that a broken link or a disk explains. The former is only the report's word.
+MOST_PARTIAL_SHARE = 0.1
+LEAST_MEETINGS = 20
 
 
 def check(history: History, findings: Findings) -> None:
@@ -34,6 +37,7 @@ def check(history: History, findings: Findings) -> None:
 
 
 def check_meetings(history: History, findings: Findings) -> None:
+    finished = partial = 0
     for run in history.runs:
         for meeting in run.answers("meetings"):
             far = history.far_ends(meeting)
@@ -41,12 +45,14 @@ def check_meetings(history: History, findings: Findings) -> None:
                 for giver, taker in (run, far[0]), (far[0], run):
                     meetings.check_side(history, findings, meeting, giver, taker)
                     check_revocations_cross(history, findings, meeting, giver, taker)
-                check_left_out(history, findings, meeting, far[0])
+                left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
+                check_left_out(history, findings, meeting, far[0], left_out)
+                finished, partial = finished + 1, partial + bool(left_out)
+    findings.require(finished < LEAST_MEETINGS or partial <= finished * MOST_PARTIAL_SHARE, SAME, "the fleet", f"{partial} of {finished} meetings left out an honest subtree")
 
 
-def check_left_out(history: History, findings: Findings, meeting: Call, peer: Run) -> None:
+def check_left_out(history: History, findings: Findings, meeting: Call, peer: Run, left_out: set[str]) -> None:
     """Only a full subtree, a full disk or a broken link may keep a subtree out of a meeting."""
-    left_out = set(meeting.body.get("unsettled", ())) - history.items.fillable_keys
     lacked_room = any(refusals.had_disk_trouble(history, each, meeting.end + history.skew) for each in (meeting.run, peer))
     unexplained = sorted(key for key in left_out if not lacked_room and not refusals.was_cut_before(history, meeting, key))
     findings.count("contract: finished meetings")

@@ -13,6 +13,7 @@ from .lines import ANSWERS, HONEST, LOCAL
 # Of the questions that follow a finished meeting with a witness. A thief's subtree and a lost past explain far fewer.
 MOST_REFUSED_SHARE = 0.5
 LEAST_QUESTIONS = 20
+AFTER_A_NEW_MEMBER = ", since it heard of a member there after a meeting with a partial side"
 
 
 def check(history: History, findings: Findings) -> None:
@@ -34,10 +35,11 @@ def check(history: History, findings: Findings) -> None:
     findings.require(due < LEAST_QUESTIONS or refused <= due * MOST_REFUSED_SHARE, ANSWERS, "the fleet", f"refused {refused} of {due} questions after a finished meeting")
 
 
-def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None = None) -> bool:
+def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None = None, despite_new_members: bool = True) -> bool:
     """In the period it has finished a meeting with a sound peer that called itself a witness, and both are still trusted.
 
     One does not count if its link went down before it had settled `subtree`.
+    Unless `despite_new_members`, nor does one with a partial device that lacked nothing, before a member there was enrolled.
     """
     run, period = call.run, history.boots[0]["stale_after"]
     if run.on_damage or not held.trusted(history.keys[run.device]):
@@ -52,7 +54,8 @@ def is_answer_due(history: History, call: Call, held: Trust, subtree: str | None
             is_finished &= history.keeps_scopes_of(peer.device, run.device) and not history.items.unkept(peer) & ~history.items.unkept(run)
             is_sound = len(history.far_ends(meeting)) == 1 and not had_disk_trouble(history, peer, meeting.end)
             is_finished &= not (subtree and was_cut_before(history, meeting, subtree))
-            is_finished &= not (subtree and is_kept_since(history, meeting, peer, subtree, held))
+            keeps_less = history.items.unkept(run, peer) if despite_new_members else any(history.keeps.get(each.device) for each in (run, peer))
+            is_finished &= not (subtree and keeps_less and is_kept_since(history, meeting, peer, subtree, held))
             if is_finished and is_sound and claimed_to_be_witness(peer, before) and held.trusted(history.keys[peer.device]):
                 return True
     return False
@@ -82,8 +85,6 @@ def was_cut_before(history: History, meeting: Call, subtree: str) -> bool:
 
 def is_kept_since(history: History, meeting: Call, peer: Run, subtree: str, held: Trust) -> bool:
     """A meeting with a partial device says nothing about the subtree of a member of whom neither side had heard."""
-    if not any(history.keeps.get(run.device) for run in (meeting.run, peer)):
-        return False
     catalog, known = history.catalog, [run.least_trust(meeting.start - history.skew) for run in (meeting.run, peer)]
     members = (id for key, ids in catalog.enrollments.items() for id in ids if subtree in (key, *catalog.chain(id)) and catalog.body(id)["role"] != "subkey")
     return any(held.holds(id) and not any(then.holds(id) for then in known) for id in members)
@@ -129,7 +130,8 @@ def check_reason(history: History, findings: Findings, call: Call, is_due: bool,
             if not has_cause:
                 is_below_a_thief = may_rest_on_a_thief(history, call, before, after)
                 findings.count("contract, limit E: refusals that may rest on a thief's subtree", is_below_a_thief)
-                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}")
+                is_new = reason == "not_agreed" and not is_answer_due(history, call, after, staleness.get("subtree"), despite_new_members=False)
+                findings.require(is_below_a_thief, LOCAL, call, f"refused as {staleness}{AFTER_A_NEW_MEMBER * is_new}")
         case _:
             is_true = False
     findings.require(is_true, HONEST, call, f"refused as {staleness}")

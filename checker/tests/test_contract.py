@@ -101,6 +101,11 @@ class Contract(unittest.TestCase):
     def test_and_so_does_a_single_one(self):
         self.assertEqual(violations(Skipper, {"the last meeting": {**COMPLETE, "outcome": "partial", "unsettled": ["A"]}}), {SAME})
 
+    def test_broken_links_explain_only_a_tenth_of_the_meetings(self):
+        cut = {**COMPLETE, "outcome": "partial", "unsettled": ["A"], "fault": "link"}
+        self.assertEqual(violations(Skipper, {"the last meeting": cut}), set())
+        self.assertEqual(violations(Skipper, {"each meeting": cut}), {SAME})
+
     def test_only_harm_to_every_copy_excuses_an_operator(self):
         def is_excused(*kinds):
             findings = Findings()
