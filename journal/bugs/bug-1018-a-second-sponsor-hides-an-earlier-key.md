@@ -17,3 +17,7 @@ That request repeats the trail, and the second sponsor passes it on as any spons
 ## Test
 
 `test_passes_the_earlier_key_on_if_the_first_had_been_revoked` in `test_nothing_unseen.py`.
+
+## On the real program
+
+Still open where the second sponsor gets only a consent, as through `POST /v1/consents`. The marked test is in `test_taken_on_trust.py`.

@@ -27,3 +27,7 @@ The refusal names that, and also the cure for a bare key whose revocation nobody
 ## What it cost
 
 One more call in the library, the bindings and the API. The word itself still cannot be checked: the device does not know what it has dropped.
+
+## On the real program
+
+`declare-current --yes` still confirms a store that was put back beside its newer second copy, and that says it has not caught up. The marked test is in `test_taken_on_trust.py`.

@@ -15,3 +15,7 @@ The facts of the world of 3 million were measured to cost 1,428 MB. The share pa
 | Have whole peers tell their size | It needs a message and saved state, and the thief, who has to meet the phone anyway, would say the largest |
 
 None was built. The flood stays bounded, and reaches only the phones that keep the thief's scope.
+
+## On the real program
+
+Still open. With `team_allowance_bytes = 200000`, a whole device stopped short of a thief's 1 MB of rosters, and a partial one took all. So the setting cannot lower a phone's share either. The marked test, in `test_a_thiefs_share.py`, has that size. The 748 MB were not measured again.

@@ -40,3 +40,7 @@ On real daemons of `215e0d4c`, a whole, old or lost store was combined with each
 | is changed, with no such start | **5**, and one refuses to start |
 
 The five are an old store with any of the three mishaps, and a lost one with the last two. So each takes the change and two faults, all between two starts. The first table lacks two of them: an old store with a renamed folder or a lost pointer.
+
+## On the real program
+
+With a changed setting, a lost store and a lost pointer, the thief still gets a yes. The marked test is in `test_lost_pointer.py`.

@@ -34,3 +34,7 @@ That is still open. `test_an_urgent_one_that_a_thiefs_orphans_take_past_the_limi
 ## How it ended
 
 The question guards against revocations that anyone can make. One that a trusted member has signed is not of that kind, and its notice never counted either. So those no longer count, and the orphans of an urgent bundle alone (512 at most) stay below the limit. A thief who is still trusted can so fill a disk by a bundle that a person imports, as it always could with notices. The marked test passes unchanged.
+
+## On the real program
+
+The question has ended, but the room for pending facts is still open to anyone. After 10,000 facts of a key that nobody has enrolled, an honest roster that comes ahead of its chain is refused as `too_many_pending`. The marked test is in `test_a_thiefs_share.py`. That an import ignores allowances is documented, and has no marked test.

@@ -38,3 +38,7 @@ No assertion changed. These callers of `take_over` now pass the plan's basis: `t
 A second check read these mends and ran their tests, and found no fault. The replaced tests only pass the basis.
 
 What is left: `--yes` cannot tell a thief's own new keys from honest ones, or its additions to a roster that only the leaver has signed. It signs the plan as it is then, which need not be that of an earlier `--dry-run`. A thief who keeps changing the plan stops the handover, and the cure is to revoke the leaver and rescue its keys.
+
+## On the real program
+
+Still open for keys. A key that consented after the `--dry-run` was taken over by `--yes`, and outlasted the leaver. With `--seen` it did not. The marked test is in `test_taken_on_trust.py`.

@@ -40,3 +40,7 @@ The changed set-up is right: the stand-in must hold what the frozen store does. 
 ## Ended
 
 The earlier signature no longer counts: see [older peers](../older-peers.md).
+
+## On the real program
+
+It has ended for snapshots: `test_a_snapshot_that_it_signed_gives_its_facts_and_catches_nobody_up` passes. What is left needs [a bundle from before any release](bug-273-bundles-leave-out-orphans.md#since-release-010), and was not reproduced.

@@ -39,3 +39,7 @@ Arrival cannot show which is the latest, since a meeting brings the latest first
 Dates are in seconds, and a script signs several in one. So a device dates a revocation one second after its own last one, if that is under a minute ahead of its clock. Past that minute dates tie again, and arrival decides. Both marked tests pass unchanged.
 
 An independent check signed 65 in a row. Past the minute the dates began again, so a carrier's code held the 35th to 38th of them and not the last. The minute is now an hour (`test_eighty_that_a_script_signed_in_a_row`). The dates still begin again if another signer's revocation arrives in the middle of such a run.
+
+## On the real program
+
+A large import alone no longer does it: after 300 revocations the code has the latest. It lacks it if another signer's revocation reached the root ten before the end. The marked test is in `test_interrupted_run.py`.

@@ -25,3 +25,7 @@ A later meeting with a peer that lacks the removals too lets it answer again, bu
 An independent check found the simulator's `Room` looser than the rule: once facts were offered to a full or faulty disk, it allows `no_room` until the next start, and it never demands that refusal.
 
 The simulator's check is now [as strict as the rule](../contract-judge.md#the-old-judge-and-the-home).
+
+## On the real program
+
+Still open. A tablet declined removals from 100 teams, was mended, met a witness that lacked them too, and allowed the member again. With ten teams it did not. The marked test is in `test_declined_removals.py`.

@@ -36,3 +36,7 @@ With real daemons, a late copy undid the leaver's last removal: [bug 118](bug-11
 A key that the leaver had revoked after the takeover got a yes at first, since that revocation stayed behind. That was bug 13, and with its fix the same run gives a no.
 A late roster with a higher version outranks one that another admin signed after the fall. The devices that hold a cut-off roster flag that, and one that joins later does not: [bug 31](bug-31-a-removal-made-while-apart.md).
 Only the device's own facts are copied, so no thief's comes back. The replaced test is as strict: it still demands no yes for the subkey before a witness has spoken.
+
+## On the real program
+
+Still open. After `compact --yes`, `handover recover` has nothing to copy, and the tablet stays cut off. The marked test is in `test_before_recovering.py`. A wipe was not tried.

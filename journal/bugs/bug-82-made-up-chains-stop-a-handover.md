@@ -30,3 +30,7 @@ Two cases are left, and both are forced:
 ## The independent check
 
 `Chains::of` has no bound but the sponsor's allowance. After 4,000 requests by a stolen sponsor to enroll one admin again, her `roster sign` took 0.03 s in a test build. The chains that are kept are bounded, and the tests of the bounds are unchanged.
+
+## On the real program
+
+An honest leaver who has revoked 4,097 keys is not taken over. The marked test is in `test_long_serving_leaver.py`.

@@ -1,0 +1,40 @@
+"""With `never_restored`, a daemon meets the carrier of a revocation while no file can be changed, and is then killed. It needs strace."""
+
+import subprocess
+import unittest
+
+from known_issues import known_issue
+from support import YES, ProcessTest, comes_to_hold
+
+NO_CHANGES = "inject=/^(unlink|rename|link|pwrite|ftruncate|fallocate):error=EROFS"
+
+
+class FrozenDisks(ProcessTest):
+    def assert_no_yes_comes_back(self, is_frozen):
+        root = self.founder().serve()
+        depot, thief = root.sponsor("depot"), root.sponsor("thief").key
+        (depot.dir / "config.toml").write_text('never_restored = "../outside-backups"\n')
+        depot.serve(log="off").meet(root)
+        self.assertTrue(comes_to_hold((self.home / "outside-backups/at-rest").exists))
+        self.assertTrue(comes_to_hold(lambda: not depot.api("GET", "/v1/status")[1]["maintaining"]))
+        if is_frozen:
+            strace = ["strace", "-f", "-o", "/dev/null", "-e", NO_CHANGES, "-p", str(depot.daemon.pid)]
+            said = self.keep(subprocess.Popen(strace, stderr=subprocess.PIPE, text=True)).stderr.readline()
+            self.assertIn("attached", said)
+        root.ok("revoke", thief, "--yes")
+        root.run("meet", depot.address)
+        self.assertNotEqual(depot.run("check", thief).returncode, YES)
+        depot.daemon.kill()
+        depot.daemon.wait()
+        self.assertNotEqual(depot.serve().run("check", thief).returncode, YES, "a kill brought the yes back")
+
+    def test_control_sound_disks(self):
+        self.assert_no_yes_comes_back(is_frozen=False)
+
+    @known_issue(1522, "a kill brought the yes back")
+    def test_disks_that_take_no_change(self):
+        self.assert_no_yes_comes_back(is_frozen=True)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,37 @@
+"""An admin enrolls a tablet while she is away, and then hears of her takeover and of the leaver's revocation at once."""
+
+import unittest
+
+from known_issues import known_issue
+from test_handover_limits import TEAM, Region, meet_all, sign_as_shown
+
+
+class BeforeRecovering(Region):
+    def assert_her_tablet_comes_back(self, meanwhile):
+        alma = self.admin(self.dana, "alma", TEAM)
+        self.gather(alma)
+        self.consent(alma)
+        sign_as_shown(self.omar, "handover", "accept", self.dana.key)
+        self.root.ok("revoke", self.dana.key, "--yes")
+        self.omar.meet(self.root)
+        tablet = alma.sponsor("tablet").key
+        meet_all(self.root, self.omar, alma)
+        self.assertTrue(alma.ok("status")["has_late_copy"])
+        alma.stop()
+        meanwhile(alma)
+        meet_all(self.root, self.omar, alma.serve())
+        if alma.ok("status")["has_late_copy"]:
+            sign_as_shown(alma, "handover", "recover")
+        alma.meet(self.root)
+        self.assertEqual(self.root.standing(tablet), "trusted", "it fell with the leaver")
+
+    def test_control_a_restart(self):
+        self.assert_her_tablet_comes_back(lambda alma: None)
+
+    @known_issue(81, "it fell with the leaver")
+    def test_a_compaction(self):
+        self.assert_her_tablet_comes_back(lambda alma: alma.run("compact", "--yes"))
+
+
+if __name__ == "__main__":
+    unittest.main()
