@@ -41,3 +41,23 @@ No thief was involved. It now asks whether a side is partial. The refusal is bug
 ## Bulletins
 
 With bulletins on, all 771 tests of real processes that ran passed on 0.2.0, but for one that needs a root which signs none. It now says so. `scripts/check-promises` runs them that way.
+
+## An independent check
+
+Two things passed that had failed before, both in the history checker.
+
+- **The quota was gone.** Any number of meetings could leave out an honest subtree if each blamed its link, or a side had had a full or damaged disk. Those had counted towards the tenth, so "within the bounds that the judge had" was not true. The quota is back, beside the rule for each meeting. `test_broken_links_explain_only_a_tenth_of_the_meetings` failed without it.
+- **The wider excuse was wrong.** It passed bug 2604 in silence, also in `scripts/check-promises`. The judge fails that refusal again, in words of its own. `test_real_run` takes those as a third known complaint, so it alone is still looser than it was, until 2604 is fixed. No story tests those words. The older excuse, where some fact is unkept, still hides the same bug.
+
+The rest is as strict or stricter.
+
+| | why |
+| --- | --- |
+| simulator, by reading | Each new condition implies the old one, since a fleet's allowances are all small or all usual, and are only raised |
+| strict check, by reading | Each limit needs more than before, and 3 is a failure |
+| `check_operator`, by reading | Harm to both folders includes the store |
+| `test_rebooted_coordinator.py` | Without bulletins nothing changes. With them, and without the new line, the marked test of bug 1581 passed. So the line keeps a bug showing |
+
+Of 1,000 seeds on a later commit, none failed and 409 were broken by an open bug. None of those was by 1341, which needs `--at-home`. The two planted bugs, the 771 tests and the counts of 14 and 7 seeds were not run again.
+
+Two more excuses are still wide in the simulator. Harm to every disk excuses an operator for the rest of the seed, even after the device was confirmed again. And bug 1341 is blamed for a refusal at rest after any earlier disk trouble.

@@ -23,3 +23,5 @@ A request carries only 1 KB of those revocations, and the guide could be read as
 ## What it cost
 
 `/v1/move-plan` and `plan_move` refuse those moves. An app that does not pass its `device` still gets no guard, since only the store knows any of this.
+
+That is open, and `test_nor_if_the_app_leaves_its_device_out` is its marked test.

@@ -2,6 +2,7 @@
 
 import shutil
 
+from known_issues import known_issue
 from meetsync import (
     AppError,
     Device,
@@ -73,6 +74,14 @@ class GivingUp(NetworkTest):
     def test_not_for_another_network(self):
         foreign = self.keep(Device.found(self.folder("foreign"), new_signer()))
         self.assert_refused(*self.member(self.root), foreign, "another network")
+
+    @known_issue(2024, "MeetsyncError not raised")
+    def test_nor_if_the_app_leaves_its_device_out(self):
+        foreign = self.keep(Device.found(self.folder("foreign"), new_signer()))
+        _, old = self.member(self.root)
+        invitation = Invitation.read(foreign.invite())
+        with self.assertRaises(MeetsyncError):
+            new_signer().request(invitation, old=old, give_up_key=True)
 
     def test_not_a_roots(self):
         old = new_signer()
