@@ -1,10 +1,12 @@
 //! What release 0.1.0 has left in a folder. That put old secrets aside, and only a person can say which are still needed.
 
+use std::io;
+
 use meetsync::fact::Key;
 use meetsync::ticket::WholeRequest;
 
 use super::secrets::KeyHome;
-use super::{AtPath, DeviceFolder, Result, STAGED};
+use super::{AtPath, DeviceFolder, Result, SECRET_KEY, STAGED};
 
 const REQUEST: &str = "request";
 /// Each is followed by a key. They hold no secret, and nothing reads them.
@@ -34,8 +36,20 @@ impl DeviceFolder {
             }
         }
         let name = format!("retired-{key}.key");
-        // A link may have come to lead to another key, or to none.
-        if self.path.join(&name).is_symlink()
+        let path = self.path.join(&name);
+        let refuse = |why| Err(io::Error::other(why)).at(&path);
+        if path.is_symlink() && !path.try_exists().at(&path)? {
+            return refuse(
+                "this link leads nowhere; mount its volume, or remove the link if the secret is gone",
+            );
+        }
+        if !path.is_symlink()
+            && path.canonicalize().ok() == Some(KeyHome::of(&self.path.join(SECRET_KEY))?.file)
+        {
+            return refuse("secret.key leads here, so this is the present secret; rename it to secret.key");
+        }
+        // A link may have come to lead to another key.
+        if path.is_symlink()
             && *key != self.key()?
             && self.key_file(&name)?.is_some_and(|(file, _)| file.key() == *key)
         {

@@ -133,6 +133,8 @@ impl DeviceFolder {
         let comment = request.map(|request| format!("{COMMENT}{}", request.to_text())).unwrap_or_default();
         let text = Zeroizing::new([key.to_text().trim_end(), &comment, "\n"].concat());
         let home = KeyHome::of(&self.path.join(SECRET_KEY))?;
+        // The key may have become a link since a command was killed.
+        self.remove(STAGED_SECRET)?;
         let mut file = home.stage()?;
         file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).at(&home.staged)?;
         fs::rename(&home.staged, &home.file).at(&home.file)?;

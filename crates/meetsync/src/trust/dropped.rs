@@ -21,16 +21,19 @@ impl Trust<'_> {
             return Ok(Lookup::Found);
         }
         // A revoked key is usually dropped too, and the facts of an admin who has fallen since may never have come here.
-        if (self.view.was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin_beside(team, old)? {
+        if (self.view.was_rebuilt() || self.is_revoked(old)?) && self.has_fallen_admin(team, old)? {
             return Ok(Lookup::Unknown(Gap::CutOff));
         }
         Ok(held.within(team).into())
     }
 
-    /// Those above `key` do not count: while its enrollment is held, their facts have not been compacted.
-    fn has_fallen_admin_beside(&self, team: &Scope, key: &Key) -> Result<bool> {
-        let above: HashSet<Key> =
-            self.grants(key)?.iter().flat_map(|grant| grant.chain.iter().copied()).collect();
+    /// Those above `key` count only if it is revoked. Every cut-off key has one, and a compaction drops its enrollment
+    /// together with their facts.
+    fn has_fallen_admin(&self, team: &Scope, key: &Key) -> Result<bool> {
+        let mut above = HashSet::new();
+        if !self.is_revoked(key)? {
+            above.extend(self.grants(key)?.iter().flat_map(|grant| grant.chain.iter().copied()));
+        }
         let (mut is_found, mut steps) = (false, 0);
         for root in self.roots().iter().filter(|root| !above.contains(root)) {
             is_found |= self.is_revoked(root)?;

@@ -20,10 +20,8 @@ pub fn revoke(context: &Context, args: &Revoke) -> Result<Exit> {
     if args.preview {
         let (preview, text) = consequences::of(context, key)?;
         context.output.result(&preview, &text)?;
-        if !context.output.json {
-            for note in other_keys(&context.names(), &mut context.client()?, key) {
-                context.output.advise(&note);
-            }
+        for note in other_keys(&context.names(), &mut context.client()?, key) {
+            tell(context, &note);
         }
         return Ok(Exit::Yes);
     }
@@ -193,10 +191,13 @@ fn not_revoked(names: &KeyNames, old: &Key) -> String {
 pub fn name_keys_left(context: &Context, client: &mut Client, revoked: Key) {
     let names = context.names();
     for what in other_keys(&names, client, revoked) {
-        let text = format!("{} is revoked. {what}", names.label(&revoked));
-        // With `--json` no advice is printed, and this must not be missed.
-        if context.output.json { tracing::warn!("{text}") } else { context.output.advise(&text) }
+        tell(context, &format!("{} is revoked. {what}", names.label(&revoked)));
     }
+}
+
+/// With `--json` no advice is printed, and this must not be missed.
+fn tell(context: &Context, text: &str) {
+    if context.output.json { tracing::warn!("{text}") } else { context.output.advise(text) }
 }
 
 /// What is to be said of the other unrevoked keys of the device with `key`.

@@ -76,6 +76,21 @@ class OtherKeys(TwoRegions):
         self.move_south(None)
         self.assertEqual(self.are_complete(), [True] * 4)
 
+    def test_a_preview_for_a_script_names_the_new_key_too(self):
+        self.move_south("north")
+        preview = self.root.run("--json", "revoke", self.old, "--preview")
+        self.assertIn(self.new, preview.stderr)
+
+    @known_issue(2555, "it says that there is none")
+    def test_a_list_is_not_complete_if_a_compaction_dropped_the_new_key(self):
+        self.move_south(None)
+        self.root.ok("revoke", "sam", "--yes")
+        path = f"/v1/later-keys?key={self.old}"
+        self.assertEqual(self.root.api("GET", path)[1]["keys"], [self.new])
+        self.root.ok("compact", "--yes")
+        later, none = self.root.api("GET", path)[1], {"keys": [], "is_complete": True}
+        self.assertNotEqual(later, none, "it says that there is none")
+
 
 class Removals(TwoRegions):
     def rescue_after_a_compaction(self, does_admin_fall):
@@ -111,6 +126,22 @@ class Removals(TwoRegions):
         self.assertIsNotNone(
             self.rescue_after_a_compaction(does_admin_fall=False)["roster"]
         )
+
+    def test_a_rescue_does_not_undo_a_removal_by_the_keys_own_fallen_admin(self):
+        cora, alma = self.admin("cora", "north"), self.admin("alma", "north/t")
+        tablet = self.member(alma, "tablet")
+        self.gather(cora)
+        cora.ok("roster", "sign", "north/t", tablet.key, cora.key, "--even-if-stale")
+        self.gather(cora, alma)
+        alma.ok("revoke", tablet.key, "--yes")
+        alma.ok("roster", "remove", "north/t", tablet.key, "--even-if-stale")
+        self.gather(alma)
+        self.root.ok("revoke", alma.key, "--yes")
+        self.gather(cora.serve())
+        asked = tablet.ok("rescue", cora.ok("invite")["invitation"], "--yes")
+        enroll = "enroll", asked["request"], "--yes", "--even-if-revoked"
+        self.assertIsNone(cora.ok(*enroll)["roster"])
+        self.assertIsNotNone(cora.ok(*enroll, "--team", "north/t")["roster"])
 
 
 class Allowances(TwoRegions):
@@ -201,6 +232,13 @@ class DeclaringCurrent(TwoRegions):
 
     def test_control_without_a_widening(self):
         self.assertEqual(self.declare_a_phone_that_was_once_wiped(["north"])[1], YES)
+
+    @known_issue(2556, "it is a witness")
+    def test_not_after_a_widening_and_the_loss_of_its_manifest(self):
+        phone, _ = self.declare_a_phone_that_was_once_wiped([""])
+        (phone.dir / "store" / "manifest").unlink()
+        phone.run("declare-current", "--yes")
+        self.assertFalse(phone.ok("status")["confirmed"], "it is a witness")
 
     @known_issue(2504, "it is a witness")
     def test_not_after_a_loss_that_the_store_has_noticed(self):

@@ -4,7 +4,7 @@ import os
 import unittest
 from unittest import mock
 
-from support import ProcessTest
+from support import ERROR, ProcessTest
 
 
 class LinkedKey(ProcessTest):
@@ -51,6 +51,29 @@ class LinkedKey(ProcessTest):
         old = self.tablet.key
         self.link.rename(self.root.dir / f"retired-{old}.key")
         self.root.ok("key", "--erase", old, "--yes")
+        self.assert_no_file_has_the_secret()
+
+    def test_a_leftover_to_which_the_key_is_linked_is_not_erased(self):
+        old = self.tablet.key
+        self.link.unlink()
+        self.link.symlink_to(self.target.rename(self.tablet.dir / f"retired-{old}.key"))
+        moved = self.tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")
+        self.tablet.run("key", "--erase", old, "--yes")
+        self.assertEqual(self.tablet.key, moved["key"])
+
+    def test_a_move_erases_what_a_command_staged_before_the_key_was_linked(self):
+        (self.tablet.dir / ".tmp-secret").write_bytes(self.secret)
+        self.tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")
+        self.assert_no_file_has_the_secret()
+
+    def test_a_leftover_whose_volume_is_away_is_not_called_erased(self):
+        old = self.tablet.key
+        self.link.rename(self.root.dir / f"retired-{old}.key")
+        away = self.target.parent.rename(self.home / "away")
+        erase = "key", "--erase", old, "--yes"
+        self.assertEqual(self.root.run(*erase).returncode, ERROR)
+        away.rename(self.target.parent)
+        self.root.ok(*erase)
         self.assert_no_file_has_the_secret()
 
 
