@@ -1,5 +1,6 @@
 use super::codec::WireSpan;
 use super::fixture::{Fixture, members_secret};
+use super::leftovers::orphans::{OrphanSwap, Rest};
 use super::*;
 use crate::store::address;
 
@@ -48,4 +49,29 @@ fn a_store_that_is_rewritten_in_the_middle_of_a_step_is_not_called_damaged() {
     meeting.run_step(&host, |_| Ok(host.view().map(drop)?));
     let reason = meeting.report.reason.unwrap();
     assert!(reason.contains("rewritten") && !reason.contains("damaged"), "{reason}");
+}
+
+/// Whether a new device that leads names its orphans to a sponsor with other ones, long before all has been asked about.
+fn begins_a_round_for_its_briefing(knows_further_orphans: bool) -> bool {
+    let fixture = Fixture::new();
+    let (host, mut said) = (fixture.host(), Vec::new());
+    let mut parameters = fixture.parameters(Side::Listener);
+    parameters.knows_further_orphans = knows_further_orphans;
+    let mut swap = OrphanSwap::new(&parameters, true);
+    swap.has_agreed_on_falls = true;
+    swap.review(&host, true, 0).unwrap();
+    swap.handle(&host, Rest::Asking, message::OrphanMessage::Held([1; 16])).unwrap();
+    swap.poll(&host, Rest::Asking, true, &mut said).unwrap();
+    said.iter().any(|said| matches!(said, Message::Orphans(message::OrphanMessage::Names { .. })))
+}
+
+#[test]
+#[should_panic(expected = "begins_a_round_for_its_briefing")] // Known issue: bug 2452.
+fn a_new_device_swaps_orphans_early_with_a_sponsor_of_release_0_2_0() {
+    assert!(begins_a_round_for_its_briefing(false));
+}
+
+#[test]
+fn control_it_does_with_one_of_this_release() {
+    assert!(begins_a_round_for_its_briefing(true));
 }

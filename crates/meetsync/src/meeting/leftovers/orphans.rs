@@ -57,8 +57,12 @@ pub struct OrphanSwap {
     expected: Option<Fingerprint>,
     rounds: usize,
     early: Early,
-    /// The revoked admins and devices are agreed, so both sides know the signers of most orphans.
+    /// The revoked admins and devices are agreed, so both sides know the signers that are revoked.
     pub has_agreed_on_falls: bool,
+    /// The live admins and devices have crossed too.
+    pub knows_signers: bool,
+    /// An orphan has found no room before that, and may find some once its signer or others have crossed.
+    lacked_signers: bool,
     /// Before the first round: a fingerprint of this side's orphans, the last that it has told, and the peer's.
     held: Option<Fingerprint>,
     held_as_told: Option<Fingerprint>,
@@ -145,6 +149,8 @@ impl OrphanSwap {
                 Early::Unwanted
             },
             has_agreed_on_falls: false,
+            knows_signers: false,
+            lacked_signers: false,
             held: None,
             held_as_told: None,
             held_by_peer: None,
@@ -193,7 +199,8 @@ impl OrphanSwap {
 
     /// Whether this side has the orphans that the peer held at link-up, as far as a round brings them.
     pub fn has_peers(&self) -> bool {
-        !self.is_disk_full && (self.early == Early::Over || self.has_had_round() || self.is_none_lacking())
+        let has_them_early = self.early == Early::Over && !self.lacked_signers;
+        !self.is_disk_full && (has_them_early || self.has_had_round() || self.is_none_lacking())
     }
 
     /// Whether what the peer held when the meeting began has been swapped.
@@ -479,8 +486,12 @@ impl OrphanSwap {
         let known = (&*self.offer, host.ledger.heard_pages());
         round.has_heard_names = true;
         round.inquiry = self.more.take().map(|more| Inquiry::new(self.salt, self.peer, more, &self.offer));
-        let skip =
-            |unheard: &mut _| round.inquiry.as_mut().map_or(Ok(()), |it| it.skip_strangers(host, unheard));
+        let skip = |unheard: &mut Vec<_>| {
+            let all = unheard.len();
+            round.inquiry.as_mut().map_or(Ok(()), |it| it.skip_strangers(host, unheard))?;
+            self.lacked_signers |= unheard.len() < all && !self.knows_signers;
+            Ok(())
+        };
         (round.lots, round.reserve) = orphan_pages::plan(&self.salt, known, first, chosen, further, skip)?;
         replies.push(self.ask_on(host)?);
         Ok(replies)
@@ -572,6 +583,7 @@ impl OrphanSwap {
         let taken = self.store(host, &facts)?;
         (self.taken, self.useful_bytes) = (self.taken + taken.new, self.useful_bytes + taken.new_bytes);
         self.is_disk_full |= taken.is_disk_full;
+        self.lacked_signers |= taken.left_strangers && !self.knows_signers;
         // A request's worth goes to the home, also if the first names were fewer.
         let stops = taken.is_disk_full && taken.new == 0 && self.asked.len() >= ORPHANS_AT_ONCE;
         if let Some(round) = self.round.as_mut().filter(|_| stops) {
@@ -615,7 +627,9 @@ impl OrphanSwap {
             if !new.is_empty() {
                 let most = self.unpaid + lot.most_wanted(&self.asked, self.unpaid, host.caps());
                 // They keep the fair order of the offer, so that no flood goes ahead because it is paid for.
-                for orphan in host.ledger.wanted_orphans(&new, &host.pause())? {
+                let (wanted, left_strangers) = host.ledger.wanted_orphans(&new, &host.pause())?;
+                self.lacked_signers |= left_strangers && !self.knows_signers;
+                for orphan in wanted {
                     if orphan.is_paid || self.unpaid < most {
                         round.wanted.push_back(orphan.key);
                         round.reserve.note_paid(usize::from(orphan.is_paid));

@@ -1,7 +1,7 @@
 //! A partial device hands a revocation to a peer that trusts the key in a scope which the carrier does not keep.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Caps, Device, Settings};
+use meetsync::{Caps, Device, Outcome, Settings};
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{count_held, give, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
@@ -129,4 +129,54 @@ fn revoked_subkeys_of_another_region_leave_room_for_its_orphans() {
 #[should_panic(expected = "takes_orphan_beside")] // Known issue: bug 2401.
 fn so_do_twice_as_many() {
     assert!(takes_orphan_beside(10, |net| &net.teams[1][0]));
+}
+
+/// Whether a phone that holds so many revocations by an admin of another region takes one more once that admin has fallen.
+fn takes_orphan_after(earlier: usize) -> bool {
+    let net = Network::new();
+    let (admin, depot) = (&net.teams[1][0], net.device(&net.root, &[]));
+    let phone = caught_up(&net, &net.teams[0][1], &["r0"], &depot);
+    give(&phone, &replaced(&net, admin, earlier, 0).1);
+    let tablet = net.enroll(admin, Role::Device);
+    give(&depot, &[tablet.enrollment(), net.revoke(admin, &tablet), net.depose(1)]);
+    reconcile([&phone, &depot]);
+    is_revoked(&phone, &tablet)
+}
+
+#[test]
+#[should_panic(expected = "takes_orphan_after")] // Known issue: bug 2450.
+fn an_admins_revoked_subkeys_leave_room_for_its_revocation_of_a_device() {
+    assert!(takes_orphan_after(260));
+}
+
+#[test]
+fn control_fewer_than_a_signers_share_do() {
+    assert!(takes_orphan_after(250));
+}
+
+/// The bytes of a phone's second idle meeting with the first of so many phones, whose regions have 8,000 revoked subkeys each.
+fn idle_bytes_among(regions: usize) -> u64 {
+    let net = Network::new();
+    let admins = Vec::from_iter((0..regions).map(|it| net.admin(&net.root, &format!("far{it}"))));
+    let depot = net.device(&net.root, &Vec::from_iter(admins.iter().map(Member::enrollment)));
+    let phone = caught_up(&net, &net.teams[0][1], &["r0"], &depot);
+    let peers = Vec::from_iter(admins.iter().map(|admin| {
+        let peer = caught_up(&net, admin, &[&admin.scope.to_string()], &depot);
+        let (enrolled, revoked) = replaced(&net, admin, 8000, 0);
+        give(&peer, &[enrolled, revoked].concat());
+        reconcile([&phone, &peer]);
+        peer
+    }));
+    net.meet(&phone, &peers[0], 10.0).assert_both(Outcome::Partial).bytes
+}
+
+#[test]
+#[should_panic(expected = "idle_bytes_among")] // Known issue: bug 2454.
+fn the_revoked_subkeys_of_several_regions_are_named_only_once() {
+    assert!(idle_bytes_among(4) < 20_000);
+}
+
+#[test]
+fn control_those_of_one_region_are() {
+    assert!(idle_bytes_among(1) < 20_000);
 }

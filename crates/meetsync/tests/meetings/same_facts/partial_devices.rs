@@ -142,7 +142,7 @@ fn it_is_a_witness_only_for_what_it_keeps() {
 }
 
 #[test]
-fn an_idle_meeting_costs_what_it_does_between_whole_devices() {
+fn an_idle_meeting_costs_what_it_does_between_whole_devices_and_a_kibibyte_more_between_regions() {
     both_ways(|order| {
         let net = Network::new();
         let history = net.filler(1500);

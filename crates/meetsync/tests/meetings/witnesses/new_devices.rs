@@ -1,9 +1,9 @@
 //! A new device answers for its own team once a key above it has briefed it, long before it has caught up.
 
 use meetsync::fact::{Fact, Role};
-use meetsync::{Device, Platform, Settings, Staleness, WhenStale};
+use meetsync::{Caps, Device, Platform, Settings, Staleness, WhenStale};
 use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{give, settings};
+use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{Member, Network, scope};
 
 use super::answers::why;
@@ -145,4 +145,62 @@ fn its_briefing_brings_the_revocation_of_a_device_whose_sponsor_has_fallen() {
         }
         assert!(!new.is_trusted(&fallen[1].key()).unwrap());
     });
+}
+
+#[test]
+fn it_is_not_briefed_while_orphans_lack_room_because_their_signers_have_not_crossed() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (team, fallen) = (&net.teams[OWN], net.admin(&net.root, "r1"));
+        let (mut facts, mut stolen) = ([history(&net), net.filler(12_000)].concat(), Vec::new());
+        for _ in 0..20 {
+            let admin = net.enroll(&fallen, Role::Admin);
+            let again = net.enroll_again(&net.coordinators[1], &admin, Role::Admin);
+            facts.push(again.enrollment());
+            facts.extend((0..100).map(|_| net.enroll(&again, Role::Device).enrollment()));
+            let tablets = [(); 3].map(|()| net.enroll(&admin, Role::Device));
+            facts.extend(tablets.iter().map(|tablet| net.revoke(&admin, tablet)));
+            stolen.extend(tablets);
+        }
+        let sponsor = net.device(&team[0], &facts);
+        give(&sponsor, &[net.revoke(&net.root, &fallen)]);
+        let small = Settings { caps: Caps { orphans_of_strangers: 4, ..settings().caps }, ..settings() };
+        let new = Device::join(net.platform(), team[2].identity(), small).unwrap();
+        assert!(is_briefed_within(20, &net, order([&new, &sponsor])));
+        assert_eq!(stolen.iter().filter(|tablet| !is_revoked(&new, tablet)).count(), 0);
+        assert!(!new.status().unwrap().caught_up);
+    });
+}
+
+/// Whether the new one of the two is briefed, and has not caught up, after at most so many short meetings.
+fn is_briefed_within(meetings: usize, net: &Network, pair: [&Device; 2]) -> bool {
+    (0..meetings).any(|_| {
+        net.meet(pair[0], pair[1], 3.0);
+        pair.iter().any(|device| device.status().is_ok_and(|it| it.answers_own_team && !it.caught_up))
+    })
+}
+
+/// Whether two short meetings brief a device, if so many revoked devices of another team have revoked 250 keys each.
+fn is_briefed_beside_puppets(puppets: usize) -> bool {
+    let net = Network::new();
+    let team = &net.teams[OWN];
+    let sponsor = net.device(&team[0], &history(&net));
+    for _ in 0..puppets {
+        let puppet = net.enroll(&net.coordinators[1], Role::Device);
+        let junk = (0..250).map(|_| net.revoke(&puppet, &net.enroll(&puppet, Role::Subkey)));
+        give(&sponsor, &Vec::from_iter([puppet.enrollment()].into_iter().chain(junk)));
+        give(&sponsor, &[net.revoke(&net.coordinators[1], &puppet)]);
+    }
+    is_briefed_within(2, &net, [&join(&net, &team[2]).0, &sponsor])
+}
+
+#[test]
+#[should_panic(expected = "is_briefed_beside_puppets")] // Known issue: bug 2453.
+fn a_distant_thiefs_orphans_do_not_delay_its_briefing() {
+    assert!(is_briefed_beside_puppets(20));
+}
+
+#[test]
+fn control_it_is_briefed_at_once_without_that_thief() {
+    assert!(is_briefed_beside_puppets(0));
 }

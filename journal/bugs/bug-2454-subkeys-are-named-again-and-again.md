@@ -1,0 +1,11 @@
+# Bug 2454: idle meetings between several regions name all revoked subkeys each time
+
+**Found by** an independent check of the fix of [bug 2043](bug-2043-a-subkey-in-two-scopes.md), which bred it. **Open.**
+
+A partial phone met phones of five other regions in turn, each with 6,000 revoked subkeys. The first meetings took 123 KB, and every later idle one 64 KB. With one such peer it is 5.5 KB, and on release 0.2.0 it is 2.5 KB. No answer is wrong.
+
+**Cause.** A device remembers 512 pages, and the five lists evict each other.
+
+No fix was tried. The digests of pages that matched nothing could be remembered until a subkey is enrolled. That needs a cap of its own, and a digest that outlives an enrollment would hide a revocation.
+
+The marked test is `the_revoked_subkeys_of_several_regions_are_named_only_once`.
