@@ -24,6 +24,12 @@ pub(crate) fn copy(from: &dyn File, len: u64, to: &dyn File) -> io::Result<bool>
     to.sync().map(|()| true)
 }
 
+/// Whether what is written to one takes room from the other.
+pub(crate) fn are_on_one_volume(one: &dyn Disk, other: &dyn Disk) -> io::Result<bool> {
+    let (Some(one), Some(other)) = (one.path(), other.path()) else { return Ok(false) };
+    Ok(fs::metadata(one)?.dev() == fs::metadata(other)?.dev())
+}
+
 /// Only for a lab: puts the file `name` of `from` on `to` as well, by a hard link if possible.
 pub(crate) fn share(name: &str, from: &dyn Disk, to: &dyn Disk) -> io::Result<()> {
     if let (Some(from), Some(to)) = (from.path(), to.path())
@@ -41,7 +47,7 @@ pub(crate) fn keep_shared(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// Replaces a file that has a second name, as the snapshots of 0.2.0 gave it, by a copy. Nobody may have it open.
-pub(crate) fn unshare(disk: &dyn Disk, name: &str, reserve_bytes: u64) -> io::Result<()> {
+pub(crate) fn unshare(disk: &dyn Disk, name: &str, leave_free: u64) -> io::Result<()> {
     let Some(folder) = disk.path() else { return Ok(()) };
     if folder.join(OWN_COPY).try_exists()? {
         disk.remove(OWN_COPY)?;
@@ -50,7 +56,7 @@ pub(crate) fn unshare(disk: &dyn Disk, name: &str, reserve_bytes: u64) -> io::Re
     if found.nlink() <= 1 || folder.join(LINKED_BY_A_LAB).try_exists()? {
         return Ok(());
     }
-    if disk.free_bytes()?.saturating_sub(found.len()) < reserve_bytes {
+    if disk.free_bytes()?.saturating_sub(found.len()) < leave_free {
         return Err(io::ErrorKind::StorageFull.into());
     }
     // Its other name may have been made read-only.

@@ -88,7 +88,7 @@ impl Store {
             has_earlier_format: has_earlier_format.into(),
         };
         store.claim_format(&manifest);
-        store.unshare_files(&manifest);
+        store.unshare_files(&manifest, has_earlier_format);
         let packing =
             Progress::read(&*store.disk, &manifest).filter(|it| matches!(it.stage, Stage::Packing(_)));
         let started = store

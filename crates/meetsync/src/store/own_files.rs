@@ -42,9 +42,12 @@ impl Store {
     }
 
     /// For a start. One that lacks the room goes on, and the next tries again.
-    pub(super) fn unshare_files(&self, manifest: &Manifest) {
+    pub(super) fn unshare_files(&self, manifest: &Manifest, has_earlier_format: bool) {
+        // The two files of the home have yet to be made then.
+        let homes = if has_earlier_format { 2 * self.home_room().iter().sum::<u64>() } else { 0 };
+        let leave_free = self.room_left_by_copies().saturating_add(homes);
         for name in manifest.finished_files() {
-            match crate::platform::unshare(&*self.disk, &name, self.options.reserve_bytes) {
+            match crate::platform::unshare(&*self.disk, &name, leave_free) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     tracing::warn!(%error, name, "could not copy a file that a snapshot shares; delete that snapshot")
                 }

@@ -12,6 +12,7 @@ mod notices;
 mod packing;
 mod pending;
 mod power_cuts;
+mod room_for_copies;
 mod second_copy;
 mod shared_second_copy;
 mod snapshots;
