@@ -42,6 +42,6 @@ The changed tests reach the same code as before, and assert the same.
 ## Later commits are now looked for
 
 **Partly fixed.** A start searches what lies behind the last whole commit. If an intact record follows the end of another commit there, that is damage: the repair keeps them all, and the device catches up. The test is `whole_commits_behind_a_spoilt_one_are_kept_though_every_copy_of_the_head_is_old`.
-One write can hold several commits, so a power cut that keeps only its later pages now costs a meeting too.
+One write can hold several commits, so a power cut that kept only its later pages cost a meeting too. That was [bug 2151](bug-2151-a-power-cut-counted-as-damage.md), and a blank sector there now passes for a power cut.
 
 **Left:** a cut log behind three old heads, as above. So is a spoilt last record with only one commit behind it, which looks like one torn commit.

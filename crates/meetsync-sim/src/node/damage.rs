@@ -82,7 +82,7 @@ impl Node {
         let (name, at) = place.split_once(" at ").expect("it is a place");
         let at = at.parse().expect("it is an offset");
         self.has_had_bad_sector |=
-            ["index-", "cards-", "facts-", "manifest", "acknowledged"].iter().any(|it| place.starts_with(it));
+            ["index-", "cards-", "facts-", "manifest"].iter().any(|it| place.starts_with(it));
         self.bad_sectors.push((name.into(), at));
         if is_home(place) {
             self.harmed_homes[0] = true;

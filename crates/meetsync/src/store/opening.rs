@@ -234,11 +234,29 @@ fn check_torn(disk: &dyn Disk, manifest: &Manifest, rest: Range<Position>, is_he
     let mut has_ended_one = false;
     while let Some(record) = records.salvage()? {
         if has_ended_one {
-            return Err(damaged("the log goes on behind a commit that is corrupt"));
+            // Commits may share a write, of which a power cut can keep the later sectors alone.
+            return match has_blank_sector(disk, manifest, rest.start..record.at)? {
+                true => Ok(()),
+                false => Err(damaged("the log goes on behind a commit that is corrupt")),
+            };
         }
         has_ended_one = record.ends_commit;
     }
     Ok(())
+}
+
+/// Whether some sector of the open segment ends within `range`, and has only zeros there, like one that was never written.
+fn has_blank_sector(disk: &dyn Disk, manifest: &Manifest, range: Range<Position>) -> Result<bool> {
+    const SMALLEST_SECTOR: u64 = 512;
+    let segment = files::open(disk, &SEGMENTS.name(manifest.segment))?;
+    let (start, end) = (range.start - manifest.segment, range.end - manifest.segment);
+    for sector in start / SMALLEST_SECTOR..end / SMALLEST_SECTOR {
+        let (from, to) = (start.max(sector * SMALLEST_SECTOR), (sector + 1) * SMALLEST_SECTOR);
+        if files::read(&*segment, from, (to - from) as usize)?.iter().all(|byte| *byte == 0) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The commits that reached the log but not the head. Keeping them makes it harmless if the head is an old

@@ -114,3 +114,23 @@ fn a_new_home_does_not_bring_the_disk_into_its_reserve() {
     maintain(&tablet);
     assert_eq!(scene.read_home(0).len(), whole);
 }
+
+#[test]
+#[should_panic(expected = "the home has kept the room")] // Known issue: bug 2152.
+fn nor_does_it_keep_a_disk_there_that_was_in_its_reserve_for_a_moment() {
+    let scene = Tablet::new();
+    drop(scene.set_up(&[]));
+    let (whole, reserve) = (scene.read_home(0).len(), scene.settings().disk_reserve_bytes);
+    scene.remove_home(0);
+    scene.store.leave_free(reserve + whole as u64 / 2);
+    let tablet = scene.start();
+    maintain(&tablet);
+    scene.store.create("another program's").unwrap().write_at(&vec![1; whole / 2], 0).unwrap();
+    for _ in 0..2 {
+        scene.net.clock.advance(Duration::from_secs(10));
+        maintain(&tablet);
+        _ = scene.store.remove("another program's").and_then(|()| scene.store.sync_names());
+    }
+    let intakes = tablet.add_facts(&scene.net.filler(1));
+    assert!(intakes.is_ok_and(|it| it == [Intake::Stored]), "the home has kept the room");
+}

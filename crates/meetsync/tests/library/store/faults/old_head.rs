@@ -87,3 +87,25 @@ fn a_cut_log_is_noticed_though_the_only_new_copy_of_the_head_cannot_be_read() {
     let tablet = tablet.mended();
     assert_eq!((count_held(&tablet.device, &facts), tablet.device.status().unwrap().caught_up), (4, false));
 }
+
+/// Commits that share a write leave the same bytes as these, which are made one by one.
+#[test]
+fn a_power_cut_that_loses_any_one_sector_of_a_write_of_many_commits_is_no_damage() {
+    const SECTOR: usize = 512;
+    let net = Network::new();
+    let mut tablet = Tablet::new(&net, &net.teams[20][4], &[], Settings::default());
+    let before = tablet.store.image();
+    let team = &net.teams[1];
+    (1..=20).for_each(|version| give(&tablet.device, &[net.roster(&team[0], version, team)]));
+    let (start, log) = (before[LOG].len(), tablet.store.image()[LOG].clone());
+    assert!(log.len() > start + 3 * SECTOR);
+    for sector in start / SECTOR..log.len().div_ceil(SECTOR) {
+        let (mut image, mut torn) = (before.clone(), log.clone());
+        torn[start.max(sector * SECTOR)..log.len().min((sector + 1) * SECTOR)].fill(0);
+        image.insert(LOG.into(), torn);
+        tablet.store.restore(image);
+        tablet = tablet.mended();
+        let status = tablet.device.status().unwrap();
+        assert!(status.caught_up && status.mended.is_none(), "sector {sector}: {:?}", status.mended);
+    }
+}
