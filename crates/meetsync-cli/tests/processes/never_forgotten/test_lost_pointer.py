@@ -13,7 +13,7 @@ class LostPointer(ProcessTest):
 
     @known_issue(1720, "the thief gets the exit code 0")
     def test_a_changed_place_a_lost_store_and_a_lost_pointer(self):
-        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=lambda depot: (depot.dir / "store.revocations").unlink())
+        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=lambda depot: (depot.dir / "store.revocations-at").unlink())
 
 
 if __name__ == "__main__":
