@@ -139,7 +139,9 @@ pub fn preview(device: &Device, key: &Key) -> Result<Preview, Error> {
 pub fn handover_progress(device: &Device, leaver: &Key) -> Result<HandoverProgress, Error> {
     let (trust, stale) = device.trust_and_staleness_below(leaver)?;
     // The consents and copies that it lacks would look like steps that nobody has taken.
-    if stale == Some(Staleness::NotKept) {
+    if let Some(keep) = trust.view().keep()
+        && !trust.live_grants(leaver)?.iter().all(|grant| keep.holds(&grant.scope))
+    {
         return Err(Error::Stale(Staleness::NotKept));
     }
     let mut progress = look(device, &trust, stale, leaver, HANDOVER_READS_TIMES)?;
@@ -345,6 +347,10 @@ impl Look<'_> {
             return Ok(());
         }
         self.found.preview.demoted += u64::from(self.demoted.insert(*key));
+        // No successor takes over the leaver's own subkeys.
+        if *role == Role::Subkey && *sponsor == self.found.preview.key {
+            return Ok(());
+        }
         self.note_as_not_copied(*key, sponsor)
     }
 

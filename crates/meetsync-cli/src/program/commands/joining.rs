@@ -1,7 +1,7 @@
 //! Founding a network, inviting others to it, and welcomes.
 
 use itertools::Itertools;
-use meetsync::fact::{Charter, Fact, Guardians, MembersSecret};
+use meetsync::fact::{Charter, Fact, Guardians, MembersSecret, Role};
 use meetsync::platform::{Clock, Entropy, SystemClock, SystemEntropy};
 use meetsync::ticket::{Invitation, Ticket, Welcome};
 use meetsync::{CallerError, Device, Standing};
@@ -106,14 +106,15 @@ pub fn accept(context: &Context, welcome: &str) -> Result<Exit> {
     let text =
         format!("This device is in the network {network}\nIts key is {}.", describe::standing(standing));
     context.output.result(&json!({ "network": network, "key": key, "standing": standing }), &text)?;
-    if let Some(own) = credentials.chain.last().and_then(Fact::as_enrollment)
+    let own = credentials.chain.last().and_then(Fact::as_enrollment);
+    if let Some(own) = own
         && !status.keep.is_empty()
         && !status.keep.iter().any(|kept| kept.holds(&own.scope))
     {
         context.output.advise(&format!("TAKE CARE: {}.", CallerError::OwnScopeNotKept(own.scope.clone())));
     }
     // With `--json` no advice is printed, and this must not be missed.
-    if !status.has_members_secret {
+    if !status.has_members_secret && own.is_none_or(|own| own.role != Role::Subkey) {
         tracing::warn!(
             "this device could not get the members' secret from that welcome, and answers nothing without it: meet a \
              device that has it. ssh-agent cannot open a welcome, but the passphrase in MEETSYNC_PASSPHRASE_FILE can"

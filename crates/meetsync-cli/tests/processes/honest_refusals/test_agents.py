@@ -89,6 +89,12 @@ class Agents(ProcessTest):
         self.assertTrue(comes_to_hold(lambda: alma.run("meet", self.root.address) and alma.run("check", alma.key).returncode == YES))
         self.assertEqual(alma.run("--json", "accept", welcome).stderr, "")
 
+    def test_a_subkey_is_not_sent_for_a_secret_that_nobody_gives_it(self):
+        app, request = self.root.request("app")
+        welcome = self.root.ok("enroll", request, "--role", "subkey", "--even-if-stale", "--yes")["welcome"]
+        done = app.run("--json", "accept", welcome)
+        self.assertEqual((done.returncode, done.stderr), (YES, ""))
+
     @known_issue(2758, "members' secret")
     def test_a_welcome_and_a_bundle_are_enough_to_answer(self):
         alma = self.only_in_agent()

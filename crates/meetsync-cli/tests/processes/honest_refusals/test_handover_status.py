@@ -36,6 +36,26 @@ class HandoverStatus(ProcessTest):
         self.assertEqual(json.loads(self.status(self.root).stdout)["to_sign_again"], [self.alma.key])
         self.assertTrue(comes_to_hold(lambda: meet_all(*self.all) or self.status(self.root).returncode == YES))
 
+    def test_the_leavers_own_subkey_holds_nothing_up(self):
+        app = self.cora.sponsor("app", "--role", "subkey")
+        meet_all(*self.all)
+        self.root.ok("export", self.home / "all")
+        app.ok("import", self.home / "all")
+        request = app.ok("join", self.omar.ok("invite")["invitation"], "--keep-key", "--yes", "--even-if-stale")["request"]
+        self.omar.ok("enroll", request, "--role", "subkey", "--even-if-known", "--yes")
+        self.take_over_unheard()
+        self.assertIn("costs nothing but its own subkeys", self.root.run("handover", "status", self.cora.key).stdout)
+
+    def test_a_partial_device_that_is_stale_too_blames_nobody(self):
+        phone, request = self.root.request("phone", "--keep", "north/u")
+        phone.ok("accept", self.root.ok("enroll", request, "--scope", "north/u", "--yes")["welcome"])
+        self.alma.sponsor("tablet")
+        self.take_over_unheard()
+        self.assertTrue(comes_to_hold(lambda: phone.run("meet", self.root.address) and phone.ok("status")["caught_up"]))
+        refusal = self.status(phone)
+        self.assertEqual(refusal.returncode, STALE)
+        self.assertIn("not_kept", refusal.stdout)
+
     def test_a_partial_device_blames_nobody_for_what_it_does_not_keep(self):
         phone, request = self.root.request("phone", "--keep", "north/u")
         phone.ok("accept", self.root.ok("enroll", request, "--scope", "north/u", "--yes")["welcome"])

@@ -2,7 +2,11 @@
 
 import json
 import unittest
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
+from known_issues import known_issue
 from support import NO, ProcessTest
 
 
@@ -42,6 +46,22 @@ class SecondGuardians(ProcessTest):
         self.assertEqual(self.stranger.standing(self.key), "trusted")
         self.revoke(self.stranger, self.first[0], self.ana, self.ben)
         self.assertEqual(self.stranger.standing(self.key), "revoked")
+
+    def assert_console_takes(self, guardian):
+        petition = json.loads(self.ana.run("--json", "revoke", self.key, "--yes").stdout)["petition"]
+        answer = guardian.ok("cosign", petition, "--yes")["cosignature"]
+        url = urlsplit(self.ana.serve().ok("console")["url"])
+        with closing(HTTPConnection(url.netloc)) as link:
+            link.request("POST", "/console/scan", answer, {"Authorization": f"Bearer {url.fragment.removeprefix('token=')}"})
+            reply = link.getresponse()
+            self.assertEqual(reply.status, 200, reply.read())
+
+    @known_issue(2772, "this answer is forged")
+    def test_her_console_takes_the_answer_of_a_first_guardian(self):
+        self.assert_console_takes(self.first[0])
+
+    def test_control_her_console_takes_her_fellows(self):
+        self.assert_console_takes(self.ben)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,97 @@
+"""`handover recover` keeps a member who was put back by someone who knew of his removal."""
+
+import time
+import unittest
+
+from known_issues import known_issue
+from support import NO, YES, ProcessTest
+from test_handover_limits import TEAM, meet_all, running, sign_as_shown
+
+
+class RecoveringAdditions(ProcessTest):
+    """Omar takes alma and bea over from cora. They hear of that only with cora's revocation."""
+
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+        self.cora, self.omar = (running(self.root, name, "--role", "admin", "--scope", "north") for name in ("cora", "omar"))
+        self.alma, self.bea = (running(self.cora, name, "--role", "admin", "--scope", TEAM) for name in ("alma", "bea"))
+        self.x, self.y, self.a, self.b = (self.root.sponsor(name).key for name in "xyab")
+        self.staying = self.root, self.omar, self.alma, self.bea
+        meet_all(self.cora, *self.staying)
+        self.omar.ok("roster", "sign", TEAM, self.x, self.y)
+        for one in self.alma, self.bea:
+            one.ok("handover", "consent", self.omar.ok("invite")["invitation"], "--yes")
+        meet_all(self.cora, *self.staying)
+
+    def remove_and_put_back(self, remover, adder):
+        for one, verb in (remover, "remove"), (adder, "add"):
+            one.ok("roster", verb, TEAM, self.x)
+            meet_all(self.cora, *self.staying)
+
+    def hand_over(self):
+        self.alma.ok("roster", "add", TEAM, self.a)
+        sign_as_shown(self.omar, "handover", "accept", self.cora.key)
+        self.root.ok("revoke", self.cora.key, "--yes")
+        self.omar.meet(self.root)
+
+    def after_recovery(self, key):
+        meet_all(self.root, self.omar, self.alma)
+        sign_as_shown(self.alma, "handover", "recover")
+        meet_all(self.root, self.alma)
+        return self.root.run("check", key, "--team", TEAM).returncode
+
+    def test_the_copy_of_a_removal_is_no_new_removal(self):
+        self.remove_and_put_back(self.cora, self.alma)
+        self.hand_over()
+        self.assertEqual(self.after_recovery(self.x), YES)
+
+    def test_an_admin_who_has_yet_to_recover_put_him_back(self):
+        self.remove_and_put_back(self.root, self.bea)
+        self.hand_over()
+        self.assertEqual(self.after_recovery(self.x), YES)
+
+    def test_a_revoked_admin_put_him_back(self):
+        self.remove_and_put_back(self.root, self.bea)
+        self.hand_over()
+        self.root.ok("revoke", self.bea.key, "--yes")
+        self.assertEqual(self.after_recovery(self.x), NO)
+
+    def test_a_second_removal_at_the_same_version_is_a_new_one(self):
+        self.bea.ok("roster", "remove", TEAM, self.x)
+        meet_all(self.alma, self.bea)
+        self.alma.ok("roster", "add", TEAM, self.x)
+        self.hand_over()
+        time.sleep(1)  # Dates are in seconds.
+        self.omar.ok("roster", "remove", TEAM, self.x)
+        self.assertEqual(self.after_recovery(self.x), NO)
+
+    @known_issue(2776, "the successor's member is shut out")
+    def test_the_successor_added_him_at_a_lower_version(self):
+        self.alma.ok("roster", "remove", TEAM, self.y)
+        self.hand_over()
+        self.omar.ok("roster", "add", TEAM, self.b)
+        self.assertEqual(self.after_recovery(self.b), YES, "the successor's member is shut out")
+
+    def both_recover(self, they_meet):
+        self.bea.ok("roster", "add", TEAM, self.b)
+        self.hand_over()
+        self.omar.ok("roster", "remove", TEAM, self.x)
+        meet_all(*self.staying)
+        sign_as_shown(self.alma, "handover", "recover")
+        if they_meet:
+            meet_all(*self.staying)
+        sign_as_shown(self.bea, "handover", "recover")
+        meet_all(*self.staying)
+        self.assertEqual(self.root.run("check", self.x, "--team", TEAM).returncode, NO, "the removal is undone")
+
+    @known_issue(2777, "the removal is undone")
+    def test_two_recover_an_addition_unheard_of_each_other(self):
+        self.both_recover(they_meet=False)
+
+    def test_control_one_recovers_after_the_other(self):
+        self.both_recover(they_meet=True)
+
+
+if __name__ == "__main__":
+    unittest.main()
