@@ -56,20 +56,20 @@ pub fn is_image(bytes: &[u8]) -> bool {
 pub fn read(bytes: &[u8]) -> Result<String> {
     let unreadable = |error| Failure::Usage(format!("the image cannot be read ({error}); copy it again"));
     let image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma_alpha8();
-    let shades = || [false, true].into_iter().map(|is_inverted| on_white(&image, is_inverted));
+    // The dark squares may be what is transparent.
+    let without_alpha = || image.pixels().any(|pixel| pixel[1] == 0).then(|| imageops::grayscale(&image));
+    let shades = || {
+        let laid = [false, true].into_iter().map(|is_inverted| on_white(&image, is_inverted));
+        laid.chain(std::iter::once_with(without_alpha).flatten())
+    };
     let codes = shades().flat_map(search).next().ok_or_else(|| {
         Failure::usage(
             "no QR code can be read in the image; take it again, flat and sharp, with its white border",
         )
     })?;
     // A second code may show only at another size. The decoder panics over some patterns, which are then no code.
-    let has_another = || {
-        shades()
-            .map(reduced)
-            .flat_map(ever_smaller)
-            .flat_map(|image| codes_in(&image))
-            .any(|other| other != codes[0])
-    };
+    let has_another =
+        || shades().map(reduced).flat_map(codes_at_each_size).flatten().any(|other| other != codes[0]);
     if !codes.iter().all_equal() || std::panic::catch_unwind(has_another).unwrap_or(false) {
         return Err(Failure::usage("the image has several QR codes; crop it to one"));
     }
@@ -82,8 +82,7 @@ fn search(image: GrayImage) -> impl Iterator<Item = Vec<String>> {
     let times = ENLARGED_PIXELS / width.max(height).max(1);
     let enlarged =
         (times > 1).then(|| imageops::resize(&image, width * times, height * times, FilterType::Triangle));
-    let sizes = [image].into_iter().chain(enlarged).flat_map(ever_smaller);
-    sizes.map(|image| codes_in(&image)).filter(|codes| !codes.is_empty())
+    [image].into_iter().chain(enlarged).flat_map(codes_at_each_size).filter(|codes| !codes.is_empty())
 }
 
 /// To search all of a large photo takes many seconds.
@@ -103,12 +102,15 @@ fn on_white(image: &GrayAlphaImage, is_inverted: bool) -> GrayImage {
     })
 }
 
-fn ever_smaller(image: GrayImage) -> impl Iterator<Item = GrayImage> {
-    std::iter::successors(Some(image), |image| {
+/// It shrinks the image only when asked for the next size: for a large photo, that takes more memory than is allowed.
+fn codes_at_each_size(mut image: GrayImage) -> impl Iterator<Item = Vec<String>> {
+    std::iter::once(codes_in(&image)).chain(std::iter::from_fn(move || {
         let (width, height) = (shrunk(image.width()), shrunk(image.height()));
-        (width.min(height) >= MIN_PIXELS)
-            .then(|| imageops::rotate90(&imageops::resize(image, width, height, FilterType::Triangle)))
-    })
+        (width.min(height) >= MIN_PIXELS).then(|| {
+            image = imageops::rotate90(&imageops::resize(&image, width, height, FilterType::Triangle));
+            codes_in(&image)
+        })
+    }))
 }
 
 /// The decoder misses some codes at one size and angle that it finds at the next, so the steps are small.

@@ -218,11 +218,23 @@ test("a rescue revokes no subkey that it has not shown", async () => {
   await page.finish();
 });
 
+test("a plan with thousands of subkeys reaches the command that checks it", async () => {
+  const root = await founded();
+  const tablet = root.sponsor("device", TEAM);
+  await tablet.serve();
+  const [url, token] = tablet.run("console").url.split("#token=");
+  const call = async (path, options) =>
+    (await fetch(new URL(path, url), { ...options, headers: { authorization: `Bearer ${token}` } })).json();
+  const shown = { ...(await call(`/v1/move-plan?key=${root.key}`)), subkeys: Array(3000).fill(root.key) };
+  const body = JSON.stringify({ action: "rescue", ticket: root.run("invite").invitation, shown });
+  assert.match((await call("/console/run", { method: "POST", body })).error.message, /changed meanwhile/);
+});
+
 test("a picture of a code on a transparent ground is read", async () => {
   const { root, alma } = await team();
   const page = await screenOf(alma);
   const { invitation } = root.run("invite");
-  for (const colour of ["black", "white"]) {
+  for (const colour of ["black", "white", "grey"]) {
     await tap(page, "Scan a code");
     const png = await page.evaluate(async ([text, fillStyle]) => {
       const { rows } = await (await import("./api.js")).post("/console/qr", { text });

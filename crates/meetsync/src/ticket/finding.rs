@@ -6,21 +6,17 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
-use super::{PREFIX, TicketError};
+use super::{PREFIX, TicketError, VERSION};
 
 /// The CRC-32 of any bytes that are followed by their own.
 const CRC_RESIDUE: u32 = 0x2144_df1c;
-/// Even a wrapped ticket begins with this many letters in a row, as few words do.
-const LONG_WORD: usize = 20;
-/// Each try may read the rest of the message.
-const LONG_WORDS_TRIED: usize = 16;
+/// Each try for a second ticket may read the whole message. This is enough for all tries in 60 KB of Base64.
+const MAX_LETTERS_TRIED: usize = 16 << 20;
 
 /// The ticket in a message, as it was printed, if there is one. A damaged one is returned too, and fails to parse.
 pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     let (mut letters, mut breaks) = (String::new(), Vec::new());
-    let (mut word_start, mut long_words) = (0, Vec::new());
     for c in message.chars() {
-        let before = letters.len();
         match c {
             'A'..='Z' | 'a'..='z' | '0'..='9' | ':' => letters.push(c),
             // These can also stand right behind a ticket, as in `_italics_`.
@@ -32,13 +28,6 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
             '\u{2010}' | '\u{2011}' => letters.push('-'),
             _ if breaks.last() != Some(&letters.len()) => breaks.push(letters.len()),
             _ => {}
-        }
-        // A line is often wrapped behind a hyphen.
-        let goes_on = matches!(letters.as_bytes()[word_start..], [.., letter, b'-'] if letter != b'-');
-        if c == ':' || (letters.len() == before && !goes_on) {
-            word_start = letters.len();
-        } else if letters.len() - word_start == LONG_WORD {
-            long_words.push(word_start);
         }
     }
     let lower = letters.to_ascii_lowercase();
@@ -58,13 +47,19 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     };
     let (body, end) = body_at(body_start);
     let end = end.unwrap_or(body.len());
-    // A ticket that has lost its prefix is known by its checksum.
-    let beside =
-        long_words.into_iter().filter(|word| *word + LONG_WORD <= start || *word >= body_start + end);
-    if beside.take(LONG_WORDS_TRIED).chain([body_start + end]).any(|word| body_at(word).1.is_some()) {
+    // A ticket that has lost its prefix is known by its version and its checksum.
+    let beside = (0..start).chain(body_start + end..letters.len()).filter(|at| has_version(&letters[*at..]));
+    let mut tries = beside.take(MAX_LETTERS_TRIED / letters.len()).chain([body_start + end]);
+    if tries.any(|at| body_at(at).1.is_some()) {
         return Err(TicketError::Several);
     }
     Ok(Some([&lower[start..body_start], &body[..end]].concat()))
+}
+
+fn has_version(body: &str) -> bool {
+    let mut bytes = [0; 3];
+    body.get(..4).is_some_and(|group| URL_SAFE_NO_PAD.decode_slice(group, &mut bytes).is_ok())
+        && bytes[0] == VERSION
 }
 
 /// The last of the rising `ends` up to which the Base64 `body` has the right checksum. Whoever signed a fact in it

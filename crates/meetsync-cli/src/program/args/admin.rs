@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use clap::builder::{PathBufValueParser, PossibleValuesParser, TypedValueParser};
 use clap::{Args, ValueHint};
-use meetsync::fact::{Label, Role, Scope};
+use meetsync::MoveRisk;
+use meetsync::fact::{FactId, Key, Label, Role, Scope};
 use meetsync::ticket::Nickname;
 
 /// A key as it was typed. What it means depends on the device.
@@ -65,9 +66,9 @@ pub struct Join {
     // such a device (no gain to measure): use it once the sponsor has agreed. See journal/one-secret.md.
     #[arg(long, requires = "yes")]
     pub give_up_key: bool,
-    /// For the console: the plan that its page has shown
-    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<meetsync::MovePlan>(text))]
-    pub shown: Option<meetsync::MovePlan>,
+    /// For the console: a hash of the subkeys that its page has shown, and the risks
+    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<(FactId, Vec<MoveRisk>)>(text))]
+    pub shown: Option<(FactId, Vec<MoveRisk>)>,
     /// Do not ask first
     // Off by default, so that a person sees what cannot be undone. It saves the question (not measured): use it in a
     // script whose input has been checked. See journal/admin-tools.md.
@@ -75,6 +76,13 @@ pub struct Join {
     pub yes: bool,
     #[command(flatten)]
     pub carry: Carry,
+}
+
+impl Join {
+    /// For `--shown`, since one argument cannot hold thousands of keys.
+    pub fn hash_of(subkeys: &[Key]) -> FactId {
+        FactId::of(&Vec::from_iter(subkeys.iter().flat_map(|key| key.0)))
+    }
 }
 
 #[derive(Args)]

@@ -227,8 +227,8 @@ fn agree(
     args: &Join,
     MovePlan { standing, used_as, subkeys, risks }: &MovePlan,
 ) -> Result<()> {
-    if let Some(shown) = &args.shown
-        && (shown.subkeys != *subkeys || risks.iter().any(|risk| !shown.risks.contains(risk)))
+    if let Some((hash, ticked)) = &args.shown
+        && (*hash != Join::hash_of(subkeys) || risks.iter().any(|risk| !ticked.contains(risk)))
     {
         return Err(Failure::usage(
             "this device's subkeys or risks have changed meanwhile, so nothing was done; scan the invitation again",

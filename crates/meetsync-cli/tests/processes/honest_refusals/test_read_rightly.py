@@ -2,6 +2,7 @@
 
 import json
 import struct
+import subprocess
 import textwrap
 import unittest
 import zlib
@@ -41,6 +42,22 @@ class TwoRevocations(ProcessTest):
                 self.assertIn("more than one", self.depot.run("import", self.home / "message").stderr)
         self.assertEqual(self.depot.run("import", f"For {self.keys[0]}: {first}\nNot {self.keys[1]}.").returncode, YES)
 
+    def test_nor_behind_many_keys_or_glued_to_other_letters(self):
+        first, second = (self.root.ok("export", "--urgent", "--key", key)["bundle"] for key in self.keys)
+        body, keys = second.split(":")[1], f"{self.root.key}\n" * 200
+        for other in keys + body, second.replace(":", ""), f"_{body}_", textwrap.fill(body, 10):
+            with self.subTest(other[-200:]):
+                (self.home / "message").write_text(f"{first}\nand\n{other}")
+                self.assertIn("more than one", self.depot.run("import", self.home / "message").stderr)
+        (self.home / "message").write_text(f"{keys}{first}\nAfter that, ASK AT THE DEPOT.")
+        self.depot.ok("import", self.home / "message")
+
+    @known_issue(2723, "'more than one' not found")
+    def test_nor_behind_much_other_base64(self):
+        first, second = (self.root.ok("export", "--urgent", "--key", key)["bundle"] for key in self.keys)
+        (self.home / "message").write_text("AwAA\n" * 20_000 + f"{first}\nand\n{second.split(':')[1]}")
+        self.assertIn("more than one", self.depot.run("import", self.home / "message").stderr)
+
     def code(self, key, size, dark=BLACK, light=WHITE):
         done = self.root.run("export", "--urgent", "--key", key, "--qr")
         lines = [line for line in (done.stderr + done.stdout).splitlines() if line and set(line) <= set(" ▀▄█")]
@@ -56,6 +73,18 @@ class TwoRevocations(ProcessTest):
             with self.subTest(colours):
                 done = self.scan(self.code(self.keys[0], 6, *colours))
                 self.assertEqual(done.returncode, YES, done.stderr)
+
+    def test_a_code_whose_dark_squares_are_transparent_is_read(self):
+        done = self.scan(self.code(self.keys[0], 6, CLEAR_BLACK, WHITE))
+        self.assertEqual(done.returncode, YES, done.stderr)
+
+    def test_a_large_picture_is_not_shrunk_for_nothing(self):
+        """It has a quarter of a photo's 64 million pixels, and under a quarter of the reader's memory."""
+        rows = [row + [WHITE] * (4000 - len(row)) for row in self.code(self.keys[0], 20)]
+        (self.home / "code.png").write_bytes(png(rows + [[WHITE] * 4000] * (4000 - len(rows))))
+        command = "prlimit", f"--data={220 << 20}", *self.depot.command("import", self.home / "code.png")
+        done = subprocess.run(command, capture_output=True, text=True)
+        self.assertEqual(done.returncode, YES, done.stderr)
 
     def test_one_of_two_codes_is_not_taken_in_silence(self):
         large = self.code(self.keys[0], 6)
@@ -90,6 +119,20 @@ class Admins(ProcessTest):
             self.assertIn(f"`{meant}`", enroll_all(heads).stderr)
             self.assertEqual(self.root.standing(device.key), "unknown")
         self.assertEqual(enroll_all("team,term").returncode, YES)
+
+    def test_nor_does_a_column_with_more_words_in_its_heading(self):
+        device, request = self.root.request("tablet")
+        (self.home / "requests").mkdir()
+        (self.home / "requests/t1.txt").write_text(request)
+
+        def enroll_all(heads):
+            (self.home / "sheet").write_text(f"request,{heads}\nt1,north,north\n")
+            return self.root.run("enroll-all", self.home / "requests", self.home / "sheet", "--new-teams", "--even-if-stale", "--yes")
+
+        for head, meant in ("Team name", "team"), ("team_id", "team"), ("Teams:", "team"), ("Key (16 digits)", "key"):
+            self.assertIn(f"meant as `{meant}`", enroll_all(f"label,{head}").stderr)
+            self.assertEqual(self.root.standing(device.key), "unknown")
+        self.assertEqual(enroll_all("team,Team keyboard").returncode, YES)
 
     def test_a_repeated_enrollment_does_not_undo_a_removal(self):
         device, request = self.root.request("tablet")

@@ -97,10 +97,13 @@ pub fn read(path: &Path) -> Result<Sheet> {
     Ok(Sheet { rows, has_title, other_columns: others.collect() })
 }
 
-/// A heading that is one slip away from a column that the sheet lacks, and that column.
+/// A heading that is one slip away from a column that the sheet lacks, or has it as a word, and that column.
 fn misspelt(heads: &[String]) -> Option<(&String, &'static str)> {
     let lacking = COLUMNS.into_iter().filter(|column| !heads.iter().any(|head| head == column));
-    heads.iter().cartesian_product(lacking).find(|(head, column)| strsim::osa_distance(head, column) == 1)
+    heads.iter().cartesian_product(lacking).find(|(head, column)| {
+        let mut words = head.split(|letter: char| !letter.is_alphabetic());
+        strsim::osa_distance(head, column) == 1 || words.any(|word| word.trim_end_matches('s') == *column)
+    })
 }
 
 /// The first row with a cell `request`, and the separator under which it has that.

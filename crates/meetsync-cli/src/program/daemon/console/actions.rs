@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 
 use super::endpoint::Endpoint;
 use super::{local_addresses, restart, tickets};
+use crate::args::Join;
 use crate::daemon::Node;
 use crate::daemon::routes::plumbing::{Json, Reply, blocking, respond};
 
@@ -129,8 +130,9 @@ impl ConsoleAction {
                 (line, ticket)
             }
             Self::Rescue { ticket, shown } => {
-                let mut line = words("rescue - --yes --give-up-key");
-                line.push(format!("--shown={}", json!(shown)));
+                let mut line = words("rescue - --yes");
+                line.extend((!shown.risks.is_empty()).then(|| "--give-up-key".into()));
+                line.push(format!("--shown={}", json!((Join::hash_of(&shown.subkeys), shown.risks))));
                 (line, ticket)
             }
             Self::HandOver { ticket, leaver, even_if_stale } => {

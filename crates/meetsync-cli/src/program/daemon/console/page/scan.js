@@ -43,7 +43,7 @@ export const scan = (title, advice) =>
     function readPhoto() {
       outcome.replaceChildren(el("p.quiet", "Reading the photo…"));
       createImageBitmap(photo.files[0])
-        .then((image) => readPicture(image, image.width, image.height))
+        .then(readOnAnyGround)
         .then(goOn, fail);
       photo.value = "";
     }
@@ -66,11 +66,18 @@ export const scan = (title, advice) =>
 
 const read = (body) => upload("/console/scan", body);
 
-async function readPicture(source, width, height) {
+// A transparent code in a middle shade, as most colours are, does not show on grey.
+const readOnAnyGround = (image) =>
+  readPicture(image, image.width, image.height).catch((error) => {
+    if (error.code !== "not_found") throw error;
+    return readPicture(image, image.width, image.height, "white");
+  });
+
+async function readPicture(source, width, height, ground = "grey") {
   const scale = Math.min(1, MAX_PIXELS / Math.max(width, height));
   const canvas = el("canvas", { width: width * scale, height: height * scale });
   // A JPEG has no transparency. On grey, both a black and a white code show.
-  const pen = Object.assign(canvas.getContext("2d"), { fillStyle: "grey" });
+  const pen = Object.assign(canvas.getContext("2d"), { fillStyle: ground });
   pen.fillRect(0, 0, canvas.width, canvas.height);
   pen.drawImage(source, 0, 0, canvas.width, canvas.height);
   // Not `toBlob`, which waits until the browser is idle, for seconds if need be.
