@@ -65,7 +65,9 @@ proptest! {
         let (facts, before) = (victim.status()?.facts, work::so_far());
         let heard = victim.hear_datagram(&datagram)?;
         let after = work::so_far();
-        prop_assert!(matches!(heard, Heard::Invalid | Heard::UnknownKey | Heard::Unreadable), "{heard:?}");
+        // In a piece, the place and the count stand where other forms have the signature.
+        let is_piece = form == 4 && signature[0] < signature[1] && heard == Heard::Piece;
+        prop_assert!(is_piece || matches!(heard, Heard::Invalid | Heard::UnknownKey | Heard::Unreadable), "{heard:?}");
         prop_assert!(after.signatures - before.signatures <= 9 && after.reads - before.reads <= 100);
         prop_assert_eq!(victim.status()?.facts, facts);
     }
