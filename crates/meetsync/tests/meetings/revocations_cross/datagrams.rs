@@ -263,3 +263,77 @@ fn a_revocation_by_four_guardians_crosses_a_radio_that_it_does_not_fit() {
         assert!(is_revoked(&hearer, &stolen));
     }
 }
+
+/// A radio whose news is a second sponsor's revocation of `stolen`, and that sponsor's enrollment of it.
+fn announcing_a_second_sponsors(net: &Network, stolen: &Member) -> (Broadcast, Fact) {
+    let deputy = &net.teams[3][0];
+    let copy = net.enroll_again(deputy, stolen, Role::Device);
+    let sender = net.device(&net.root, &[copy.enrollment(), net.revoke(deputy, &copy)]);
+    (sender.broadcast(IPHONE_BYTES).unwrap(), copy.enrollment())
+}
+
+#[test]
+fn a_hearer_that_joins_no_pieces_gets_every_repeat_for_a_key_with_two_sponsors() {
+    let net = Network::new();
+    let (mut radio, copy) = announcing_a_second_sponsors(&net, &net.teams[0][1]);
+    let hearer = net.device(&net.teams[1][1], &[copy]);
+    let sent = (0..2 * ALL_TURNS).filter_map(|_| radio.next_turn().unwrap());
+    let heard = sent.map(|datagram| hearer.hear_datagram(&datagram).unwrap());
+    assert_eq!(
+        heard.filter(|it| matches!(it, Heard::Revoked { .. } | Heard::AlreadyRevoked { .. })).count(),
+        12
+    );
+}
+
+#[test]
+fn neighbours_that_repeat_the_short_form_do_not_silence_the_whole() {
+    let net = Network::new();
+    let (stolen, hearer) = (&net.teams[0][1], net.device(&net.teams[1][1], &[]));
+    let (mut radio, _) = announcing_a_second_sponsors(&net, stolen);
+    let mut hearing = hearer.broadcast(IPHONE_BYTES).unwrap();
+    let short = radio.next_turn().unwrap().unwrap();
+    for _ in 0..100 {
+        (0..3).for_each(|_| _ = radio.hear(&short).unwrap());
+        if let Some(datagram) = radio.next_turn().unwrap() {
+            hearing.hear(&datagram).unwrap();
+        }
+    }
+    assert!(is_revoked(&hearer, stolen));
+}
+
+#[test]
+fn one_neighbour_that_sends_both_forms_costs_no_repeat() {
+    let [alone, echoed] = [false, true].map(|is_echoed| {
+        let net = Network::new();
+        let (mut radio, _) = announcing_a_second_sponsors(&net, &net.teams[0][1]);
+        let mut sent = 0;
+        for _ in 0..2 * ALL_TURNS {
+            let Some(datagram) = radio.next_turn().unwrap() else { continue };
+            sent += 1;
+            if is_echoed {
+                radio.hear(&datagram).unwrap();
+            }
+        }
+        sent
+    });
+    assert_eq!(alone, echoed);
+}
+
+#[test]
+fn a_revocation_in_pieces_is_sent_no_more_often_than_any_other() {
+    let net = Network::new();
+    let mut radio = net.device(&net.teams[1][3], &[net.depose(2)]).broadcast(IPHONE_BYTES).unwrap();
+    assert_eq!(sending_turns(&mut radio, 2 * ALL_TURNS).len(), 12 * 2);
+}
+
+#[test]
+#[should_panic(expected = "it names the other enrollment")] // Known issue: bug 2352.
+fn a_sender_that_knows_only_the_second_sponsor_reaches_a_hearer_that_knows_only_the_first() {
+    let net = Network::new();
+    let (stolen, deputy) = (net.enroll(&net.teams[0][0], Role::Device), &net.teams[3][0]);
+    let copy = net.enroll_again(deputy, &stolen, Role::Device);
+    let sender = net.device(&net.root, &[copy.enrollment(), net.revoke(deputy, &copy)]);
+    let hearer = net.device(&net.teams[1][1], &[stolen.enrollment()]);
+    over_a_lossy_radio(&sender, &hearer, 256);
+    assert!(is_revoked(&hearer, &stolen), "it names the other enrollment");
+}

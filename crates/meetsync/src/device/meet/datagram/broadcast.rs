@@ -61,6 +61,8 @@ struct Timer {
     awaits_enrollment: bool,
     /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
     overheard: Option<u32>,
+    /// One more if it goes in two forms, since one neighbour's sending is then overheard twice.
+    enough_overheard: u32,
     /// How often it has been begun, and the pieces that are left of the last time.
     times: u32,
     unsent: VecDeque<Vec<u8>>,
@@ -135,7 +137,7 @@ impl Broadcast {
         while let Some(key) = self.next_due(&recent)
             && let Some(timer) = self.timers.get_mut(&key)
         {
-            if timer.overheard >= Some(ENOUGH_OVERHEARD) && timer.unsent.is_empty() {
+            if timer.overheard >= Some(timer.enough_overheard) && timer.unsent.is_empty() {
                 timer.back_off(self.turn, &mut self.random);
             } else if !view.is_enrolled(&key)? {
                 (timer.due, timer.awaits_enrollment) = (None, true);
@@ -222,6 +224,7 @@ impl Broadcast {
                     due: Some(due),
                     awaits_enrollment: false,
                     overheard: None,
+                    enough_overheard: ENOUGH_OVERHEARD,
                     times: 0,
                     unsent: VecDeque::new(),
                 },
@@ -266,8 +269,13 @@ impl Timer {
         max_bytes: usize,
     ) -> Result<Option<Vec<u8>>, Error> {
         if self.unsent.is_empty() {
-            let packed = device.form_to_repeat(view, key, self.times, max_bytes)?;
-            (self.times, self.unsent) = (self.times + 1, pieces::cut(packed, sealing::room_in(max_bytes)));
+            let forms = device.forms_to_repeat(view, key, self.times, max_bytes)?;
+            if forms.len() > 1 {
+                self.enough_overheard = ENOUGH_OVERHEARD + 1;
+            }
+            self.times += 1;
+            self.unsent
+                .extend(forms.into_iter().flat_map(|form| pieces::cut(form, sealing::room_in(max_bytes))));
         }
         Ok(self.unsent.pop_front())
     }

@@ -91,16 +91,28 @@ impl Device {
     }
 
     /// What to broadcast after so many `times`. A short form names one enrollment, and a hearer may know the key by
-    /// another. So for such a key every second time it goes whole.
-    fn form_to_repeat(&self, view: &View, key: &Key, times: u32, max_bytes: usize) -> Result<Vec<u8>, Error> {
+    /// another. So for such a key it goes whole the first time, which is never left out, and in every second repeat.
+    /// Pieces never take the place of a single datagram, which is likelier to arrive, and which 0.2.0 can read.
+    fn forms_to_repeat(
+        &self,
+        view: &View,
+        key: &Key,
+        times: u32,
+        max_bytes: usize,
+    ) -> Result<Vec<Vec<u8>>, Error> {
         let best = self.best_form(view, key, max_bytes)?;
-        if times % 2 == 1
+        if (times == 0 || times % 2 == 1)
             && view.has_more_enrollments_than(key, 1)?
             && let Some(revocation) = unpack_kept(view, &best)?
         {
-            return Ok(packing::whole(&revocation).bytes);
+            let (whole, room) = (packing::whole(&revocation).bytes, sealing::room_in(max_bytes));
+            return Ok(if best.len() <= room && whole.len() > room {
+                vec![best, whole]
+            } else {
+                vec![whole]
+            });
         }
-        Ok(best)
+        Ok(vec![best])
     }
 
     fn seal_datagram(&self, bytes: &[u8]) -> Result<Option<Vec<u8>>, Error> {
