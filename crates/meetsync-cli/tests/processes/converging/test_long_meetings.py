@@ -6,6 +6,7 @@ import threading
 import time
 import unittest
 
+from known_issues import known_issue
 from support import YES, ProcessTest, comes_to_hold
 from test_kept_in_repair import enroll
 
@@ -124,6 +125,82 @@ class SilentPeers(ProcessTest):
             return before == len(spoken_to) == 2
 
         self.assertTrue(comes_to_hold(both_calls_stay_open))
+
+
+class LateAnswers(ProcessTest):
+    def late_link_to(self, device, hold):
+        """Passes the caller's first words at once, and the rest after `hold`, which gives what it has read."""
+        server = socket.create_server(("127.0.0.1", 0))
+        self.addCleanup(server.close)
+
+        def relay():
+            with contextlib.suppress(OSError):
+                while True:
+                    caller, callee = server.accept()[0], socket.create_connection(device.address.split(":"))
+                    words = caller.recv(4096)
+                    callee.sendall(words)
+                    caller.sendall(hold(words, callee))
+                    in_background(copy_slowly, caller, callee)
+                    in_background(copy_slowly, callee, caller)
+
+        in_background(relay)
+        return f"127.0.0.1:{server.getsockname()[1]}"
+
+    def assert_a_slow_caller_is_served(self, earlier_callers, later_callers, seconds):
+        """The lobby has 128 places. One goes to the slow caller, and one to a displaced meeting."""
+        root = self.founder()
+        (root.dir / "config.toml").write_text("max_meetings = 1")
+        root.serve()
+        gate, displaced, quick = (root.sponsor(name).serve() for name in ("gate", "displaced", "quick"))
+        stolen = enroll(root, 1000)[:40]
+        for device in gate, quick:
+            device.meet(root)
+        for key in stolen:
+            self.assertEqual(root.api("POST", "/v1/revocations", {"key": key})[0], 200)
+        backlog = displaced.start("meet", self.late_link_to(root, lambda *_: b""))
+        self.assertTrue(comes_to_hold(lambda: root.api("GET", "/v1/activity")[1]["meetings"]))
+        quick.meet(root)
+
+        def crowd(count, words):
+            for _ in range(count):
+                self.enterContext(socket.create_connection(root.address.split(":"))).sendall(words)
+
+        def hold(words, callee):
+            crowd(later_callers, words)
+            answer = b""
+            callee.settimeout(seconds)
+            with contextlib.suppress(OSError):
+                while data := callee.recv(4096):
+                    answer += data
+            callee.settimeout(None)
+            return answer
+
+        crowd(earlier_callers, b"")
+        gate.run("meet", self.late_link_to(root, hold))
+        backlog.wait()
+        self.assertEqual({gate.standing(key) for key in stolen}, {"revoked"}, "it was cut for a later caller")
+
+    def test_a_displaced_meeting_is_cut_before_a_caller_that_has_had_nothing(self):
+        self.assert_a_slow_caller_is_served(earlier_callers=63, later_callers=64, seconds=2)
+
+    @known_issue(2353, "it was cut for a later caller")
+    def test_a_slow_caller_in_a_full_lobby_gets_the_revocations(self):
+        self.assert_a_slow_caller_is_served(earlier_callers=64, later_callers=72, seconds=6)
+
+    @known_issue(2354, "two are dialed at once")
+    def test_peers_that_answer_late_count_towards_max_meetings(self):
+        def hold(_words, _callee):
+            time.sleep(3)
+            return b""
+
+        root = self.founder().serve()
+        peers = ", ".join(f'"{self.late_link_to(root.sponsor(name).serve(), hold)}"' for name in ("one", "two"))
+        enroll(root, 1000)
+        root.stop()
+        (root.dir / "config.toml").write_text(f"peers = [{peers}]\nmax_meetings = 1")
+        root.serve()
+        is_beyond = comes_to_hold(lambda: len(root.api("GET", "/v1/activity")[1]["meetings"]) > 1)
+        self.assertFalse(is_beyond, "two are dialed at once")
 
 
 if __name__ == "__main__":
