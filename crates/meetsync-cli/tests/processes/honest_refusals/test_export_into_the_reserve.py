@@ -1,0 +1,43 @@
+"""An export that succeeds must not leave the store's disk in its reserve, where the device takes no roster."""
+
+import os
+import subprocess
+import unittest
+
+from known_issues import known_issue
+from support import GIVE_UP_SECONDS, PROGRAM, ProcessTest
+
+# That leaves 1 MiB above the reserve.
+ON_A_SMALL_DISK = """
+program=$1 file=$2; shift 2
+mkdir small; mount -t tmpfs -o size=80m none small
+root() { "$program" --dir small/root "$@"; }
+sign() { root roster sign "$@" --even-if-stale --yes; }
+root found
+for team in $(seq 30); do sign "large/$team" "$@"; done
+cat /dev/zero > small/filler || truncate -s -17M small/filler
+sign before/export "$1"
+root export "$file" || true
+sign after/export "$1" && echo "it signs" || echo "it signs no more"
+"""
+
+
+class ExportIntoTheReserve(ProcessTest):
+    def assert_it_signs_after_an_export_to(self, file):
+        keys = [f"{number:064x}" for number in range(1, 1001)]
+        program = os.path.abspath(PROGRAM)
+        command = ["unshare", "-rm", "sh", "-ec", ON_A_SMALL_DISK, "sh", program, file, *keys]
+        done = subprocess.run(command, cwd=self.home, capture_output=True, text=True, timeout=GIVE_UP_SECONDS, check=False)
+        self.assertEqual(done.returncode, 0, done.stderr[-500:])
+        self.assertEqual(done.stdout.splitlines()[-1], "it signs")
+
+    @known_issue(2262, "it signs no more")
+    def test_on_the_stores_disk(self):
+        self.assert_it_signs_after_an_export_to("small/facts")
+
+    def test_control_on_another_disk(self):
+        self.assert_it_signs_after_an_export_to("facts")
+
+
+if __name__ == "__main__":
+    unittest.main()
