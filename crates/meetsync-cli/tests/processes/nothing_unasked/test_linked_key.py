@@ -4,6 +4,7 @@ import os
 import unittest
 from unittest import mock
 
+from known_issues import known_issue
 from support import ERROR, ProcessTest
 
 
@@ -75,6 +76,15 @@ class LinkedKey(ProcessTest):
         away.rename(self.target.parent)
         self.root.ok(*erase)
         self.assert_no_file_has_the_secret()
+
+    @known_issue(2783, "the key is out of reach")
+    def test_a_leftover_link_through_which_the_key_is_linked_is_not_erased(self):
+        old = self.tablet.key
+        self.link.symlink_to(self.link.rename(self.tablet.dir / f"retired-{old}.key"))
+        self.tablet.ok("join", self.root.ok("invite")["invitation"], "--yes")
+        self.tablet.run("key", "--erase", old, "--yes")
+        code = self.tablet.run("key").returncode
+        self.assertNotEqual(code, ERROR, "the key is out of reach")
 
 
 if __name__ == "__main__":

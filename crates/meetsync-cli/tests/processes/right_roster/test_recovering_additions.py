@@ -92,6 +92,54 @@ class RecoveringAdditions(ProcessTest):
     def test_control_one_recovers_after_the_other(self):
         self.both_recover(they_meet=True)
 
+    def remove_after_beas_edits(self, key):
+        for verb in "remove", "add":
+            self.bea.ok("roster", verb, TEAM, key)
+        self.root.ok("roster", "remove", TEAM, self.x)
+        for one in self.root, self.bea:
+            self.alma.meet(one)
+        self.hand_over()
+        self.assertEqual(self.after_recovery(self.x), NO, "the removal is undone")
+
+    @known_issue(2780, "the removal is undone")
+    def test_a_colleague_put_him_back_before_the_removal(self):
+        self.remove_after_beas_edits(self.x)
+
+    def test_control_a_colleague_put_another_back(self):
+        self.remove_after_beas_edits(self.y)
+
+    @known_issue(2781, "the removal is undone")
+    def test_a_later_removal_has_a_lower_version_than_an_answered_one(self):
+        for one, verb, key in (self.alma, "add", self.b), (self.cora, "remove", self.x):
+            one.ok("roster", verb, TEAM, key)
+            self.cora.meet(self.alma)
+        self.alma.ok("roster", "add", TEAM, self.x)
+        self.omar.ok("roster", "remove", TEAM, self.x)
+        self.omar.meet(self.cora)
+        self.hand_over()
+        self.assertEqual(self.after_recovery(self.x), NO, "the removal is undone")
+
+    def team_with_two_removals_in_one_second(self):
+        for team in (f"{TEAM}/{number}" for number in range(30)):
+            self.omar.ok("roster", "sign", team, self.x, self.y)
+            meet_all(self.omar, self.alma, self.bea)
+            time.sleep(1 - time.time() % 1)
+            second = int(time.time())
+            for one in self.bea, self.omar:
+                one.ok("roster", "remove", team, self.x)
+            if int(time.time()) == second:
+                return team
+        raise TimeoutError("no two commands ran within one second")
+
+    @known_issue(2782, "the removal is undone")
+    def test_two_removals_in_one_second_are_two(self):
+        team = self.team_with_two_removals_in_one_second()
+        self.alma.meet(self.bea)
+        self.alma.ok("roster", "add", team, self.x)
+        self.hand_over()
+        self.after_recovery(self.x)
+        self.assertEqual(self.root.run("check", self.x, "--team", team).returncode, NO, "the removal is undone")
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -1,0 +1,11 @@
+# Bug 2782: `handover recover` takes two removals in one second for one
+
+**Found by** an independent check of the corrections to the tools. **Open.**
+
+The fix of [bug 2770](bug-2770-a-copied-removal-counts-as-new.md) bred it, and names it as a cost. Release 0.2.0 has it too, and the fix of bug 2751 had closed it.
+
+Bea and the successor remove x at one version in the same second, as two scripts might. Alma hears only of bea's removal, and puts him back. Her recovery undoes the successor's too. With a second between the removals, x stays out.
+
+`History::drops` knows a copy by version and date alone. No fix was tried.
+
+Marked test: `test_two_removals_in_one_second_are_two`.
