@@ -58,6 +58,19 @@ class TwoRevocations(ProcessTest):
         (self.home / "message").write_text("AwAA\n" * 20_000 + f"{first}\nand\n{second.split(':')[1]}")
         self.assertIn("more than one", self.depot.run("import", self.home / "message").stderr)
 
+    def import_two_behind_asset_tags(self, count):
+        first, second = (self.root.ok("export", "--urgent", "--key", key)["bundle"] for key in self.keys)
+        tags = "".join(f"A{number:04}\n" for number in range(count))
+        (self.home / "message").write_text(f"{tags}{first}\nand\n{second.split(':')[1]}")
+        return self.depot.run("import", self.home / "message")
+
+    @known_issue(2460, "'more than one' not found")
+    def test_nor_behind_a_list_of_asset_tags(self):
+        self.assertIn("more than one", self.import_two_behind_asset_tags(2000).stderr)
+
+    def test_control_nor_behind_a_shorter_list(self):
+        self.assertIn("more than one", self.import_two_behind_asset_tags(1000).stderr)
+
     def code(self, key, size, dark=BLACK, light=WHITE):
         done = self.root.run("export", "--urgent", "--key", key, "--qr")
         lines = [line for line in (done.stderr + done.stdout).splitlines() if line and set(line) <= set(" ▀▄█")]
@@ -76,6 +89,20 @@ class TwoRevocations(ProcessTest):
 
     def test_a_code_whose_dark_squares_are_transparent_is_read(self):
         done = self.scan(self.code(self.keys[0], 6, CLEAR_BLACK, WHITE))
+        self.assertEqual(done.returncode, YES, done.stderr)
+
+    def scan_beside_erased(self, dark):
+        rows = self.code(self.keys[0], 6) + self.code(self.keys[1], 6, dark, CLEAR_WHITE)
+        width = max(map(len, rows))
+        return self.scan([row + [CLEAR_WHITE] * (width - len(row)) for row in rows])
+
+    @known_issue(2462, "several QR codes")
+    def test_an_erased_code_does_not_count(self):
+        done = self.scan_beside_erased(CLEAR_BLACK)
+        self.assertEqual(done.returncode, YES, done.stderr)
+
+    def test_control_nor_does_an_erased_blank(self):
+        done = self.scan_beside_erased(CLEAR_WHITE)
         self.assertEqual(done.returncode, YES, done.stderr)
 
     def test_a_large_picture_is_not_shrunk_for_nothing(self):
@@ -133,6 +160,21 @@ class Admins(ProcessTest):
             self.assertIn(f"meant as `{meant}`", enroll_all(f"label,{head}").stderr)
             self.assertEqual(self.root.standing(device.key), "unknown")
         self.assertEqual(enroll_all("team,Team keyboard").returncode, YES)
+
+    def standing_after_a_sheet_with(self, head):
+        device, request = self.root.request("tablet")
+        (self.home / "requests").mkdir()
+        (self.home / "requests/t1.txt").write_text(request)
+        (self.home / "sheet").write_text(f"request,{head}\nt1,north\n")
+        self.root.run("enroll-all", self.home / "requests", self.home / "sheet", "--new-teams", "--even-if-stale", "--yes")
+        return self.root.standing(device.key)
+
+    @known_issue(2461, "it is enrolled")
+    def test_nor_if_the_words_are_joined(self):
+        self.assertEqual(self.standing_after_a_sheet_with("TeamName"), "unknown", "it is enrolled")
+
+    def test_control_nor_if_they_stand_apart(self):
+        self.assertEqual(self.standing_after_a_sheet_with("Team Name"), "unknown")
 
     def test_a_repeated_enrollment_does_not_undo_a_removal(self):
         device, request = self.root.request("tablet")

@@ -1,0 +1,11 @@
+# Bug 2460: a list of asset tags hides a second ticket
+
+**Found by** an independent check [of two corrections](../corrections-of-the-briefing-checked.md). **Open.** The fix of [bug 2723](bug-2723-a-second-ticket-behind-many-keys.md) bred it: a build from before it refuses this message. Release 0.2.0 misses the ticket too.
+
+A message has 2,000 tags from `A0000` on, 12 KB in all, then one revocation, and then a second that has lost its prefix. `import` stores the first and exits 0. With 1,000 tags it refuses, as it should.
+
+**Cause.** An `A` before a digit is Base64 for a ticket's version, so each tag costs a try. When the tries run out, `ticket::find` goes on as if there were no second ticket.
+
+**Simplest fix.** Refuse a message whose tries run out. That would also end the silence in the rest of bug 2723.
+
+`test_nor_behind_a_list_of_asset_tags`, in `honest_refusals/test_read_rightly.py`, is marked, and has a control.
