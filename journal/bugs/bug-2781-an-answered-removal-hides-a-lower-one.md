@@ -1,6 +1,6 @@
 # Bug 2781: `handover recover` overlooks a later removal below an answered one
 
-**Found by** an independent check of the corrections to the tools. **Open.**
+**Found by** an independent check of the corrections to the tools. **Fixed.**
 
 The fix of [bug 2770](bug-2770-a-copied-removal-counts-as-new.md) bred this case. Release 0.2.0 has it too, and the fix of bug 2751 had closed it.
 
@@ -9,3 +9,5 @@ The leaver removes x at version 3, and alma puts him back. The successor, who ha
 `History::last_live_drop` gives only the highest removal, which is answered. The likely fix is to ask that every live removal be answered. It was not tried.
 
 Marked test: `test_a_later_removal_has_a_lower_version_than_an_answered_one`.
+
+It was ended by undoing [the fix that bred it](bug-2770-removals-by-date.patch), and its test is no longer marked. The cost is that bugs 2770 and 2774 are open again.

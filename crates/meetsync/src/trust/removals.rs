@@ -10,7 +10,7 @@ use itertools::Itertools;
 use super::Trust;
 use super::signers::LiveSigners;
 use super::window::{MAX_WINDOW, below};
-use crate::fact::{Date, Key, Roster, Scope};
+use crate::fact::{Key, Roster, Scope};
 use crate::store::{Mention, Mentioned, Position, Result};
 
 /// What a team's edits, live or cut off, say of its keys, as one admin holds them.
@@ -21,11 +21,10 @@ pub(crate) struct Removals(HashMap<Key, History>);
 struct History {
     added: Option<u64>,
     added_live_by_another: Option<u64>,
-    /// The other additions by keys that are still trusted, with the place in the log at which each was first stored.
-    additions: BTreeMap<u64, Position>,
+    /// With the place in the log at which each was first stored.
+    own_additions: BTreeMap<u64, Position>,
     dropped_by_another: Option<u64>,
-    /// Other admins' removals by version and date, which a handover's copy shares with its original.
-    drops: BTreeMap<(u64, Date), Held>,
+    dropped_live_by_another: Option<(u64, Position)>,
     /// Another admin's roster that may have dropped it, or never have known it.
     lacking_without_edit: Option<u64>,
     /// By anyone, or replaced by its device's new key.
@@ -33,44 +32,22 @@ struct History {
     earlier_keys: Vec<Key>,
 }
 
-struct Held {
-    first_at: Position,
-    is_live: bool,
-}
-
-#[derive(Clone, Copy)]
-struct Editor {
-    is_own: bool,
-    /// The chain under which it signed.
-    is_live: bool,
-    /// By any chain.
-    is_trusted: bool,
-}
-
-impl History {
-    /// Its version, and since when it is held.
-    fn last_live_drop(&self) -> Option<(u64, Position)> {
-        let live = self.drops.iter().filter(|(_, held)| held.is_live);
-        live.map(|((version, _), held)| (*version, held.first_at)).max()
-    }
-}
-
 impl Removals {
     /// Whether another admin has dropped the device of `key`, and a roster of this `version` would undo that.
     pub fn is_undone_by(&self, key: &Key, version: u64) -> bool {
         let Some(own) = self.0.get(key) else { return false };
         let device = || own.earlier_keys.iter().filter_map(|key| self.0.get(key)).chain([own]);
-        // An addition that is yet to be copied answers a removal only if that was held first.
+        // Her own addition answers a removal only if she held that when she signed.
         let is_answered = |(dropped, held_at): (u64, Position)| {
             device().any(|one| {
                 one.added_live_by_another > Some(dropped)
-                    || one.additions.iter().any(|(added, at)| *added > dropped && *at > held_at)
+                    || one.own_additions.iter().any(|(added, at)| *added > dropped && *at > held_at)
             })
         };
         let added = device().filter_map(|one| one.added).max();
         own.dropped_by_another.max(own.lacking_without_edit) > Some(version)
             || device().filter_map(|one| one.dropped_by_another).any(|dropped| Some(dropped) >= added)
-            || !device().filter_map(History::last_live_drop).all(is_answered)
+            || !device().filter_map(|one| one.dropped_live_by_another).all(is_answered)
     }
 
     /// Whether a new roster must lack `key`, by anyone's removal.
@@ -79,27 +56,25 @@ impl Removals {
             || self.0.get(key).is_some_and(|one| one.taken_off.is_some() && one.taken_off >= one.added)
     }
 
-    fn note(&mut self, Mention { key, version, what, at, .. }: Mention, date: Date, by: Editor) {
+    fn note(&mut self, Mention { key, version, what, at, .. }: Mention, is_own: bool, is_live: bool) {
         let history = self.0.entry(key).or_default();
         let raise = |highest: &mut Option<u64>| *highest = Some(version).max(*highest);
         match what {
             Mentioned::Added => {
                 raise(&mut history.added);
-                if by.is_live && !by.is_own {
-                    raise(&mut history.added_live_by_another);
-                } else if by.is_trusted {
-                    let first = history.additions.entry(version).or_insert(at);
+                if is_own {
+                    let first = history.own_additions.entry(version).or_insert(at);
                     *first = at.min(*first);
+                } else if is_live {
+                    raise(&mut history.added_live_by_another);
                 }
             }
             Mentioned::Dropped => {
                 raise(&mut history.taken_off);
-                if !by.is_own {
+                if !is_own {
                     raise(&mut history.dropped_by_another);
-                    let held =
-                        history.drops.entry((version, date)).or_insert(Held { first_at: at, is_live: false });
-                    held.first_at = held.first_at.min(at);
-                    held.is_live |= by.is_live;
+                    history.dropped_live_by_another =
+                        history.dropped_live_by_another.max(is_live.then_some((version, at)));
                 }
             }
             Mentioned::ReplacedBy(later) if later != key => {
@@ -116,22 +91,17 @@ impl Removals {
 impl Trust<'_> {
     /// For the admin `own`, whose rosters of the team would be copied.
     pub(crate) fn removals(&self, team: &Scope, own: &Key) -> Result<Removals> {
-        let (mut removals, mut edits) = (Removals(HashMap::new()), HashMap::new());
+        let (mut removals, mut signers) = (Removals(HashMap::new()), HashMap::new());
         for mention in self.view.mentions(team, None)? {
             let mention = mention?;
-            let (date, by) = match edits.entry(mention.at) {
+            let (is_own, is_live) = match signers.entry(mention.via) {
                 Entry::Occupied(known) => *known.get(),
                 Entry::Vacant(new) => {
-                    let edit = self.view.read(mention.at)?.fact;
-                    let by = Editor {
-                        is_own: edit.author() == *own,
-                        is_live: self.is_live(&self.view.chain_of(&edit)?)?,
-                        is_trusted: self.looks_trusted(&edit.author())?,
-                    };
-                    *new.insert((edit.date(), by))
+                    let chain = self.view.chain_of(&self.view.read(mention.at)?.fact)?;
+                    *new.insert((chain.last() == Some(own), self.is_live(&chain)?))
                 }
             };
-            removals.note(mention, date, by);
+            removals.note(mention, is_own, is_live);
         }
         Ok(removals)
     }

@@ -41,11 +41,13 @@ class RecoveringAdditions(ProcessTest):
         meet_all(self.root, self.alma)
         return self.root.run("check", key, "--team", TEAM).returncode
 
+    @known_issue(2770, "self.after_recovery(self.x), YES")
     def test_the_copy_of_a_removal_is_no_new_removal(self):
         self.remove_and_put_back(self.cora, self.alma)
         self.hand_over()
         self.assertEqual(self.after_recovery(self.x), YES)
 
+    @known_issue(2774, "self.after_recovery(self.x), YES")
     def test_an_admin_who_has_yet_to_recover_put_him_back(self):
         self.remove_and_put_back(self.root, self.bea)
         self.hand_over()
@@ -101,14 +103,12 @@ class RecoveringAdditions(ProcessTest):
         self.hand_over()
         self.assertEqual(self.after_recovery(self.x), NO, "the removal is undone")
 
-    @known_issue(2780, "the removal is undone")
     def test_a_colleague_put_him_back_before_the_removal(self):
         self.remove_after_beas_edits(self.x)
 
     def test_control_a_colleague_put_another_back(self):
         self.remove_after_beas_edits(self.y)
 
-    @known_issue(2781, "the removal is undone")
     def test_a_later_removal_has_a_lower_version_than_an_answered_one(self):
         for one, verb, key in (self.alma, "add", self.b), (self.cora, "remove", self.x):
             one.ok("roster", verb, TEAM, key)
@@ -131,7 +131,6 @@ class RecoveringAdditions(ProcessTest):
                 return team
         raise TimeoutError("no two commands ran within one second")
 
-    @known_issue(2782, "the removal is undone")
     def test_two_removals_in_one_second_are_two(self):
         team = self.team_with_two_removals_in_one_second()
         self.alma.meet(self.bea)
