@@ -1,6 +1,7 @@
 //! What release 0.1.0 has left in a folder. That put old secrets aside, and only a person can say which are still needed.
 
 use std::io;
+use std::path::Path;
 
 use meetsync::fact::Key;
 use meetsync::ticket::WholeRequest;
@@ -43,9 +44,7 @@ impl DeviceFolder {
                 "this link leads nowhere; mount its volume, or remove the link if the secret is gone",
             );
         }
-        if !path.is_symlink()
-            && path.canonicalize().ok() == Some(KeyHome::of(&self.path.join(SECRET_KEY))?.file)
-        {
+        if leads_through(&self.path.join(SECRET_KEY), &path) {
             return refuse("secret.key leads here, so this is the present secret; rename it to secret.key");
         }
         // A link may have come to lead to another key.
@@ -71,4 +70,13 @@ impl DeviceFolder {
     pub(super) fn leftover_request(&self) -> Result<String> {
         Ok(String::from_utf8_lossy(&self.read(REQUEST)?.unwrap_or_default()).into())
     }
+}
+
+/// Whether `link` is `name`, or leads to it by any number of links.
+fn leads_through(link: &Path, name: &Path) -> bool {
+    let place = |path: &Path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?));
+    // One that exists has no loop.
+    let first = link.exists().then(|| link.to_owned());
+    std::iter::successors(first, |path| Some(path.parent()?.join(path.read_link().ok()?)))
+        .any(|path| place(&path) == place(name))
 }

@@ -4,7 +4,6 @@ import os
 import unittest
 from unittest import mock
 
-from known_issues import known_issue
 from support import ERROR, ProcessTest
 
 
@@ -77,7 +76,6 @@ class LinkedKey(ProcessTest):
         self.root.ok(*erase)
         self.assert_no_file_has_the_secret()
 
-    @known_issue(2783, "the key is out of reach")
     def test_a_leftover_link_through_which_the_key_is_linked_is_not_erased(self):
         old = self.tablet.key
         self.link.symlink_to(self.link.rename(self.tablet.dir / f"retired-{old}.key"))
