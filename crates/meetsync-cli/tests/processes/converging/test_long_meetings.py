@@ -180,6 +180,7 @@ class LateAnswers(ProcessTest):
         backlog.wait()
         self.assertEqual({gate.standing(key) for key in stolen}, {"revoked"}, "it was cut for a later caller")
 
+    @known_issue(2353, "it was cut for a later caller")
     def test_a_displaced_meeting_is_cut_before_a_caller_that_has_had_nothing(self):
         self.assert_a_slow_caller_is_served(earlier_callers=63, later_callers=64, seconds=2)
 

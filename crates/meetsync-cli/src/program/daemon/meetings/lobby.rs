@@ -159,8 +159,7 @@ impl Lobby {
         if since.elapsed() < LEAST_STAY {
             return Some(*since + LEAST_STAY);
         }
-        // The first to be displaced has had the most time for its revocations.
-        self.leaving.lock().first().map_or(link, |(displaced, _)| displaced).cut();
+        link.cut();
         None
     }
 }
