@@ -189,6 +189,22 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [whole-fleet](whole-fleet.md) | Why 40,000 devices missed three of five checks, and the forecast for 400,000 |
 | [one-runner](one-runner.md) | A run on one machine is a run on many with one host |
 
+**Fixing the bugs of 0.2.0**
+
+| entry | its subject |
+| --- | --- |
+| [fixing-0.2.0](fixing-0.2.0.md) | Fixing the bugs of 0.2.0: the count and the cost |
+| [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
+| [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
+| [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
+| [corrections-of-the-briefing-checked](corrections-of-the-briefing-checked.md) | The corrections of the briefing and of input, checked |
+| [corrections-of-the-disk-checked](corrections-of-the-disk-checked.md) | An independent check of the corrections for the disk |
+| [corrections-of-the-tools-checked](corrections-of-the-tools-checked.md) | The corrections to the tools, checked |
+| [failing-disks-check](failing-disks-check.md) | An independent check of the fixes for failing and full disks |
+| [handover-fixes-checked](handover-fixes-checked.md) | An independent check of the handover's fixes |
+| [narrower-excuses](narrower-excuses.md) | Narrower excuses |
+| [news-within-a-bound](news-within-a-bound.md) | News crosses within a bound |
+
 **Designs that were rejected** after [the hunt for bugs did not converge](not-converging.md)
 
 | entry | why |
@@ -214,15 +230,10 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | bug | what is left |
 | --- | --- |
 | | **A revoked key can be trusted** |
-| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md#what-is-left) | A device under repair is not handed a subkey's revocation, or an orphan, that has 480 later ones behind it |
-| [772](bugs/bug-772-an-enrollment-crosses-alone.md#what-is-left) | An enrollment crosses alone if the carrier's home has only the key's name |
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
-| [787](bugs/bug-787-a-rescue-beside-the-spare.md#what-it-cost) | A rescue gives no warning if the home has only the old key's name, and not its revocation |
-| [69](home-check.md) | A disk that is too full to mend the log leaves one copy for as long as that lasts. One of five runs that said yes was not traced |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
-| [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md#what-is-left) | A device whose disk refused many rosters answers from older ones after meeting a witness that lacks them too |
 | | **Other limits** |
 | [735](bugs/bug-735-a-recorded-knock-tells-listeners-apart.md) | A recorded answer to a knock shows whether a device is the one that it was for |
 
@@ -311,7 +322,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [81](bugs/bug-81-signed-before-the-new-chain-came.md) | What a device had signed was lost if the leaver's revocation came before it followed | fixed |
 | [82](bugs/bug-82-made-up-chains-stop-a-handover.md) | A leaver's thief kept devices from following a handover | fixed |
 | [83](bugs/bug-83-denied-before-the-copies-come.md) | A handed-over key is denied until its copy comes | **open**: some denial is forced. A refusal in the test's case was not tried |
-| [85](bugs/bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed; the rest is forced |
+| [85](bugs/bug-85-an-old-head-hid-a-loss.md) | An old head hid damage to the log | partly fixed |
 | [86](bugs/bug-86-an-old-cursor.md) | A cursor from before a wipe, a restore or a repair was taken for good | fixed |
 | [87](bugs/bug-87-damage-that-is-never-read.md) | Damage that was never read stayed unseen | fixed |
 | [88](bugs/bug-88-damage-was-forgotten.md) | A restart forgot damage that had been found | fixed |
@@ -622,7 +633,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [776](bugs/bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
 | [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials it is limit D |
 | [786](bugs/bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
-| [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed by the home, up to its room |
+| [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed |
 | [800](bugs/bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
 | [801](bugs/bug-801-a-slow-read-uses-up-the-peers-time.md) | A slow read uses up the peer's time before the meeting has begun | fixed |
 | [802](bugs/bug-802-the-judge-lacks-the-wide-refusal.md) | The simulator did not know the wide refusal of a team with many conflicts | fixed in the judge |
@@ -666,8 +677,8 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | fixed |
 | [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
 | [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
-| [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed in part |
-| [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | fixed in part |
+| [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed |
+| [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | partly fixed |
 | [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
 | [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
 | [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | fixed |
@@ -723,24 +734,169 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
 | [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
 | [1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md) | One failed sync and a power cut raise the alarm | fixed |
-| [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | open |
+| [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
 | [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | open |
 | [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
-| [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | open |
+| [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | partly fixed |
 | [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
-| [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | open |
-| [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | open |
+| [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
+| [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | fixed |
 | [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md) | The judge objects to an export with a revocation that a full disk declined | open |
 | [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
 | [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
 | [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open |
-| [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | open |
+| [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | partly fixed |
 | [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
 | [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | open |
-| [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | open |
+| [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | fixed |
 | [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | open |
-| [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | open |
-| [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) | A subkey with two sponsors is refused for the wrong reason | open |
+| [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | fixed |
+| [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) | A subkey with two sponsors is refused for the wrong reason | fixed |
 | [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
 | [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
+| [2001](bugs/bug-2001-a-snapshot-shared-the-live-log.md) | Copying over a snapshot changed the live store | fixed |
+| [2002](bugs/bug-2002-a-read-only-snapshot-stopped-the-device.md) | Making a snapshot read-only stopped the device | fixed |
+| [2003](bugs/bug-2003-a-store-replaced-under-the-daemon.md) | A daemon whose store was replaced acknowledged into deleted files | fixed |
+| [2011](bugs/bug-2011-the-way-back-forgets-revocations.md) | The way back to 0.1.0 forgets revocations on a device with `never_restored` | fixed |
+| [2012](bugs/bug-2012-the-home-uses-up-the-room.md) | An upgrade with 25 MB free stops the answers | partly fixed |
+| [2013](bugs/bug-2013-a-consent-is-dated-1970.md) | `fleet` says that a team last signed 57 years ago | fixed |
+| [2014](bugs/bug-2014-compact-hides-a-removal.md) | After `compact`, a rescue put back a tablet that a revoked admin had dropped | fixed |
+| [2015](bugs/bug-2015-a-second-bundle-does-not-catch-up.md) | `import A B` does not catch up from B if A had a pending fact | fixed |
+| [2016](bugs/bug-2016-a-failed-snapshot-could-not-be-tried-again.md) | A snapshot that had failed could not be tried again | fixed |
+| [2021](bugs/bug-2021-a-wiped-app-gives-up-an-admins-key.md) | A wiped app that was handed over gave up a trusted key with no warning | fixed |
+| [2022](bugs/bug-2022-a-dropped-metered-call.md) | One dropped call on a metered link holds revocations back | partly fixed |
+| [2023](bugs/bug-2023-the-radio-names-an-unknown-enrollment.md) | The radio named an enrollment that the hearer lacked | fixed |
+| [2024](bugs/bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | partly fixed |
+| [2025](bugs/bug-2025-no-note-after-idle-meetings.md) | A restart at rest stops all answers after many idle meetings | fixed |
+| [2026](bugs/bug-2026-no-bulletin-before-a-shutdown.md) | An app that shuts down right after a meeting signs no bulletin | fixed |
+| [2027](bugs/bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | partly fixed |
+| [2028](bugs/bug-2028-python-takes-a-string-for-a-list.md) | Python takes `keep="north"` as five scopes | fixed |
+| [2029](bugs/bug-2029-labels-break-the-schemas.md) | With `Prefer: labels`, some responses break their schemas | fixed |
+| [2030](bugs/bug-2030-a-restart-on-a-full-disk-voids-cursors.md) | A restart on a full disk voids the cursors | open |
+| [2031](bugs/bug-2031-android-stops-advertising.md) | An Android phone stops advertising after its first caller | fixed |
+| [2041](bugs/bug-2041-a-partial-admin-misses-a-new-key.md) | A partial admin who revoked a stolen tablet was told that it had no new key | fixed |
+| [2042](bugs/bug-2042-a-whole-bundle-hides-the-news.md) | A phone that had imported a whole bundle carried no new revocation | fixed |
+| [2043](bugs/bug-2043-a-subkey-in-two-scopes.md) | A subkey's revocation did not cross between two partial devices | fixed |
+| [2044](bugs/bug-2044-no-news-for-a-lent-member.md) | With `news_within`, a partial device named cures that could not work | fixed |
+| [2045](bugs/bug-2045-a-widened-device-cannot-be-provisioned.md) | A partial device could not be provisioned once a coordinator above it was revoked | fixed |
+| [2046](bugs/bug-2046-a-confirmed-peer-is-called-unconfirmed.md) | A confirmed peer that keeps less was called unconfirmed | fixed |
+| [2047](bugs/bug-2047-a-partial-successor-signs-too-much.md) | A partial successor signed a handover that whole devices had no room for | fixed |
+| [2048](bugs/bug-2048-vouching-to-the-first-release.md) | A phone vouched to release 0.1.0 for a scope that it does not keep | fixed |
+| [2051](bugs/bug-2051-a-briefing-without-orphans.md) | A briefed device trusted a revoked device | fixed |
+| [2061](bugs/bug-2061-a-flood-holds-up-later-facts.md) | A flood holds up what is signed while it crosses | fixed |
+| [2062](bugs/bug-2062-only-eight-late-revocations.md) | Of revocations that arrive together during a meeting, only eight cross | partly fixed |
+| [2063](bugs/bug-2063-stale-in-a-long-meeting.md) | Two devices go stale in the middle of a working meeting | fixed |
+| [2064](bugs/bug-2064-cut-meetings-escape-the-budget.md) | A full disk takes a device out of the radio's budget | fixed |
+| [2065](bugs/bug-2065-absent-peers-hold-up-a-revocation.md) | Peers that have just left hold up a revocation | fixed |
+| [2066](bugs/bug-2066-no-bulletin-among-phones.md) | After a boot, a coordinator among partial phones signed no bulletin | fixed |
+| [2067](bugs/bug-2067-a-thief-takes-all-places.md) | A stolen admin keeps a phone from dialing its depot | fixed |
+| [2071](bugs/bug-2071-blank-seals.md) | A full disk leaves blank seals, and nothing writes them again | fixed |
+| [2073](bugs/bug-2073-a-full-disk-refuses-a-second-revocation.md) | A full disk refuses a second revocation of a key, with a false reason | fixed |
+| [2100](bugs/bug-2100-a-limit-on-file-size-killed-commands.md) | A limit on file size killed a command without a word | fixed |
+| [2101](bugs/bug-2101-answers-without-a-sector-that-is-back.md) | A device answered without a sector that could be read again | partly fixed |
+| [2102](bugs/bug-2102-provision-moved-a-linked-store.md) | `provision` moved a linked store off its volume | fixed |
+| [2103](bugs/bug-2103-provision-killed-before-its-settings.md) | A kill in `provision --keep` left a device that did not start | fixed |
+| [2104](bugs/bug-2104-a-small-compaction-was-refused.md) | `compact` of a tiny log failed with 15 MiB free | fixed |
+| [2150](bugs/bug-2150-copies-ate-the-reserve.md) | Copies of the store ate the disk's reserve, and the answers stopped | fixed |
+| [2151](bugs/bug-2151-a-power-cut-counted-as-damage.md) | A power cut in a shared write counted as damage | fixed |
+| [2152](bugs/bug-2152-a-dip-into-the-reserve-lasts.md) | A short dip into the reserve stops the answers for good | open |
+| [2200](bugs/bug-2200-the-awaited-list-is-not-written-again.md) | A failed write of the awaited list is never tried again | fixed |
+| [2250](bugs/bug-2250-the-guides-backup-drops-the-pointer.md) | The guide's backup drops the pointer | fixed |
+| [2251](bugs/bug-2251-an-old-pointer-replaces-a-newer-one.md) | An old pointer is renamed over a newer one | fixed |
+| [2252](bugs/bug-2252-a-damaged-pointer-stops-the-start.md) | A damaged pointer stops the start | fixed |
+| [2253](bugs/bug-2253-no-way-off-a-failing-volume.md) | A device cannot leave a failing volume | fixed |
+| [2254](bugs/bug-2254-a-full-disk-stops-a-start-that-moves-nothing.md) | A full disk stops a start that moves nothing | fixed |
+| [2255](bugs/bug-2255-the-way-back-to-0-2-0-fails.md) | The way back to 0.2.0 fails with `never_restored` | fixed |
+| [2260](bugs/bug-2260-a-restore-undoes-the-pointer.md) | A restore that overwrites puts the pointer back, and a thief is trusted | open |
+| [2261](bugs/bug-2261-a-failed-move-lifts-the-bar.md) | A failed move lets release 0.1.0 in | open |
+| [2262](bugs/bug-2262-an-export-eats-the-reserve.md) | An export eats the disk's reserve, and the answers stop | open |
+| [2300](bugs/bug-2300-one-call-at-a-time.md) | The Bumble example dials nobody during a long meeting | fixed |
+| [2301](bugs/bug-2301-callers-cut-each-other.md) | Callers beyond max_meetings cut each other before revocations cross | fixed |
+| [2302](bugs/bug-2302-a-dropping-link-stalls.md) | A transfer stalls on a link that drops every call | fixed |
+| [2303](bugs/bug-2303-silent-peers-hold-all-turns.md) | Paused peers hold all turns for dialing | fixed |
+| [2304](bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md) | A new enrollment waits behind its own sponsor's earlier ones | open |
+| [2350](bugs/bug-2350-pieces-take-the-short-forms-place.md) | Pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats | fixed |
+| [2351](bugs/bug-2351-neighbours-silence-the-whole-form.md) | Neighbours' short forms silenced the whole one | fixed |
+| [2352](bugs/bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | open |
+| [2353](bugs/bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | open |
+| [2354](bugs/bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open |
+| [2355](bugs/bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | open |
+| [2400](bugs/bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | open |
+| [2401](bugs/bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | open |
+| [2402](bugs/bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
+| [2403](bugs/bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
+| [2450](bugs/bug-2450-a-few-subkeys-shut-out-an-orphan.md) | A few revoked subkeys shut a device's orphan out of a partial device | open |
+| [2451](bugs/bug-2451-an-early-round-without-room.md) | A briefed device trusted revoked devices whose orphans had found no room | fixed |
+| [2452](bugs/bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | open |
+| [2453](bugs/bug-2453-a-thiefs-orphans-delay-briefings.md) | A distant thief's orphans delay every briefing | open |
+| [2454](bugs/bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | open |
+| [2460](bugs/bug-2460-asset-tags-hide-a-second-ticket.md) | A list of asset tags hides a second ticket | open |
+| [2461](bugs/bug-2461-a-heading-of-joined-words.md) | `enroll-all` passes over a column called "TeamName" | open |
+| [2462](bugs/bug-2462-an-erased-code-is-read.md) | A QR code that was erased from a picture is read | open |
+| [2500](bugs/bug-2500-a-linked-key-stays-behind.md) | `join` and `key --passphrase` left the secret behind a linked `secret.key` | fixed |
+| [2501](bugs/bug-2501-a-bare-consent-is-not-reviewed.md) | The library's `enroll`, and the API's without a request, took a known or revoked key | fixed |
+| [2502](bugs/bug-2502-an-apps-paper-spares-earlier-keys.md) | An app's paper left the device's earlier keys trusted | fixed |
+| [2503](bugs/bug-2503-a-widened-store-is-declared-current.md) | `declare-current` made a widened store a witness for scopes that it had never seen | fixed |
+| [2504](bugs/bug-2504-a-damaged-store-is-declared-current.md) | `declare-current` makes a witness of a store that has noticed a loss | open |
+| [2550](bugs/bug-2550-a-rescue-undoes-its-own-admins-removal.md) | A rescue put back a revoked tablet that its own fallen admin had dropped | fixed |
+| [2551](bugs/bug-2551-erase-takes-the-present-secret.md) | `key --erase` erased the present secret | fixed |
+| [2552](bugs/bug-2552-a-staged-secret-outlasts-a-move.md) | A killed command's copy of a secret outlasted every move, once the key was linked | fixed |
+| [2553](bugs/bug-2553-erased-through-a-dangling-link.md) | `key --erase` called a secret erased whose volume was away | fixed |
+| [2554](bugs/bug-2554-a-json-preview-names-no-other-key.md) | `--json revoke --preview` named none of a device's other keys | fixed |
+| [2555](bugs/bug-2555-compact-hides-a-later-key.md) | After `compact`, an empty list of later keys is called complete | open |
+| [2556](bugs/bug-2556-a-lost-manifest-hides-a-widening.md) | A widened store that has lost its manifest can be declared current | open |
+| [2601](bugs/bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | A complete meeting leaves a quiet revocation behind | open |
+| [2602](bugs/bug-2602-witnesses-of-one-branch-need-an-operator.md) | After a boot, witnesses of one branch leave a device needing its operator | open |
+| [2603](bugs/bug-2603-no-witness-is-left.md) | A device that has kept a copy needs its operator if no whole witness is left | open |
+| [2604](bugs/bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | open |
+| [2605](bugs/bug-2605-a-full-tablet-makes-every-restart-a-boot.md) | One full tablet anywhere makes every restart count as a boot | open |
+| [2606](bugs/bug-2606-seventeen-full-subtrees.md) | Seventeen full subtrees make every meeting `cut` | fixed |
+| [2607](bugs/bug-2607-a-lone-depots-only-witness.md) | A revoked thief is a lone depot's only witness, for itself | open |
+| [2650](bugs/bug-2650-no-key-had-two-sponsors.md) | The checkers gave no key two sponsors | partly fixed |
+| [2651](bugs/bug-2651-a-void-request-is-enrolled.md) | A void request is enrolled | open |
+| [2652](bugs/bug-2652-a-removed-member-is-allowed-again.md) | A removed member is allowed again, although nobody added him | open |
+| [2653](bugs/bug-2653-a-judge-knows-more-than-a-wiped-device.md) | The history checker demanded a reason that a wiped device cannot know | fixed |
+| [2700](bugs/bug-2700-the-console-starts-a-team-that-exists.md) | The console signs a first roster unasked, and shuts a team out | fixed |
+| [2701](bugs/bug-2701-a-removal-is-called-an-addition.md) | Settling a conflict, a removal is called an addition | fixed |
+| [2702](bugs/bug-2702-a-failed-preview-stops-a-guardian.md) | A guardian who lacks a key's enrollment cannot agree in the console | fixed |
+| [2703](bugs/bug-2703-a-phones-link-outlives-the-next.md) | A phone's console outlives the next link | fixed |
+| [2704](bugs/bug-2704-the-console-revokes-an-unshown-subkey.md) | The console's rescue revokes a subkey that it never showed | fixed |
+| [2705](bugs/bug-2705-the-console-on-a-partial-device.md) | The console says false things of scopes that are not kept | fixed |
+| [2706](bugs/bug-2706-a-search-hides-that-there-is-more.md) | The search for a stolen device lists 20 of 25 in silence | fixed |
+| [2707](bugs/bug-2707-the-console-knows-one-scope-of-two.md) | An admin of two teams can use the console for only one | fixed |
+| [2708](bugs/bug-2708-six-tabs-stop-the-console.md) | Six tabs stop the console, which blames the daemon | fixed |
+| [2709](bugs/bug-2709-the-console-claims-every-answer.md) | With `news_within`, the console says that it answers every question | fixed |
+| [2710](bugs/bug-2710-a-listener-cannot-open-again.md) | A listener that shuts its device down cannot open it again | fixed |
+| [2711](bugs/bug-2711-a-second-ticket-is-passed-over.md) | A second ticket that has lost its prefix is passed over | fixed |
+| [2712](bugs/bug-2712-a-misspelt-column.md) | `enroll-all` signs its rows without a misspelt column | fixed |
+| [2713](bugs/bug-2713-a-repeated-enroll-undoes-a-removal.md) | `enroll --team --yes`, run again, puts a removed member back | fixed |
+| [2714](bugs/bug-2714-inverted-codes-are-not-read.md) | An inverted or transparent QR code is not read | fixed |
+| [2715](bugs/bug-2715-one-of-several-codes.md) | Of several QR codes in a picture, one is taken in silence | partly fixed |
+| [2720](bugs/bug-2720-a-large-photo-is-too-much.md) | A photo of 64 million pixels is too much for the reader | fixed |
+| [2721](bugs/bug-2721-transparent-dark-squares.md) | A code whose dark squares are transparent is not read | fixed |
+| [2722](bugs/bug-2722-a-heading-of-several-words.md) | `enroll-all` passes over a column called "Team name" | fixed |
+| [2723](bugs/bug-2723-a-second-ticket-behind-many-keys.md) | A second ticket is still passed over behind 16 keys | partly fixed |
+| [2724](bugs/bug-2724-a-rescue-with-many-subkeys.md) | The console cannot rescue a device with 2,000 subkeys | fixed |
+| [2725](bugs/bug-2725-a-grey-code-on-grey.md) | The console does not read a transparent code in a middle shade | fixed |
+| [2751](bugs/bug-2751-a-late-copy-undoes-a-lower-removal.md) | `handover recover` undid a removal that its device held | fixed |
+| [2752](bugs/bug-2752-a-code-signs-a-key-left-out.md) | `--seen CODE` signed the key that the dry run had left out | fixed |
+| [2753](bugs/bug-2753-second-guardians-cannot-revoke.md) | The guardians under a second sponsor could not revoke | fixed |
+| [2754](bugs/bug-2754-a-late-copy-makes-a-conflict.md) | `handover recover` made a conflict that let in a member whom both admins had removed | fixed |
+| [2755](bugs/bug-2755-a-handover-shuts-a-subkey-out.md) | "costs nothing", and the revocation shut a subkey out of its team | fixed |
+| [2756](bugs/bug-2756-a-daemon-outlives-its-agent.md) | A daemon could not revoke once its ssh-agent had restarted | partly fixed |
+| [2757](bugs/bug-2757-a-move-ends-a-daemon-with-an-agent.md) | `join` ended a daemon that took its encrypted key from ssh-agent | fixed |
+| [2758](bugs/bug-2758-an-agent-cannot-open-a-welcome.md) | With a key in ssh-agent, `accept` dropped the members' secret in silence | partly fixed |
+| [2759](bugs/bug-2759-a-partial-device-asks-for-a-given-consent.md) | A partial device asked for a consent that was given and accepted | fixed |
+| [2770](bugs/bug-2770-a-copied-removal-counts-as-new.md) | `handover recover` took the copy of a removal for a new one | open |
+| [2771](bugs/bug-2771-a-handover-waits-for-the-leavers-subkey.md) | `handover status` waited for ever for the leaver's own subkey | fixed |
+| [2772](bugs/bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | open |
+| [2773](bugs/bug-2773-a-stale-partial-device-still-blames.md) | A partial device that was also stale still asked for a given consent | fixed |
+| [2774](bugs/bug-2774-a-late-copy-ignores-a-colleagues-addition.md) | `handover recover` shut out a member whom a colleague had put back | open |
+| [2775](bugs/bug-2775-a-subkey-is-sent-for-the-secret.md) | `accept` told every subkey to fetch the members' secret | fixed |
+| [2776](bugs/bug-2776-a-late-copy-drops-the-successors-member.md) | `handover recover` shuts out a member whom the successor has added | open |
+| [2777](bugs/bug-2777-two-late-copies-undo-a-removal.md) | Two admins who recover at once undo a removal that both hold | open |
+| [2780](bugs/bug-2780-an-earlier-addition-answers-a-removal.md) | `handover recover` lets a colleague's earlier addition undo a removal | fixed |
+| [2781](bugs/bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
+| [2782](bugs/bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
+| [2783](bugs/bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |

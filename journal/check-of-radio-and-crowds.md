@@ -20,3 +20,8 @@ With 200 callers a depot has about 200 threads, as on 0.2.0. Its anonymous memor
 | `a_meeting_in_which_too_much_changed…` | Sound by reading. Its first form was never committed, so the two could not be compared. It does not cover a metered link. |
 
 This check changed `forgeries_change_nothing_and_cost_little`. It draws form 4, which has become a piece, and failed on `Heard::Piece` after 4,573 cases: about one run in 20. It now allows that answer only for form 4 with a place below the count, and passed 100,000 cases. Its inputs and bounds are the same.
+
+## The corrections, checked in turn
+
+A second independent check accepted the change to `forgeries_change_nothing_and_cost_little`, by reading. The lobby kept no place, and six radios fell silent in the end.
+It found that the lobby's correction let keyless callers cut carriers, so that was undone, and it found bug 2355. One lead is untraced: beside 220 stalled calls, 26 of 84 carriers failed at the default `max_meetings`.

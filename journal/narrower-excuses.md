@@ -13,6 +13,8 @@ A reading of what had been weakened since 0.1.0 found that the judges passed bro
 | | excuse an operator after any power cut or disk trouble | needs harm to every disk | planted: `second-word-never-comes` |
 | | not notice that an operator handed revocations in again | judges that too | |
 
+The judge of the contract catches the two planted bugs in seeds 2 and 6, both as `TheftStaysLocal`. So the second does not yet show that the rule on operators can fail; the blank seals below did.
+
 ## What then failed
 
 | | |
