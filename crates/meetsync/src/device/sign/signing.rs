@@ -143,6 +143,17 @@ impl Device {
         self.keep_while_live(std::slice::from_ref(&fact), &[largest.subtree()]).map(|()| fact)
     }
 
+    /// Whether any enrollment of `key` names this device as a guardian.
+    pub fn is_guardian_of(&self, key: &Key) -> Result<bool, Error> {
+        let trust = self.trust()?;
+        for grant in trust.all_grants(key)? {
+            if grant?.guardians.keys.contains(&self.key()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Finds the way for this device to revoke `key` that needs no cosigners, or else by the guardians of
     /// its live enrollment in the highest role that has been held longest: the key's thief can give it others.
     /// Within a role, one that names this device as a guardian comes first.

@@ -135,12 +135,7 @@ fn is_guardian(device: &Device, plan: &RevocationPlan) -> Result<bool, meetsync:
     if plan.guardians.keys.contains(&device.key()) {
         return Ok(true);
     }
-    for grant in device.trust()?.all_grants(&plan.key)? {
-        if grant?.guardians.keys.contains(&device.key()) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    device.is_guardian_of(&plan.key)
 }
 
 /// Revokes a key, for good.
