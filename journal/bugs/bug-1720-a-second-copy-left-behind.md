@@ -25,9 +25,17 @@ A start unites every copy that it can find into the new place, syncs that, and o
 
 **Cost.** A changed setting on a full disk stops the start until there is room or the setting is put back. A bad sector under the pointer stops it until the file is deleted. A name or an alarm from an earlier stay comes back with that folder.
 
-**What is left.** With a changed setting and an old or lost store, the copy is still missed if the pointer is lost too. So it is if the former folder is not mounted, and either the device's folder was renamed or the new folder has an earlier copy. That looks the same as a move to another machine, or a folder that the host has moved itself.
+## A lost pointer, and a folder that is not mounted
 
-The tests are in `test_moved_second_copy.py` and `seals/moving.rs`. Two in the first are marked: the lost pointer, and the unmounted folder with an earlier copy.
+The bar now [repeats the pointer](bug-2260-a-restore-undoes-the-pointer.md), so either may be lost.
+
+A former folder that is not mounted, beside the copy of an earlier stay, looked like a folder that the host had moved. So the folder now holds the path under which it was last used, in `last-path`. Unless that is the missing one, the start is refused. Always to refuse would have stopped an app that moves its folder. The folder's inode would not outlast a move to another volume.
+
+**What is left.** The copy is still missed if the setting changes, the store is lost, the former folder is not mounted, and the device's own folder has a new path, all between two starts.
+Take that history, and one in which an app is restored on a new iPhone: its container has a new path, and the second folder was rightly in no backup. In both, the pointer and the bar were written under another path, and name a folder that is not there. In the second it never will be, and no person can delete a file, so a refusal would stop that app for good.
+A device that has not yet started with this release has no bar, and is as before.
+
+The tests are in `test_moved_second_copy.py`, `test_lost_pointer.py` and `seals/moving.rs`. The last case has a marked one in the first.
 
 ## Measured before the fix
 
@@ -40,7 +48,3 @@ On real daemons of `215e0d4c`, a whole, old or lost store was combined with each
 | is changed, with no such start | **5**, and one refuses to start |
 
 The five are an old store with any of the three mishaps, and a lost one with the last two. So each takes the change and two faults, all between two starts. The first table lacks two of them: an old store with a renamed folder or a lost pointer.
-
-## On the real program
-
-With a changed setting, a lost store and a lost pointer, the thief still gets a yes. The marked test is in `test_lost_pointer.py`.

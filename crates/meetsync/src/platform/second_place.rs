@@ -1,7 +1,8 @@
 //! Where the second copy was at the last start.
 //!
-//! Unless it lies beside the store, a **pointer** says where it is. An empty file, the **bar**, then has the name of the
-//! folder beside the store, so that a release that knows no pointer cannot begin an empty second copy there.
+//! Unless it lies beside the store, a **pointer** says where it is. A file, the **bar**, then has the name of the folder
+//! beside the store, so that a release that knows no pointer cannot begin an empty second copy there. Restores leave that
+//! name alone, so the bar repeats the pointer, with a checksum.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -9,9 +10,12 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
+
 use super::second_folder::beside;
 
-/// A folder that a pointer names.
+/// A folder that the pointer or the bar names.
+#[derive(PartialEq)]
 pub(crate) struct FormerPlace {
     pub folder: PathBuf,
     /// False if the device's folder has been copied or renamed since, perhaps to a machine that never had that folder.
@@ -36,21 +40,20 @@ impl Pointer {
     }
 
     pub fn read(&self) -> io::Result<Option<FormerPlace>> {
-        match fs::read(&self.path) {
-            Ok(bytes) => Ok(Some(self.parse(&bytes))),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(io::Error::other(format!(
-                "could not read {}, which says where the second copy is: {error}. If that lasts, set \
-                 never_restored as it was at the last start, and delete the file",
-                self.path.display()
-            ))),
-        }
+        Ok(read_if_there(&self.path)?.map(|bytes| self.parse(&bytes)))
+    }
+
+    /// A damaged bar names nothing.
+    pub fn read_bar(&self) -> io::Result<Option<FormerPlace>> {
+        let bytes = if self.default.is_dir() { None } else { read_if_there(&self.default)? };
+        let parts = bytes.as_deref().and_then(<[u8]>::split_last_chunk);
+        Ok(parts.filter(|(text, sum)| checksum(text) == **sum).map(|(text, _)| self.parse(text)))
     }
 
     /// The first line is the path under which it was written.
     fn parse(&self, bytes: &[u8]) -> FormerPlace {
         let path = |bytes| Path::new(OsStr::from_bytes(bytes));
-        let own = bytes.strip_prefix(&*self.first_line());
+        let own = bytes.strip_prefix(&*self.text(Path::new("")));
         let folder = own.map(|place| path(place).into()).unwrap_or_else(|| {
             let mut lines = bytes.splitn(2, |byte| *byte == b'\n');
             let [written_as, place] = [(); 2].map(|()| path(lines.next().unwrap_or_default()));
@@ -61,25 +64,22 @@ impl Pointer {
         FormerPlace { folder: resolved(&folder), is_expected: own.is_some() }
     }
 
-    fn first_line(&self) -> Vec<u8> {
-        [self.path.as_os_str().as_bytes(), b"\n"].concat()
+    fn text(&self, place: &Path) -> Vec<u8> {
+        [self.path.as_os_str().as_bytes(), b"\n", place.as_os_str().as_bytes()].concat()
     }
 
-    /// Frees the folder's name, if `place` needs it.
-    pub fn make_way_for(&self, place: &Path) -> io::Result<()> {
-        if self.default.is_file() && place.ancestors().any(|it| resolved(it) == self.default) {
-            fs::remove_file(&self.default)?;
-        }
-        Ok(())
+    /// What a person must delete to give up the folders that they name.
+    pub fn files(&self) -> String {
+        [&self.path, &self.default].iter().filter(|it| it.is_file()).map(|it| it.display()).join(" and ")
+    }
+
+    /// Where a copy that comes back beside the store is gathered while the bar stays.
+    pub fn returning(&self) -> PathBuf {
+        self.default.with_extension("revocations-returning")
     }
 
     pub fn write(&self, place: &Path) -> io::Result<()> {
-        let staged = self.path.with_extension("revocations-at.new");
-        let mut file = fs::File::create(&staged)?;
-        file.write_all(&[&self.first_line(), place.as_os_str().as_bytes()].concat())?;
-        file.sync_all()?;
-        fs::rename(staged, &self.path)?;
-        self.sync_names()
+        self.replace(&self.path, &self.text(place))
     }
 
     pub fn remove(&self) -> io::Result<()> {
@@ -88,18 +88,45 @@ impl Pointer {
     }
 
     /// Puts the bar in the folder's place. It fails unless that folder is empty or gone.
-    pub fn bar_default(&self) -> io::Result<()> {
-        if self.default.is_file() {
-            return Ok(());
-        }
+    pub fn write_bar(&self, place: &Path) -> io::Result<()> {
         if self.default.is_dir() {
             fs::remove_dir(&self.default)?;
         }
-        fs::File::create_new(&self.default)?;
+        if !self.default.is_file() {
+            // This much needs no room.
+            fs::File::create_new(&self.default)?;
+            self.sync_names()?;
+        }
+        let text = self.text(place);
+        self.replace(&self.default, &[&text[..], &checksum(&text)].concat())
+    }
+
+    fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
+        let staged = self.path.with_extension("revocations-at.new");
+        let mut file = fs::File::create(&staged)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(staged, path)?;
         self.sync_names()
     }
 
-    fn sync_names(&self) -> io::Result<()> {
+    pub fn sync_names(&self) -> io::Result<()> {
         fs::File::open(self.path.with_file_name(""))?.sync_all()
+    }
+}
+
+fn checksum(text: &[u8]) -> [u8; 4] {
+    crc32fast::hash(text).to_le_bytes()
+}
+
+fn read_if_there(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(Some(bytes)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(io::Error::other(format!(
+            "could not read {}, which says where the second copy is: {error}. If that lasts, set \
+             never_restored as it was at the last start, and delete the file",
+            path.display()
+        ))),
     }
 }

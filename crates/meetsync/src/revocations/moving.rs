@@ -3,8 +3,10 @@
 //! A former folder may hold revocations that the store has lost since the last start. Each proves itself, so all copies are
 //! united, and only then does the [`Pointer`] move. A start that fails or is killed before that does it all again.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,13 +14,16 @@ use itertools::Itertools;
 
 use super::{CopyFile, HomeFile};
 use crate::platform::{Disk, Folder, FormerPlace, Platform, Pointer, SEAL, SecondFolder, resolved};
-use crate::store::{Result, remove_if_there};
+use crate::store::{Result, files, remove_if_there};
 
 /// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
 const WITH_REVOCATIONS: [&str; 3] = ["revocations-", "home-", "spare-"];
 /// The device's other files there, in any release.
-const WITHOUT_REVOCATIONS: [&str; 6] = [SEAL, MOVING, "at-rest", "awaited", "dropped-keys", "given-up"];
+const WITHOUT_REVOCATIONS: [&str; 7] =
+    [SEAL, MOVING, LAST_PATH, "at-rest", "awaited", "dropped-keys", "given-up"];
 const MOVING: &str = "moving";
+/// The path under which a folder was last in use. It shows that the host has moved the folder itself.
+const LAST_PATH: &str = "last-path";
 const MEND: &str = "Mend that, or put never_restored back if you have changed it";
 
 impl Platform {
@@ -52,40 +57,79 @@ fn follow(
     place: &Path,
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
 ) -> io::Result<Arc<dyn Disk>> {
-    let named = pointer.read()?;
-    pointer.make_way_for(place)?;
+    let (barred, pointed) = (pointer.read_bar()?, pointer.read()?);
+    // Either may be the later one: a restore puts the pointer back, and release 0.2.0 moves nothing else.
+    let take_both = |second: &Arc<dyn Disk>, place: &Path| -> io::Result<bool> {
+        let mut has_taken = false;
+        for former in barred.iter().chain(&pointed).dedup().filter(|former| former.folder != place) {
+            has_taken |= take_named(former, barred.as_ref() == Some(former), pointer, second, place)
+                .map_err(|error| refusal(&former.folder, place, pointer, &error))?;
+        }
+        Ok(has_taken)
+    };
+    make_way(pointer, place, take_both)?;
     let second: Arc<dyn Disk> = Arc::new(lock(place)?);
     let (place, default) = (resolved(place), resolved(&pointer.default));
-    let has_moved = *named.as_ref().map_or(&default, |former| &former.folder) != place;
-    let mut has_taken = false;
-    if let Some(former) = named.as_ref().filter(|_| has_moved) {
-        has_taken |= take_named(former, pointer, &second, &place)
-            .map_err(|error| refusal(&former.folder, &place, pointer, &error))?;
-    }
-    // A release that knows no pointer may have used it, whatever the pointer says.
-    if place != default {
+    let mut has_taken = take_both(&second, &place)?;
+    let here = Some(FormerPlace { folder: place.clone(), is_expected: true });
+    let noted = if place == default {
+        if pointed.is_some() { pointer.remove() } else { Ok(()) }
+    } else {
+        // A release that knows no pointer may have used it, whatever the pointer says.
+        let has_moved = pointed.as_ref().is_none_or(|former| former.folder != place);
         let take_default = || take_files(&default, &files_in(&default)?, has_moved, &second, &place);
-        has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))?;
-    }
-    if has_moved || named.is_some_and(|former| !former.is_expected) {
-        let noted = if place == default { pointer.remove() } else { pointer.write(&place) };
-        if let Err(error) = noted {
-            let why =
-                format!("could not note in {} where the second copy is: {error}", pointer.path.display());
-            // A later start would take the copy that is left behind for the latest.
-            if has_moved && has_taken {
-                return Err(io::Error::other(format!("{why}. {MEND}")));
-            }
-            tracing::warn!("{why}");
+        has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))? && has_moved;
+        let noted = if pointed == here { Ok(()) } else { pointer.write(&place) };
+        noted.and_then(
+            |()| if barred.is_none() || barred == here { Ok(()) } else { pointer.write_bar(&place) },
+        )
+    };
+    if let Err(error) = noted {
+        let why = format!("could not note in {} where the second copy is: {error}", pointer.path.display());
+        // A later start would take the copy that is left behind for the latest.
+        if has_taken {
+            return Err(io::Error::other(format!("{why}. {MEND}")));
         }
+        tracing::warn!("{why}");
+    } else if place != default {
+        // All has arrived, so this may be left to a later start.
+        let tidy = || -> Result<()> {
+            if last_path(&place).ok().flatten().as_ref() != Some(&place) {
+                files::replace(&*second, LAST_PATH, place.as_os_str().as_bytes())?;
+            }
+            if barred.is_some() && pointer.returning().is_dir() {
+                empty(&pointer.returning()).and_then(|()| fs::remove_dir(pointer.returning()))?;
+            }
+            Ok(())
+        };
+        tidy().unwrap_or_else(|error| tracing::warn!(%error, "could not finish moving the second copy"));
     }
-    // All has arrived, so this may be left to a later start.
     if place != default
-        && let Err(error) = empty(&default).and_then(|()| pointer.bar_default())
+        && barred.is_none()
+        && let Err(error) = empty(&default).and_then(|()| pointer.write_bar(&place))
     {
         tracing::warn!(%error, folder = %default.display(), "could not remove the former folder of the second copy");
     }
     Ok(second)
+}
+
+/// Lifts the bar, if `place` needs its name, but not before a folder with all the revocations is ready to take that name.
+fn make_way(
+    pointer: &Pointer,
+    place: &Path,
+    fill: impl FnOnce(&Arc<dyn Disk>, &Path) -> io::Result<bool>,
+) -> io::Result<()> {
+    let (default, returning) = (&pointer.default, pointer.returning());
+    if default.is_file() && place.ancestors().any(|it| resolved(it) == *default) {
+        fill(&(Arc::new(Folder::lock(&returning)?) as _), &returning)?;
+        fs::remove_file(default)?;
+    }
+    // A kill may have come in between, or a person may have deleted the bar.
+    if returning.try_exists()? && !default.try_exists()? {
+        fs::rename(returning, default)?;
+        pointer.sync_names()?;
+    }
+    Ok(())
 }
 
 /// It says how to do without `former` only if that cannot be read, and never has a copy deleted.
@@ -99,7 +143,7 @@ fn refusal(former: &Path, place: &Path, pointer: &Pointer, error: &dyn std::fmt:
     let last_resort = if former == resolved(&pointer.default) {
         format!("rename {}", pointer.default.display())
     } else {
-        format!("delete {}", pointer.path.display())
+        format!("delete {}", pointer.files())
     };
     io::Error::other(format!(
         "could not read {}, which may have revocations that the store has lost: {error}. {MEND}. If it is past \
@@ -119,18 +163,34 @@ fn unreadable(folder: &Path) -> Option<(PathBuf, io::Error)> {
     }
 }
 
-fn take_named(former: &FormerPlace, pointer: &Pointer, second: &Arc<dyn Disk>, place: &Path) -> Result<bool> {
+fn take_named(
+    former: &FormerPlace,
+    is_barred: bool,
+    pointer: &Pointer,
+    second: &Arc<dyn Disk>,
+    place: &Path,
+) -> Result<bool> {
     let names = match files_in(&former.folder) {
         Err(error) if error.kind() == ErrorKind::PermissionDenied && !former.is_expected => Vec::new(),
         names => names?,
     };
-    // If only the new folder has a copy, the host has moved it there, or the pointer is damaged.
-    if names.is_empty() && former.is_expected && files_in(place)?.is_empty() {
-        let pointer = pointer.path.display();
+    // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
+    if names.is_empty()
+        && former.is_expected
+        && (files_in(place)?.is_empty() || (is_barred && last_path(place)?.as_ref() != Some(&former.folder)))
+    {
+        let pointer = pointer.files();
         let why = format!("it is not there. Mount its volume, or delete {pointer} if it is gone for good");
         return Err(io::Error::other(why).into());
     }
     take_files(&former.folder, &names, true, second, place)
+}
+
+fn last_path(folder: &Path) -> io::Result<Option<PathBuf>> {
+    match fs::read(folder.join(LAST_PATH)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        bytes => Ok(Some(resolved(Path::new(OsStr::from_bytes(&bytes?))))),
+    }
 }
 
 /// Those with revocations. A folder that is not there has none.

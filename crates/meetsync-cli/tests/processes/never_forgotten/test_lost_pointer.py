@@ -3,7 +3,6 @@
 import unittest
 
 import test_moved_second_copy as moved
-from known_issues import known_issue
 from support import ProcessTest
 
 
@@ -11,7 +10,6 @@ class LostPointer(ProcessTest):
     keep_it_in = moved.MovedSecondCopy.keep_it_in
     assert_the_thief_stays_out = moved.MovedSecondCopy.assert_the_thief_stays_out
 
-    @known_issue(1720, "the thief gets the exit code 0")
     def test_a_changed_place_a_lost_store_and_a_lost_pointer(self):
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=lambda depot: (depot.dir / "store.revocations-at").unlink())
 

@@ -114,22 +114,31 @@ class MovedSecondCopy(ProcessTest):
         refusal = root.run("status")
         self.assertEqual(refusal.returncode, ERROR)
         [to_delete] = re.findall("delete (.*) to start without it", refusal.stderr)
-        os.remove(to_delete)
+        for file in to_delete.split(" and "):
+            os.remove(file)
         self.assertIn("it was revoked", root.run("explain", thief.key).stdout)
 
-    @known_issue(1720, "the thief gets the exit code 0")
     def test_a_changed_place_a_lost_store_and_a_lost_pointer(self):
         def lose(depot):
             (depot.dir / "store.revocations-at").unlink()
 
         self.assert_the_thief_stays_out("../second", loses_store=True, mishap=lose)
 
-    @known_issue(1720, "the thief gets the exit code 0")
     def test_an_earlier_place_a_lost_store_and_a_former_folder_that_is_not_mounted(self):
-        def unmount(_):
+        def unmount(depot):
             (self.home / "first").rename(self.home / "unmounted")
+            if "Mount its volume" in depot.run("status").stderr:
+                (self.home / "unmounted").rename(self.home / "first")
 
         self.assert_the_thief_stays_out("../second", loses_store=True, was_there=True, mishap=unmount)
+
+    @known_issue(1720, "the thief gets the exit code 0")
+    def test_a_renamed_folder_a_lost_store_and_a_former_folder_that_is_not_mounted(self):
+        def rename_and_unmount(depot):
+            depot.dir = depot.dir.rename(self.home / "renamed")
+            (self.home / "first").rename(self.home / "unmounted")
+
+        self.assert_the_thief_stays_out("../second", loses_store=True, mishap=rename_and_unmount)
 
     def assert_it_outlasts(self, restoring):
         root = self.founder().serve()

@@ -4,7 +4,6 @@ import shutil
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, ProcessTest
 
 UNPACK = "tar -C backup --exclude store.revocations -cf - . | tar -C depot -xf -"
@@ -40,11 +39,9 @@ class RestoredPointer(ProcessTest):
             check = depot.run("check", thief.key)
             self.assertEqual(check.returncode, NO, f"the thief gets the exit code {check.returncode}")
 
-    @known_issue(2260, "the thief gets the exit code 0")
     def test_a_backup_from_before_a_change_overwrites_the_pointer(self):
         self.assert_the_thief_stays_out("../first", UNPACK)
 
-    @known_issue(2260, "the thief gets the exit code 0")
     def test_a_backup_from_before_the_setting_replaces_all_but_the_bar(self):
         self.assert_the_thief_stays_out("", f"{CLEAR}; {UNPACK}")
 
@@ -65,7 +62,6 @@ class FailedMove(ProcessTest):
         self.assertIn("Mount its volume", root.run("status").stderr)
         self.assertTrue((root.dir / "store.revocations").is_file(), "nothing keeps release 0.1.0 out")
 
-    @known_issue(2261, "nothing keeps release 0.1.0 out")
     def test_back_beside_the_store(self):
         self.assert_the_bar_stays("")
 

@@ -132,7 +132,7 @@ fn a_move_waits_for_a_former_folder_that_is_not_mounted() {
         assert!(start(&net, &home, "b").is_err_and(|error| error.to_string().contains("Mount its volume")));
         match comes_back_as {
             Some(place) => fs::rename(home.path("unmounted"), home.path(place)).unwrap(),
-            None => fs::remove_file(home.path(POINTER)).unwrap(),
+            None => [POINTER, DEFAULT].iter().for_each(|file| fs::remove_file(home.path(file)).unwrap()),
         }
         assert_eq!(remembers(&net, &home, "b"), comes_back_as.is_some());
     }
@@ -147,6 +147,47 @@ fn a_pointer_that_cannot_be_read_does_not_count_as_none() {
     assert!(start(&net, &home, "").is_err_and(|error| error.to_string().contains("could not read")));
     fs::remove_file(pointer).unwrap();
     assert!(remembers(&net, &home, ""));
+}
+
+#[test]
+fn a_damaged_bar_stops_no_start_and_is_written_again() {
+    let net = Network::new();
+    let home = informed(&net, &["a"]);
+    let mut bar = fs::read(home.path(DEFAULT)).unwrap();
+    *bar.iter_mut().nth_back(4).unwrap() ^= 2;
+    fs::write(home.path(DEFAULT), bar).unwrap();
+    assert!(remembers(&net, &home, "a"));
+    home.remove("home/store");
+    fs::remove_file(home.path(POINTER)).unwrap();
+    assert!(remembers(&net, &home, "b"));
+}
+
+#[test]
+fn a_kill_just_after_the_bar_is_lifted_loses_nothing() {
+    let net = Network::new();
+    for place in ["", "b"] {
+        let home = informed(&net, &["a", ""]);
+        fs::rename(home.path(DEFAULT), home.path("home/store.revocations-returning")).unwrap();
+        home.remove("home/store");
+        assert!(remembers(&net, &home, place));
+    }
+}
+
+/// As at each update of an app on iOS. Release 0.2.0 leaves neither the bar nor the folder's path.
+#[test]
+fn a_device_starts_after_both_its_folders_were_moved_together() {
+    let net = Network::new();
+    for missing in [&[][..], &["a/last-path"], &["a/last-path", DEFAULT]] {
+        let home = informed(&net, &["a"]);
+        missing.iter().for_each(|file| fs::remove_file(home.path(file)).unwrap());
+        fs::create_dir(home.path("new")).unwrap();
+        for folder in ["home", "a"] {
+            fs::rename(home.path(folder), home.path("new").join(folder)).unwrap();
+        }
+        let platform = Platform::with_never_restored(&home.path("new/home/store"), &home.path("new/a"));
+        let device = Device::open(platform.unwrap(), net.teams[0][4].identity(), settings()).unwrap();
+        assert!(is_revoked(&device, &net.teams[2][0]));
+    }
 }
 
 /// Release 0.2.0 leaves it so, and so does a kill.
