@@ -14,7 +14,8 @@ use super::Seal;
 use crate::fact::Key;
 use crate::fact::limits::MAX_CHAIN;
 use crate::platform::{Clock, Disk};
-use crate::store::{Result, Store, Subtree, View, read_note, remove_if_there, write_note};
+use crate::store::files::{is_there, read_note_if_there};
+use crate::store::{Result, Store, Subtree, View, remove_if_there, write_note};
 use renewal::Writing;
 use retrying::{OF_COPY, OF_STORE};
 
@@ -56,14 +57,18 @@ impl Seals {
     ) -> Self {
         // One that cannot be read may be broken, and the renewal that follows would hide that for good.
         let read = |disk: &dyn Disk| Seal::read(disk).or_else(|_| Seal::read(disk)).ok()?.ok();
-        let (of_store, of_copy) = (read(&*disk), second_disk.as_deref().map(read));
-        let is_copy = of_copy.as_ref().is_some_and(|of_copy| of_copy.is_none() || of_store.is_none());
-        let is_broken = of_store.is_none();
-        let Seal { vouched_in, repeats, provided_by, .. } = of_store.unwrap_or_default();
-        let (repeats, provided_by) = match !is_broken && repeats.is_empty() && provided_by.is_empty() {
-            true => read_note(&*disk, SOURCES).unwrap_or_default(),
-            false => (repeats, provided_by),
+        // A device that cannot say on whose word it has caught up must do that again.
+        let with_sources = |seal: Seal| {
+            if seal.has_sources() {
+                return Some(seal);
+            }
+            let read = || read_note_if_there(&*disk, SOURCES);
+            let (repeats, provided_by) = read().or_else(|_| read()).ok()?.unwrap_or_default();
+            Some(Seal { repeats, provided_by, ..seal })
         };
+        let (of_store, of_copy) = (read(&*disk).and_then(with_sources), second_disk.as_deref().map(read));
+        let is_copy = of_copy.as_ref().is_some_and(|of_copy| of_copy.is_none() || of_store.is_none());
+        let Seal { vouched_in, repeats, provided_by, .. } = of_store.unwrap_or_default();
         // A second copy that speaks for a lost store must also say on whose word it was filled.
         let of_copy = of_copy.flatten().unwrap_or_default();
         let repeats = if repeats.is_empty() { of_copy.repeats } else { repeats };
@@ -158,7 +163,12 @@ impl Seals {
     pub fn doubt_earlier_confirmation(&self, store: &Store, own: &[Key]) -> Result<()> {
         let mut chain = match store.read_note(FIRST_CHAIN) {
             Some(chain) => chain,
-            None if store.disk().open(Store::CONFIRMED_AGAIN).is_err() => return Ok(()),
+            // A note that cannot be read is made again.
+            None if !is_there(store.disk(), Store::CONFIRMED_AGAIN)?
+                && !is_there(store.disk(), FIRST_CHAIN)? =>
+            {
+                return Ok(());
+            }
             None if store.is_confirmed() => Self::first_chain(store)?,
             None => Vec::new(),
         };

@@ -75,8 +75,9 @@ impl CopyFile {
     }
 
     /// Whether the file's times show that it was put back, as from a backup that has no seal.
-    pub fn was_put_back(&self) -> bool {
-        files::is_copy(&*self.disk, &self.name) || files::is_dated_ahead(&*self.disk, &self.name)
+    pub fn was_put_back(&self) -> Result<bool> {
+        let file = files::open(&*self.disk, &self.name)?;
+        Ok(file.is_copy()? || file.is_dated_ahead()?)
     }
 
     /// Reads the whole file, and returns whether it is as it was written.

@@ -314,7 +314,7 @@ impl SecondCopy {
             let Some(last) = file.read_checkpoint()? else { return Ok(false) };
             // Damage has cost nothing while the store holds all that the copy ever did.
             Ok(last.unread_before == 0
-                && !file.was_put_back()
+                && matches!(file.was_put_back(), Ok(false))
                 && (store.has_passed(view, &last)? || file.is_intact()?))
         })?;
         match state.file_to_read(store).read_checkpoint()? {

@@ -79,6 +79,22 @@ fn nor_is_a_device_from_the_thiefs_snapshot_whichever_one_file_it_loses() {
 }
 
 #[test]
+fn nor_is_one_that_has_no_seal_and_cannot_read_its_sources() {
+    let net = Network::new();
+    let (stolen, relay) = (&net.teams[2][5], &net.teams[21][4]);
+    for is_fresh in [true, false] {
+        let mut platform = provisioned(&net, &net.device(stolen, &[]), relay, is_fresh);
+        platform.second_disk = Some(Arc::new(MemoryDisk::default()));
+        platform.disk.remove("seal").unwrap();
+        platform.disk.open("sources").unwrap().write_at(&[0xff; 4], 0).unwrap();
+        let wiped = net.new_device(&net.teams[10][4]);
+        meet_thief(&net, &wiped, stolen, &[]);
+        meet(&net, &wiped, &Device::open(platform, relay.identity(), settings()).unwrap());
+        assert_no_yes(&wiped, stolen);
+    }
+}
+
+#[test]
 fn wiped_devices_from_one_snapshot_need_the_operators_word_on_one_of_them() {
     let net = Network::new();
     let (signer, stick) = (&net.teams[2][5], net.device(&net.teams[2][5], &[]));
