@@ -48,7 +48,7 @@ Three things differ from the plan:
 - It was to wait for a second of rest. That needs a timer in every host, and widens the window for a kill. Maintenance writes it at once.
 - So a limit on wear takes that place: after 32 in a row, meetings that bring nothing get one note in two minutes. That was [bug 2025](bugs/bug-2025-no-note-after-idle-meetings.md), and is gone.
 
-**What is left.** If neither folder takes any change, and both work again between maintenance's last try (every 10 s) and the start that follows a kill, the note survives news that no disk took. The bytes are those of a device that heard nothing (limit A).
+**What is left.** If neither folder takes any change, and both work again between maintenance's last try (every 10 s) and the start that follows a kill, the note survives news that no disk took. The bytes are those of a device that heard nothing (limit A). On Linux, [a flag in memory](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) now voids it.
 A stranger who keeps a connection open keeps the note away, which costs one meeting after a kill.
 
 **iOS** gets the rule for boots, so a start costs one meeting where it cost two. It gets no note: we know of no name for the boot that a sandboxed app can read, and an uptime without one could be a month off.

@@ -5,8 +5,14 @@ It then said that the key was trusted. The note from before the revocation was s
 
 The daemon and the bindings now try once more as they stop. The test is `an_orderly_stop_just_after_both_disks_have_healed_leaves_no_outdated_note`.
 
-After a kill before that next try, or a stop before the disks are mended, the yes remains. That is [limit A](../news-checked.md#the-note-that-no-disk-lets-go).
+## After a kill
 
-## On the real program
+**Partly fixed.** With strace failing every change of a file, a daemon gave no yes for the thief, was killed, and then said yes. So it did after a stop before the disks were mended.
 
-Still open. With strace failing every change of a file, a daemon gave no yes for the thief, was killed, and then said yes. The marked test is in `test_frozen_disks.py`. If only writes fail and the note can still be removed, the next start refuses, as it should.
+[The argument that this is forced](../news-checked.md#the-note-that-no-disk-lets-go) looked only at the disks. But a note counts only within one boot, so memory will do. If the note stays and the seals do not change, the device makes an empty file in `/dev/shm`, named after the note's stamp. A start resumes only if that folder is writable and has no such file. The test is in `test_frozen_disks.py`.
+
+A token that must exist would put a file there for every device at all times. To give up the note would raise the refusals from 0.4% to 5% or more.
+
+**Cost.** Two system calls at a start, and an empty file until the next boot for each such outage. Without a writable `/dev/shm`, a restart on Linux costs a meeting.
+
+**What is left.** Android gives an app no memory that outlasts its process, so there the argument holds. It also holds if `/dev/shm` is cleared in between, as at a user's last logout. The marked test is `a_kill_after_a_revocation_that_no_disk_and_no_memory_took_brings_back_no_yes`.

@@ -48,7 +48,8 @@ impl Note {
         };
         let (left, is_destroyed) = (read(), destroy(&*disk));
         let is_gone = is_destroyed || disk.open(FILE).is_err_and(|error| error.kind() == ErrorKind::NotFound);
-        let state = State { may_exist: !is_gone, ..State::default() };
+        let last_stamp = left.as_ref().map_or_else(Stamp::default, |(stamp, _)| *stamp);
+        let state = State { may_exist: !is_gone, last_stamp, ..State::default() };
         (Self { disk, state: state.into() }, left.filter(|_| is_destroyed))
     }
 
@@ -58,12 +59,12 @@ impl Note {
     }
 
     /// Calls `void_stamp` if the file has to stay, or has been taken away and so may come back.
-    fn remove(&self, void_stamp: impl FnOnce()) {
+    fn remove(&self, void_stamp: impl FnOnce(&Stamp)) {
         let state = &mut *self.state.lock();
         state.may_exist = state.may_exist && !destroy(&*self.disk);
         if !std::mem::replace(&mut state.is_stuck, state.may_exist) && state.may_exist {
             tracing::warn!("could not remove the note at rest");
-            void_stamp();
+            void_stamp(&state.last_stamp);
         }
     }
 
@@ -117,7 +118,17 @@ impl Ledger {
     }
 
     pub(crate) fn remove_note(&self) {
-        self.note.iter().for_each(|note| note.remove(|| self.seals().renew(self.store())));
+        self.note.iter().for_each(|note| note.remove(|stamp| self.void_stamp(stamp)));
+    }
+
+    fn void_stamp(&self, stamp: &Stamp) {
+        let before = self.seals().identities();
+        self.seals().renew(self.store());
+        if before.zip(self.seals().identities()).is_none_or(|(before, after)| before == after)
+            && let Err(error) = self.options.clock.expire(stamp)
+        {
+            tracing::debug!(%error, "could not void the note at rest without a disk");
+        }
     }
 
     pub(crate) fn remove_stuck_note(&self) {

@@ -3,7 +3,6 @@
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest, comes_to_hold
 
 NO_CHANGES = "inject=/^(unlink|rename|link|pwrite|ftruncate|fallocate):error=EROFS"
@@ -31,7 +30,6 @@ class FrozenDisks(ProcessTest):
     def test_control_sound_disks(self):
         self.assert_no_yes_comes_back(is_frozen=False)
 
-    @known_issue(1522, "a kill brought the yes back")
     def test_disks_that_take_no_change(self):
         self.assert_no_yes_comes_back(is_frozen=True)
 

@@ -58,6 +58,7 @@ impl Device {
     pub(in crate::device) fn resume(&self, left: LeftNote) {
         let Ok(view) = self.store().view() else { return };
         if self.stamp(&left.seals).ok().flatten() == Some(left.stamp)
+            && !self.clock().may_have_expired(&left.stamp)
             && self.make_room_for_agreements().is_ok()
         {
             let mut agreements = self.0.agreements.lock();

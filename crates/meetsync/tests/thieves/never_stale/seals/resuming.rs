@@ -157,6 +157,19 @@ fn a_kill_after_a_revocation_that_no_disk_took_brings_back_no_yes() {
     }
 }
 
+/// As on Android.
+#[test]
+#[should_panic(expected = "it has resumed")] // Known issue: bug 1522.
+fn a_kill_after_a_revocation_that_no_disk_and_no_memory_took_brings_back_no_yes() {
+    let net = Network::new();
+    let (home, device) = at_rest(&net);
+    home.faults.lock().killed_after = Some(0);
+    ARRIVALS[0](&net, &device);
+    drop(device);
+    home.heal();
+    assert!(!home.start().verdict(&net.teams[2][0].key(), None).is_ok_and(|it| it.value), "it has resumed");
+}
+
 #[test]
 fn a_note_that_cannot_be_removed_is_emptied_or_else_made_void_on_the_other_disk() {
     let net = Network::new();
