@@ -331,12 +331,27 @@ impl HomeFile {
         let free = self.disk.free_bytes()?;
         let is_tight =
             free.checked_sub(self.reserve).is_some_and(|spare| spare < self.size - size + self.size / 4);
-        match (if is_tight { self.size / TIGHT_PART } else { self.size }).saturating_sub(size) {
+        // The rest is only borrowed if it is taken from the reserve. The length shows that, also to a later start.
+        let (borrowed, part) = (self.size - 1, self.size / TIGHT_PART);
+        let borrows = free < self.reserve && size >= part;
+        let returnable = size.saturating_sub(self.end + part);
+        if borrows && size == borrowed && (free + returnable).saturating_sub(part / 2) >= self.reserve {
+            file.truncate(size - returnable).and_then(|()| file.sync())?;
+            return Err(StoreError::Full);
+        }
+        let wanted = if is_tight {
+            part
+        } else if borrows {
+            borrowed
+        } else {
+            self.size
+        };
+        match wanted.saturating_sub(size) {
             0 => {}
             missing if missing > free => return Err(StoreError::Full),
             missing => file.write_at(&vec![0; missing as usize], size).and_then(|()| file.sync())?,
         }
-        if is_tight { Err(StoreError::Full) } else { Ok(()) }
+        if wanted < self.size { Err(StoreError::Full) } else { Ok(()) }
     }
 
     /// Leaves it only `all`. Unless `in_place`, a crash leaves the old records or the new.

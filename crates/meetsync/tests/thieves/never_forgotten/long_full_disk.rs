@@ -116,7 +116,6 @@ fn a_new_home_does_not_bring_the_disk_into_its_reserve() {
 }
 
 #[test]
-#[should_panic(expected = "the home has kept the room")] // Known issue: bug 2152.
 fn nor_does_it_keep_a_disk_there_that_was_in_its_reserve_for_a_moment() {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
