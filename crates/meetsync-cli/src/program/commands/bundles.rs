@@ -19,6 +19,7 @@ use super::describe::{self, MAX_SHOWN, count};
 use super::facts::{self, AddSummary};
 use super::importing::Importer;
 use super::resuming::TakenParts;
+use super::sparing::SparingReserve;
 use super::{Context, consequences, unfinished};
 use crate::args::Export;
 use crate::failure::{Exit, Failure, Result};
@@ -56,8 +57,9 @@ fn export_all(context: &Context, path: &Path) -> Result<Exit> {
         context.output.advise(&format!("Wrote {}.", count(written.facts, "fact")));
         written
     } else {
-        let (written @ Written { facts, vouched }, bytes) =
-            unfinished::write_bundle(path, |file| write_all(&mut client, end, file, path))?;
+        let (written @ Written { facts, vouched }, bytes) = unfinished::write_bundle(path, |file| {
+            write_all(&mut client, end, SparingReserve::of(&context.folder, file).at(path)?, path)
+        })?;
         let text = format!("Wrote {} to {} ({}).", count(facts, "fact"), path.display(), HumanBytes(bytes));
         context.output.result(&json!({ "facts": facts, "bytes": bytes, "vouched": vouched }), &text)?;
         context.output.advise("On the other device, run `meetsync import` with that file.");

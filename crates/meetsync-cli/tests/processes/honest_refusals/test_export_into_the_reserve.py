@@ -4,7 +4,6 @@ import os
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from support import GIVE_UP_SECONDS, PROGRAM, ProcessTest
 
 # That leaves 1 MiB above the reserve.
@@ -31,7 +30,6 @@ class ExportIntoTheReserve(ProcessTest):
         self.assertEqual(done.returncode, 0, done.stderr[-500:])
         self.assertEqual(done.stdout.splitlines()[-1], "it signs")
 
-    @known_issue(2262, "it signs no more")
     def test_on_the_stores_disk(self):
         self.assert_it_signs_after_an_export_to("small/facts")
 
