@@ -31,7 +31,7 @@ The bar now [repeats the pointer](bug-2260-a-restore-undoes-the-pointer.md), so 
 
 A former folder that is not mounted, beside the copy of an earlier stay, looked like a folder that the host had moved. So the folder now holds the path under which it was last used, in `last-path`. Unless that is the missing one, the start is refused. Always to refuse would have stopped an app that moves its folder. The folder's inode would not outlast a move to another volume.
 
-**What is left.** The copy is still missed if the setting changes, the store is lost, the former folder is not mounted, and the device's own folder has a new path, all between two starts.
+**What is left.** The copy is still missed if the setting changes, the store is lost, the former folder is out of reach, and the device's own folder has a new path, all between two starts. Both folders must have been on one volume, since [a missing volume](bug-3050-a-start-without-the-card.md) stops the start.
 Take that history, and one in which an app is restored on a new iPhone: its container has a new path, and the second folder was rightly in no backup. In both, the pointer and the bar were written under another path, and name a folder that is not there. In the second it never will be, and no person can delete a file, so a refusal would stop that app for good.
 A device that has not yet started with this release has no bar, and is as before.
 

@@ -2,12 +2,13 @@
 //!
 //! Unless it lies beside the store, a **pointer** says where it is. A file, the **bar**, then has the name of the folder
 //! beside the store, so that a release that knows no pointer cannot begin an empty second copy there. Restores leave that
-//! name alone, so the bar repeats the pointer, with a checksum.
+//! name alone, so the bar repeats the pointer, with the folder's volume and a checksum.
 
 use std::ffi::OsStr;
 use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
@@ -28,8 +29,26 @@ pub(crate) struct Pointer {
     pub path: PathBuf,
 }
 
+/// Its end need not exist.
 pub(crate) fn resolved(path: &Path) -> PathBuf {
-    fs::canonicalize(path).unwrap_or_else(|_| path.into())
+    fs::canonicalize(path).unwrap_or_else(|_| match path.parent().zip(path.file_name()) {
+        Some((parent, name)) => resolved(parent).join(name),
+        None => path.into(),
+    })
+}
+
+/// Where a volume was mounted that has the second copy, and not the pointer.
+#[derive(PartialEq)]
+pub(crate) struct Volume(PathBuf);
+
+impl Volume {
+    pub fn is_mounted(&self) -> bool {
+        device_of(&self.0).is_some_and(|own| self.0.parent().and_then(device_of) != Some(own))
+    }
+}
+
+fn device_of(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok().map(|found| found.dev())
 }
 
 impl Pointer {
@@ -44,10 +63,23 @@ impl Pointer {
     }
 
     /// A damaged bar names nothing.
-    pub fn read_bar(&self) -> io::Result<Option<FormerPlace>> {
+    pub fn read_bar(&self) -> io::Result<(Option<FormerPlace>, Option<Volume>)> {
         let bytes = if self.default.is_dir() { None } else { read_if_there(&self.default)? };
         let parts = bytes.as_deref().and_then(<[u8]>::split_last_chunk);
-        Ok(parts.filter(|(text, sum)| checksum(text) == **sum).map(|(text, _)| self.parse(text)))
+        let Some((text, _)) = parts.filter(|(text, sum)| checksum(text) == **sum) else {
+            return Ok((None, None));
+        };
+        let mut fields = text.split(|byte| *byte == 0);
+        Ok((
+            fields.next().map(|text| self.parse(text)),
+            fields.next().map(|at| Volume(OsStr::from_bytes(at).into())),
+        ))
+    }
+
+    pub fn volume_of(&self, place: &Path) -> Option<Volume> {
+        let own = device_of(place);
+        let top = place.ancestors().take_while(|above| device_of(above) == own).last()?;
+        (own? != device_of(self.path.parent()?)?).then(|| Volume(top.into()))
     }
 
     /// The first line is the path under which it was written.
@@ -97,7 +129,10 @@ impl Pointer {
             fs::File::create_new(&self.default)?;
             self.sync_names()?;
         }
-        let text = self.text(place);
+        let mut text = self.text(place);
+        if let Some(Volume(at)) = self.volume_of(place) {
+            text.extend([b"\0", at.as_os_str().as_bytes()].concat());
+        }
         self.replace(&self.default, &[&text[..], &checksum(&text)].concat())
     }
 

@@ -57,7 +57,18 @@ fn follow(
     place: &Path,
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
 ) -> io::Result<Arc<dyn Disk>> {
-    let (barred, pointed) = (pointer.read_bar()?, pointer.read()?);
+    let ((barred, volume), pointed) = (pointer.read_bar()?, pointer.read()?);
+    // A copy that is begun under its mount point would be hidden when the volume is back.
+    if let Some(FormerPlace { folder, .. }) = &barred
+        && volume.as_ref().is_some_and(|volume| !volume.is_mounted())
+        && (*folder == resolved(place) || last_path(place)?.as_ref() != Some(folder))
+    {
+        return Err(io::Error::other(format!(
+            "the second copy was in {}: {}",
+            folder.display(),
+            not_there(pointer)
+        )));
+    }
     // Either may be the later one: a restore puts the pointer back, and release 0.2.0 moves nothing else.
     let take_both = |second: &Arc<dyn Disk>, place: &Path| -> io::Result<bool> {
         let mut has_taken = false;
@@ -80,9 +91,13 @@ fn follow(
         let take_default = || take_files(&default, &files_in(&default)?, has_moved, &second, &place);
         has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))? && has_moved;
         let noted = if pointed == here { Ok(()) } else { pointer.write(&place) };
-        noted.and_then(
-            |()| if barred.is_none() || barred == here { Ok(()) } else { pointer.write_bar(&place) },
-        )
+        noted.and_then(|()| {
+            if barred.is_none() || (barred == here && volume == pointer.volume_of(&place)) {
+                Ok(())
+            } else {
+                pointer.write_bar(&place)
+            }
+        })
     };
     if let Err(error) = noted {
         let why = format!("could not note in {} where the second copy is: {error}", pointer.path.display());
@@ -179,16 +194,19 @@ fn take_named(
         && former.is_expected
         && (files_in(place)?.is_empty() || (is_barred && last_path(place)?.as_ref() != Some(&former.folder)))
     {
-        let pointer = pointer.files();
-        let why = format!("it is not there. Mount its volume, or delete {pointer} if it is gone for good");
-        return Err(io::Error::other(why).into());
+        return Err(not_there(pointer).into());
     }
     take_files(&former.folder, &names, true, second, place)
 }
 
+fn not_there(pointer: &Pointer) -> io::Error {
+    let files = pointer.files();
+    io::Error::other(format!("it is not there. Mount its volume, or delete {files} if it is gone for good"))
+}
+
 fn last_path(folder: &Path) -> io::Result<Option<PathBuf>> {
     match fs::read(folder.join(LAST_PATH)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
         bytes => Ok(Some(resolved(Path::new(OsStr::from_bytes(&bytes?))))),
     }
 }
