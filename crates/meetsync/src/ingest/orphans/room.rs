@@ -4,18 +4,18 @@
 //! room of its sponsor's, so one thief leaves room for all others. Signers that are not known share one room.
 //!
 //! To a partial store every revoked subkey of another scope is such an orphan, and a whole bundle brings them all. So it
-//! counts what the live members of other scopes have signed in **lanes** of their own.
+//! counts what came while a member of another scope was live in **lanes** of their own. The lane follows from the order of
+//! the log, so no later fact changes it: a thief can empty none, and a signer's fall finds the main lane free.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::ops::RangeInclusive;
-
-use itertools::Itertools;
+use std::ops::Range;
+use std::rc::Rc;
 
 use super::Orphans;
 use super::list::Known;
 use crate::fact::{Key, Role};
-use crate::store::{Result, Subtree, View};
+use crate::store::{Position, Result, Subtree, View};
 
 /// Quiet revocations have rooms of their own, so many times smaller: 256 for a tablet, and 512 for a team.
 const QUIET_PART: usize = 8;
@@ -29,18 +29,25 @@ enum Lane {
     Devices,
 }
 
-/// A signer's lane, and its first subtree.
-type Place = (Lane, Subtree);
+/// A signer of which an enrollment is held, or a root.
+struct Signer {
+    key: Key,
+    first_subtree: Subtree,
+    known_since: Position,
+    /// It holds for these parts of the log, and the main one for all others.
+    lane: Lane,
+    was_live: Vec<Range<Position>>,
+}
 
 pub(super) struct Room<'a> {
     view: &'a View,
     is_for_quiet: bool,
     /// They are counted only once some room is needed.
     uncounted: Option<&'a Orphans>,
-    /// Of each signer that has been looked up.
-    places: HashMap<Key, Option<Place>>,
-    by_signer: HashMap<Key, usize>,
-    by_subtree: HashMap<Place, usize>,
+    /// Those that have been looked up.
+    signers: HashMap<Key, Option<Rc<Signer>>>,
+    by_signer: HashMap<(Lane, Key), usize>,
+    by_subtree: HashMap<(Lane, Subtree), usize>,
     by_unknown: usize,
 }
 
@@ -54,7 +61,7 @@ impl<'a> Room<'a> {
             view,
             is_for_quiet,
             uncounted: Some(held),
-            places: HashMap::new(),
+            signers: HashMap::new(),
             by_signer: HashMap::new(),
             by_subtree: HashMap::new(),
             by_unknown: 0,
@@ -65,15 +72,23 @@ impl<'a> Room<'a> {
         let Some(held) = self.uncounted.take() else { return Ok(()) };
         let unpaid = held.by_key.iter().filter_map(|(_, orphan)| match orphan.known {
             Known::Enrollment(_) => None,
-            Known::Signer(signer, _) => Some((signer, false)),
-            Known::SignerOfQuiet(signer) => Some((signer, true)),
+            Known::Signer(signer, _) => Some((orphan.revoked_at, signer, false)),
+            Known::SignerOfQuiet(signer) => Some((orphan.revoked_at, signer, true)),
         });
-        let later = held.taken_since.iter().map(|(_, signer, is_quiet)| (*signer, *is_quiet));
-        let all = unpaid.chain(later);
-        let signers = all.filter(|(_, is_quiet)| *is_quiet == self.is_for_quiet).map(|(signer, _)| signer);
-        for (count, signer) in signers.sorted().dedup_with_count() {
-            let place = self.place_of(signer)?;
-            self.charge(place, count);
+        let all = unpaid.chain(held.taken_since.iter().copied());
+        let mut by_strangers = Vec::new();
+        for (at, key, is_quiet) in all {
+            if is_quiet != self.is_for_quiet {
+                continue;
+            }
+            match self.signer(key)? {
+                Some(signer) if signer.known_since <= at => _ = self.charge(&signer, at),
+                signer => by_strangers.push((at, signer)),
+            }
+        }
+        // One that finds no other room stays in the strangers', or a thief could empty that by enrolling the signer.
+        for (at, signer) in by_strangers {
+            self.by_unknown += usize::from(!signer.is_some_and(|signer| self.charge(&signer, at)));
         }
         Ok(())
     }
@@ -81,29 +96,19 @@ impl<'a> Room<'a> {
     /// Takes a place for an orphan by `signer`, and returns whether there was one.
     pub fn take(&mut self, signer: Option<Key>) -> Result<bool> {
         self.count()?;
-        let place = signer.map(|signer| self.place_of(signer)).transpose()?.flatten();
-        let fits = match (signer, &place) {
-            (Some(signer), Some((lane, subtree))) => {
-                // The main lane counts too, or a thief could empty its own again and again by revoking the signers.
-                let has_room = |depth| {
-                    let used =
-                        [*lane, Lane::Main].map(|lane| self.by_subtree.get(&(lane, subtree.up_to(depth))));
-                    used.into_iter().flatten().all(|used| *used < self.most_at(depth))
-                };
-                self.by_signer.get(&signer).is_none_or(|used| *used < self.view.caps().orphans_per_signer)
-                    && (1..=subtree.len()).all(has_room)
-            }
-            _ => {
-                self.by_unknown
-                    < self.view.caps().orphans_of_strangers.div_ceil(if self.is_for_quiet {
-                        QUIET_PART_OF_STRANGERS
-                    } else {
-                        1
-                    })
-            }
+        let (caps, now) = (self.view.caps(), self.view.end());
+        let Some(signer) = signer.map(|key| self.signer(key)).transpose()?.flatten() else {
+            let part = if self.is_for_quiet { QUIET_PART_OF_STRANGERS } else { 1 };
+            return Ok(take_one(&mut self.by_unknown, caps.orphans_of_strangers.div_ceil(part)));
         };
+        let (lane, subtree) = (signer.lane_at(now), &signer.first_subtree);
+        let has_room = |depth| {
+            self.by_subtree.get(&(lane, subtree.up_to(depth))).is_none_or(|used| *used < self.most_at(depth))
+        };
+        let fits = self.by_signer.get(&(lane, signer.key)).is_none_or(|used| *used < caps.orphans_per_signer)
+            && (1..=subtree.len()).all(has_room);
         if fits {
-            self.charge(place, 1);
+            self.charge(&signer, now);
         }
         Ok(fits)
     }
@@ -112,61 +117,66 @@ impl<'a> Room<'a> {
         self.view.caps().orphans_in_network.div_ceil(if self.is_for_quiet { QUIET_PART } else { 1 }) >> depth
     }
 
-    fn place_of(&mut self, signer: Key) -> Result<Option<Place>> {
-        Ok(match self.places.entry(signer) {
+    fn signer(&mut self, key: Key) -> Result<Option<Rc<Signer>>> {
+        Ok(match self.signers.entry(key) {
             Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(new) => new.insert(place_of(self.view, &signer)?).clone(),
+            Entry::Vacant(new) => new.insert(Signer::find(self.view, key)?.map(Rc::new)).clone(),
         })
     }
 
-    /// An operator, or a compaction, can leave more than there is room for. Only what fits counts further up, or one
-    /// thief's flood would fill its region's room. The rest counts as by unknown signers, or a thief could empty that
-    /// room again and again by enrolling the signer.
-    fn charge(&mut self, signer: Option<Place>, all: usize) {
-        let Some((key, (lane, subtree))) = signer.as_ref().and_then(|place| Some((place.1.last()?, place)))
-        else {
-            self.by_unknown += all;
-            return;
-        };
-        let signed = add(self.by_signer.entry(*key).or_default(), all, self.view.caps().orphans_per_signer);
-        // What overflows a lane counts in the main one, or a thief could empty that by enrolling fallen signers again.
-        // Only the root's share is spared that, which the honest regions together exceed.
-        let in_lane =
-            if *lane == Lane::Main { 0 } else { self.fill(*lane, subtree, 2..=subtree.len(), signed) };
-        self.fill(*lane, subtree, 1..=1, in_lane);
-        self.by_unknown +=
-            all - in_lane - self.fill(Lane::Main, subtree, 1..=subtree.len(), signed - in_lane);
-    }
-
-    /// Returns how many fit at all those `depths`.
-    fn fill(&mut self, lane: Lane, subtree: &Subtree, depths: RangeInclusive<usize>, count: usize) -> usize {
-        depths.rev().fold(count, |count, depth| {
-            let most = self.most_at(depth);
-            add(self.by_subtree.entry((lane, subtree.up_to(depth))).or_default(), count, most)
-        })
+    /// Returns whether it fits. An operator, or a compaction, can leave more than there is room for. Only what fits counts
+    /// further up, or one thief's flood would fill its region's room.
+    fn charge(&mut self, signer: &Signer, at: Position) -> bool {
+        let (lane, subtree) = (signer.lane_at(at), &signer.first_subtree);
+        take_one(self.by_signer.entry((lane, signer.key)).or_default(), self.view.caps().orphans_per_signer)
+            && (1..=subtree.len()).rev().all(|depth| {
+                let most = self.most_at(depth);
+                take_one(self.by_subtree.entry((lane, subtree.up_to(depth))).or_default(), most)
+            })
     }
 }
 
-fn add(used: &mut usize, count: usize, most: usize) -> usize {
-    let added = count.min(most - *used);
-    *used += added;
-    added
+fn take_one(used: &mut usize, most: usize) -> bool {
+    let fits = *used < most;
+    *used += usize::from(fits);
+    fits
 }
 
-fn place_of(view: &View, signer: &Key) -> Result<Option<Place>> {
-    let Some(subtree) = view.first_subtree(signer)? else { return Ok(None) };
-    let mut lane = Lane::Main;
-    if let Some(keep) = view.keep()
-        && let Some(first) = view.first_enrollment(signer)?.filter(|_| subtree.len() > 1)
-        && !keep.holds(&first.enrollment().scope)
-        && !view.is_revoked(signer)?
-        && view.is_enrolled(signer)?
-    {
-        lane = match first.enrollment().role {
-            Role::Admin if subtree.len() == 2 => Lane::Main,
-            Role::Admin => Lane::TeamAdmins,
-            Role::Device | Role::Subkey => Lane::Devices,
+impl Signer {
+    fn find(view: &View, key: Key) -> Result<Option<Self>> {
+        let in_main = |first_subtree, known_since| Self {
+            key,
+            first_subtree,
+            known_since,
+            lane: Lane::Main,
+            was_live: Vec::new(),
         };
+        if view.roots().contains(&key) {
+            return Ok(Some(in_main(Subtree::from_iter([key]), 0)));
+        }
+        let Some(first) = view.first_enrollment(&key)? else { return Ok(None) };
+        let (mut signer, role) = (in_main(first.subtree(), first.at), first.enrollment().role);
+        if view.keep().is_some_and(|keep| !keep.holds(&first.enrollment().scope)) {
+            signer.lane = match role {
+                Role::Admin if first.chain.len() == 1 => Lane::Main,
+                Role::Admin => Lane::TeamAdmins,
+                Role::Device | Role::Subkey => Lane::Devices,
+            };
+            // Those in one role keep their order, so no later one takes the place of these.
+            for record in view.enrollments_as(&key, role)?.take(view.caps().further_enrollments) {
+                let Some(link) = view.link_from(record?)? else { continue };
+                let mut fell_at = Position::MAX;
+                for above in link.subtree().iter() {
+                    fell_at = fell_at.min(view.revoked_at(above)?.unwrap_or(fell_at));
+                }
+                let since = if link.at == first.at { 0 } else { link.at };
+                signer.was_live.push(since..fell_at);
+            }
+        }
+        Ok(Some(signer))
     }
-    Ok(Some((lane, subtree)))
+
+    fn lane_at(&self, at: Position) -> Lane {
+        if self.was_live.iter().any(|part| part.contains(&at)) { self.lane } else { Lane::Main }
+    }
 }

@@ -78,6 +78,15 @@ impl View {
         Ok(records.map(|record| self.link_from(record?)).flatten_ok())
     }
 
+    /// Those of [`Self::enrollments`] that have this `role`.
+    pub(crate) fn enrollments_as(
+        &self,
+        key: &Key,
+        role: Role,
+    ) -> Result<impl Iterator<Item = Result<Record>> + use<'_>> {
+        self.enrollments_among(schema::enrollments().with(key).with(role), *key)
+    }
+
     /// The first of [`Self::enrollments`], if its role is admin or device.
     pub(in crate::store) fn first_as_member(&self, key: &Key) -> Result<Option<Record>> {
         match self.index.scan(&schema::enrollments().with(key))?.rest() {
@@ -118,8 +127,7 @@ impl View {
     pub fn first_enrollment(&self, key: &Key) -> Result<Option<Arc<EnrollmentLink>>> {
         let mut firsts = Vec::new();
         for role in ROLES {
-            let in_role = schema::enrollments().with(key).with(role);
-            firsts.extend(self.enrollments_among(in_role, *key)?.next().transpose()?);
+            firsts.extend(self.enrollments_as(key, role)?.next().transpose()?);
         }
         firsts.into_iter().min_by_key(|record| record.at).map_or(Ok(None), |record| self.link_from(record))
     }

@@ -126,7 +126,6 @@ fn revoked_subkeys_of_another_region_leave_room_for_its_orphans() {
 }
 
 #[test]
-#[should_panic(expected = "takes_orphan_beside")] // Known issue: bug 2401.
 fn so_do_twice_as_many() {
     assert!(takes_orphan_beside(10, |net| &net.teams[1][0]));
 }
@@ -144,7 +143,6 @@ fn takes_orphan_after(earlier: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "takes_orphan_after")] // Known issue: bug 2450.
 fn an_admins_revoked_subkeys_leave_room_for_its_revocation_of_a_device() {
     assert!(takes_orphan_after(260));
 }
@@ -152,6 +150,39 @@ fn an_admins_revoked_subkeys_leave_room_for_its_revocation_of_a_device() {
 #[test]
 fn control_fewer_than_a_signers_share_do() {
     assert!(takes_orphan_after(250));
+}
+
+#[test]
+fn revoked_subkeys_of_a_third_region_leave_room_for_an_orphan_whose_signer_is_unknown() {
+    let net = Network::new();
+    let depot = net.device(&net.root, &[]);
+    let phone = caught_up(&net, &net.teams[0][1], &["r0"], &depot);
+    net.teams[2][1..].iter().for_each(|device| give(&phone, &replaced(&net, device, 520, 0).1));
+    let admin = net.enroll(&net.coordinators[1], Role::Admin);
+    let tablet = net.enroll(&admin, Role::Device);
+    give(&depot, &[admin.enrollment(), tablet.enrollment(), net.revoke(&admin, &tablet)]);
+    give(&depot, &[net.revoke(&net.root, &net.coordinators[1])]);
+    reconcile([&phone, &depot]);
+    assert!(is_revoked(&phone, &tablet));
+}
+
+#[test]
+fn a_signer_that_falls_and_is_enrolled_again_and_again_gets_only_two_rooms() {
+    let net = Network::new();
+    let (thief, depot) = (&net.teams[1][0], net.device(&net.root, &[]));
+    let small = Settings { caps: Caps { orphans_per_signer: 8, ..settings().caps }, ..keeping(&["r0"]) };
+    let phone = Device::join(net.platform(), net.teams[0][1].identity(), small).unwrap();
+    let (signer, mut junk) = (net.enroll(thief, Role::Device), Vec::new());
+    for role in [Role::Device, Role::Device, Role::Admin].repeat(10) {
+        let deputy = net.enroll(thief, Role::Admin);
+        let signer = net.enroll_again(&deputy, &signer, role);
+        for news in [vec![deputy.enrollment(), signer.enrollment()], vec![net.revoke(thief, &deputy)]] {
+            junk.extend(replaced(&net, &signer, 8, 0).1);
+            give(&depot, &[news, junk.clone()].concat());
+            reconcile([&phone, &depot]);
+        }
+    }
+    assert_eq!(count_held(&phone, &junk), 2 * 8);
 }
 
 /// The bytes of a phone's second idle meeting with the first of so many phones, whose regions have 8,000 revoked subkeys each.
