@@ -11,6 +11,7 @@ use proptest::prelude::*;
 
 const IPHONE_BYTES: usize = 124;
 const MESHTASTIC_BYTES: usize = 233;
+const SHORT_BYTES: usize = 106;
 /// More than the longest life of a timer.
 const ALL_TURNS: usize = 4100;
 
@@ -152,8 +153,11 @@ fn news_is_sent_at_once_then_ever_more_rarely_and_in_the_end_no_more() {
     let unsent = [subkey.enrollment(), net.revoke(&net.teams[0][3], &subkey)];
     give(&device, &[&[net.revoke(&net.teams[0][0], &net.teams[0][4])], &unsent[..]].concat());
 
-    let turns = sending_turns(&mut radio, 2 * ALL_TURNS);
-    assert_eq!((turns.len(), turns[0]), (12, 0), "{turns:?}");
+    let sent = (0..2 * ALL_TURNS).map(|_| radio.next_turn().unwrap());
+    let (pieces, others): (Vec<_>, Vec<_>) =
+        sent.partition(|it| it.as_ref().is_some_and(|it| it.len() != SHORT_BYTES));
+    let turns = others.iter().positions(Option::is_some).collect_vec();
+    assert_eq!((turns.len(), turns[0], pieces.len()), (12, 0, 2 * 3), "{turns:?}");
     for (doublings, (earlier, later)) in (1..).zip(turns.iter().tuple_windows()) {
         assert!((1 << (doublings - 1)..=1 << doublings).contains(&(later - earlier)), "{turns:?}");
     }
@@ -170,7 +174,8 @@ fn after_a_restart_the_latest_goes_first_and_every_other_follows() {
     let sent = (0..ALL_TURNS).filter_map(|_| radio.next_turn().unwrap()).collect_vec();
     sent.iter().for_each(|datagram| _ = hearer.hear_datagram(datagram).unwrap());
     assert!(net.teams.iter().all(|team| is_revoked(&hearer, &team[4])));
-    assert!(sent.len() < 4 * history.len(), "{} datagrams", sent.len());
+    let short = sent.iter().filter(|datagram| datagram.len() == SHORT_BYTES).count();
+    assert!(short < 4 * history.len() && sent.len() - short < 2 * history.len(), "{short} of {}", sent.len());
 }
 
 #[test]
@@ -179,14 +184,15 @@ fn in_a_crowd_each_passes_it_on_once_and_few_repeat_it() {
     let tablet = &net.teams[0][4];
     let devices = net.teams[1..13].iter().map(|team| net.device(&team[3], &[])).collect_vec();
     let mut radios = devices.iter().map(|device| device.broadcast(IPHONE_BYTES).unwrap()).collect_vec();
-    let mut sent = vec![0; radios.len()];
+    let (mut sent, mut all) = (vec![0; radios.len()], 0);
     for turn in 0..ALL_TURNS {
         if turn == 1 {
             give(&devices[0], &[net.revoke(&net.teams[0][0], tablet)]);
         }
         for sender in 0..radios.len() {
             let Some(datagram) = radios[sender].next_turn().unwrap() else { continue };
-            sent[sender] += 1;
+            sent[sender] += usize::from(datagram.len() == SHORT_BYTES);
+            all += 1;
             for hearer in (0..radios.len()).filter(|hearer| *hearer != sender) {
                 radios[hearer].hear(&datagram).unwrap();
             }
@@ -194,6 +200,7 @@ fn in_a_crowd_each_passes_it_on_once_and_few_repeat_it() {
     }
     assert!(devices.iter().all(|device| is_revoked(device, tablet)) && !sent.contains(&0));
     assert!(sent.iter().sum::<usize>() < 12 * radios.len() / 3, "{sent:?}, where each alone would send 12");
+    assert!(all < 18 * radios.len() / 3, "{all} with the pieces, where each alone would send 18");
 }
 
 #[test]
@@ -323,11 +330,10 @@ fn one_neighbour_that_sends_both_forms_costs_no_repeat() {
 fn a_revocation_in_pieces_is_sent_no_more_often_than_any_other() {
     let net = Network::new();
     let mut radio = net.device(&net.teams[1][3], &[net.depose(2)]).broadcast(IPHONE_BYTES).unwrap();
-    assert_eq!(sending_turns(&mut radio, 2 * ALL_TURNS).len(), 12 * 2);
+    assert_eq!(sending_turns(&mut radio, 2 * ALL_TURNS).len(), 10 * 2 + 2 * 5);
 }
 
 #[test]
-#[should_panic(expected = "it names the other enrollment")] // Known issue: bug 2352.
 fn a_sender_that_knows_only_the_second_sponsor_reaches_a_hearer_that_knows_only_the_first() {
     let net = Network::new();
     let (stolen, deputy) = (net.enroll(&net.teams[0][0], Role::Device), &net.teams[3][0]);
@@ -336,4 +342,27 @@ fn a_sender_that_knows_only_the_second_sponsor_reaches_a_hearer_that_knows_only_
     let hearer = net.device(&net.teams[1][1], &[stolen.enrollment()]);
     over_a_lossy_radio(&sender, &hearer, 256);
     assert!(is_revoked(&hearer, &stolen), "it names the other enrollment");
+}
+
+#[test]
+fn so_it_does_over_a_radio_that_the_whole_revocation_does_not_fit() {
+    let net = Network::new();
+    let stolen = net.enroll(&net.teams[0][0], Role::Device);
+    let (mut radio, _) = announcing_a_second_sponsors(&net, &stolen);
+    let hearer = net.device(&net.teams[1][1], &[stolen.enrollment()]);
+    let mut hearing = hearer.broadcast(IPHONE_BYTES).unwrap();
+    (0..64).filter_map(|_| radio.next_turn().unwrap()).for_each(|it| _ = hearing.hear(&it).unwrap());
+    assert!(is_revoked(&hearer, &stolen));
+}
+
+#[test]
+fn a_radio_too_small_for_the_whole_revocation_even_in_pieces_sends_the_short_form() {
+    let net = Network::new();
+    let stolen = &net.teams[0][1];
+    let copy = net.enroll_again(&net.teams[3][0], stolen, Role::Device);
+    let sender = net.device(&net.root, &[copy.enrollment(), net.revoke(&net.root, stolen)]);
+    let hearer = net.device(&net.teams[1][1], &[]);
+    let [mut radio, mut hearing] = [&sender, &hearer].map(|device| device.broadcast(36).unwrap());
+    (0..100).filter_map(|_| radio.next_turn().unwrap()).for_each(|it| _ = hearing.hear(&it).unwrap());
+    assert!(is_revoked(&hearer, stolen));
 }

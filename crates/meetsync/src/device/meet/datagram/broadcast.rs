@@ -17,6 +17,8 @@ use crate::store::{Subtree, View, in_fair_order};
 /// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
 /// came, and leaves the rest to meetings.
 const DOUBLINGS: u32 = 11;
+/// Any key may have an enrollment that only the hearer holds. These repeats are for that hearer, and come after the rush.
+const WHOLE_AFTER_DOUBLINGS: [u32; 2] = [4, 8];
 /// A repeat is left out if others have sent that revocation so often since the last one.
 const ENOUGH_OVERHEARD: u32 = 2;
 /// The timers that may run for news, besides those of the store's list.
@@ -269,15 +271,23 @@ impl Timer {
         max_bytes: usize,
     ) -> Result<Option<Vec<u8>>, Error> {
         if self.unsent.is_empty() {
-            let forms = device.forms_to_repeat(view, key, self.times, max_bytes)?;
+            let forms = device.forms_to_repeat(view, key, self.goes_whole(view, key)?, max_bytes)?;
             if forms.len() > 1 {
                 self.enough_overheard = ENOUGH_OVERHEARD + 1;
             }
             self.times += 1;
-            self.unsent
-                .extend(forms.into_iter().flat_map(|form| pieces::cut(form, sealing::room_in(max_bytes))));
+            self.unsent.extend(forms.into_iter().flatten());
         }
         Ok(self.unsent.pop_front())
+    }
+
+    /// A key that is known to have several enrollments goes whole the first time, which is never left out.
+    fn goes_whole(&self, view: &View, key: &Key) -> Result<bool, Error> {
+        Ok(if view.has_more_enrollments_than(key, 1)? {
+            self.times == 0 || self.times % 2 == 1
+        } else {
+            WHOLE_AFTER_DOUBLINGS.contains(&self.doublings)
+        })
     }
 
     fn back_off(&mut self, turn: u64, random: &mut ChaCha20Rng) {

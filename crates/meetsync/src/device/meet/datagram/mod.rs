@@ -9,7 +9,7 @@ mod packing;
 mod pieces;
 mod sealing;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -90,29 +90,24 @@ impl Device {
         Ok(best.ok_or(CallerError::NotRevoked(*key))?.bytes)
     }
 
-    /// What to broadcast after so many `times`. A short form names one enrollment, and a hearer may know the key by
-    /// another. So for such a key it goes whole the first time, which is never left out, and in every second repeat.
-    /// Pieces never take the place of a single datagram, which is likelier to arrive, and which 0.2.0 can read.
+    /// What to broadcast. A short form names one enrollment, and a hearer may know the key by another, so sometimes it
+    /// `goes_whole`. Pieces never take the place of a single datagram, which is likelier to arrive, and which 0.2.0 can read.
     fn forms_to_repeat(
         &self,
         view: &View,
         key: &Key,
-        times: u32,
+        goes_whole: bool,
         max_bytes: usize,
-    ) -> Result<Vec<Vec<u8>>, Error> {
-        let best = self.best_form(view, key, max_bytes)?;
-        if (times == 0 || times % 2 == 1)
-            && view.has_more_enrollments_than(key, 1)?
-            && let Some(revocation) = unpack_kept(view, &best)?
-        {
-            let (whole, room) = (packing::whole(&revocation).bytes, sealing::room_in(max_bytes));
-            return Ok(if best.len() <= room && whole.len() > room {
-                vec![best, whole]
-            } else {
-                vec![whole]
-            });
-        }
-        Ok(vec![best])
+    ) -> Result<Vec<VecDeque<Vec<u8>>>, Error> {
+        let (best, room) = (self.best_form(view, key, max_bytes)?, sealing::room_in(max_bytes));
+        let revocation = if goes_whole { unpack_kept(view, &best)? } else { None };
+        let whole = revocation.map(|it| pieces::cut(packing::whole(&it).bytes, room)).unwrap_or_default();
+        let best = pieces::cut(best, room);
+        Ok(match (best.len(), whole.len()) {
+            (_, 0) => vec![best],
+            (1, 2..) => vec![best, whole],
+            _ => vec![whole],
+        })
     }
 
     fn seal_datagram(&self, bytes: &[u8]) -> Result<Option<Vec<u8>>, Error> {
