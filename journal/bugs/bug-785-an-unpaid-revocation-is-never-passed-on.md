@@ -1,6 +1,6 @@
 # Bug 785: a revocation that a full subtree has set aside is never passed on
 
-**Found by:** a tester of the core.
+**Found by** a tester of the core. **Fixed,** in the end [by probes](#a-tight-disk-is-asked).
 
 ## How it showed
 
@@ -36,3 +36,12 @@ The simulator's check is now [as strict as the rule](../contract-judge.md#the-ol
 ## With a larger first window
 
 After an opening of under 12 ms, all 100 enrollments now cross in the first flight, and the marked test passed in five runs of five. With 400 keys it failed once and passed once. The limit has not gone, so the test keeps its mark and its 100 keys, and its calls get a delay of 20 ms, as on a radio.
+
+## A tight disk is asked
+
+Once the peer's disk had declined a fact, the sender dropped all further enrollments in silence, and those were the only thing that would have drawn the revocations. It now probes for the key of each enrollment that it holds back for that reason. No message is new, so a holder of release 0.2.0 answers too.
+
+`test_more_keys_than_come_before_the_disk_declines_one` has lost its mark.
+
+It costs no refusal, and 8 bytes for each such key, up to 4,096 keys in a meeting, as for other probes. Admins and devices come first. A tight disk that lacks more enrollments than that is not asked about the rest, in a meeting that is cut.
+Bundles now carry the quiet revocations of a full subtree: see [bug 2601](bug-2601-a-quiet-revocation-in-a-complete-meeting.md).

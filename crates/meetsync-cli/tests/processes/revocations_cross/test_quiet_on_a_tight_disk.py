@@ -6,7 +6,6 @@ import time
 import unittest
 
 import test_quiet_revocations
-from known_issues import known_issue
 from test_cut_links import relay
 from test_junk_ahead import make_tight
 from support import GIVE_UP_SECONDS
@@ -47,7 +46,6 @@ class TightDepot(test_quiet_revocations.Quiet):
     def test_control_a_few_keys_and_a_delay(self):
         self.call_a_tablet(count=8, is_delayed=True)
 
-    @known_issue(785, "a yes for a revoked key")
     def test_more_keys_than_come_before_the_disk_declines_one(self):
         # After a quick opening a whole ordinary meeting leaves in one flight, so on loopback the load would decide.
         self.call_a_tablet(is_delayed=True)

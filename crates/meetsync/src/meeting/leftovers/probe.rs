@@ -21,7 +21,7 @@ pub struct Probes {
     /// The walks take turns.
     walks: VecDeque<Walk>,
     most_walks: usize,
-    /// Keys that the peer has named as revoked.
+    /// Keys that are asked about besides.
     wanted: Vec<ShortId>,
     /// The sponsors whose keys have been asked about.
     asked: BTreeSet<Subtree>,

@@ -17,6 +17,7 @@ pub struct Probing {
     survey: Survey,
     /// The bytes of the keys that either side has asked about where a subtree is left out.
     surveyed_bytes: u64,
+    asked_instead: usize,
 }
 
 /// What probing may read of the rest of the exchange.
@@ -45,6 +46,7 @@ impl Probing {
             probes: Probes::new(salt, caps),
             survey: Survey::new(peer, salt),
             surveyed_bytes: 0,
+            asked_instead: 0,
         }
     }
 
@@ -56,6 +58,13 @@ impl Probing {
 
     /// Adds keys that the peer has said to be revoked.
     pub fn want(&mut self, keys: Vec<ShortId>) {
+        self.probes.want(keys);
+    }
+
+    /// Adds keys whose enrollments the peer's disk has no room for. Too many would only use up the meeting.
+    pub fn ask_instead(&mut self, mut keys: Vec<ShortId>, caps: &Caps) {
+        keys.truncate(caps.probes_per_meeting - self.asked_instead);
+        self.asked_instead += keys.len();
         self.probes.want(keys);
     }
 
