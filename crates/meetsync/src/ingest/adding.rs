@@ -123,6 +123,9 @@ impl Ledger {
         let CheckedFacts { facts: checked, prefetch, of_members, are_of_snapshot, .. } = checked;
         let mut commit_builder = CommitBuilder::begin(self, checked.iter().flatten(), prefetch.as_ref())?;
         commit_builder.of_members = of_members.clone();
+        if !are_of_snapshot && self.store().keep().is_some() {
+            commit_builder.lone = lone_enrollments(&commit_builder.transaction, checked)?;
+        }
         if guard.is_some_and(|guard| !guard(&self.trust_at(View::clone(&commit_builder.transaction)))) {
             return Ok(Vec::new());
         }
@@ -174,4 +177,16 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+/// The enrollments among `facts` that are the `via` of none of them, and of no pending fact.
+fn lone_enrollments(view: &View, facts: &[Result<Verified, Refusal>]) -> Result<HashSet<FactId>> {
+    let vias: HashSet<FactId> = facts.iter().flatten().filter_map(|fact| fact.via()).collect();
+    let (has_waiting, mut lone) = (view.has_waiting()?, HashSet::new());
+    for id in facts.iter().flatten().filter(|fact| fact.as_enrollment().is_some()).map(|fact| fact.id()) {
+        if !(vias.contains(&id) || (has_waiting && view.waiting_for(&id)?.next().is_some())) {
+            lone.insert(id);
+        }
+    }
+    Ok(lone)
 }

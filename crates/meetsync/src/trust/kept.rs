@@ -24,14 +24,14 @@ pub(super) struct KeptSpans {
 }
 
 impl Trust<'_> {
-    /// Whether a valid fact of the tree lies in those spans, or can be the `via` of one that does.
-    pub(crate) fn is_kept(&self, keep: &Keep, fact: &Fact) -> Result<bool> {
+    /// Whether a valid fact of the tree lies in those spans, or `may_be_via` of one that does.
+    pub(crate) fn is_kept(&self, keep: &Keep, fact: &Fact, may_be_via: bool) -> Result<bool> {
         let chain = self.view.chain_of(fact)?;
         let spans = self.kept_spans(keep)?;
         // A sponsor may enroll a kept member as a subkey too, and what that signs has one address in both roles.
         let signs_there = |key| spans.contains(&address::notices_and_unknown(&chain.child(key)).start);
         Ok(spans.contains(&address::of_fact(&chain, fact))
-            || fact.as_enrollment().is_some_and(|it| signs_there(it.key)))
+            || fact.as_enrollment().is_some_and(|it| may_be_via && signs_there(it.key)))
     }
 
     /// All that a device reconciles: the admins and devices, the subtrees of the keys within `keep`, and the rosters that
