@@ -153,6 +153,19 @@ fn control_fewer_than_a_signers_share_do() {
 }
 
 #[test]
+#[should_panic(expected = "it stays behind")] // Known issue: bug 3100.
+fn so_do_those_of_a_coordinator_who_has_not_fallen() {
+    let net = Network::new();
+    let (coordinator, depot) = (&net.coordinators[1], net.device(&net.root, &[]));
+    let phone = caught_up(&net, &net.teams[0][1], &["r0"], &depot);
+    give(&phone, &replaced(&net, coordinator, 260, 0).1);
+    let tablet = net.enroll(&net.teams[1][0], Role::Device);
+    give(&depot, &[tablet.enrollment(), net.revoke(coordinator, &tablet), net.depose(1)]);
+    reconcile([&phone, &depot]);
+    assert!(is_revoked(&phone, &tablet), "it stays behind");
+}
+
+#[test]
 fn revoked_subkeys_of_a_third_region_leave_room_for_an_orphan_whose_signer_is_unknown() {
     let net = Network::new();
     let depot = net.device(&net.root, &[]);
