@@ -25,21 +25,7 @@ pub(super) enum Level {
 impl Record {
     /// Whether some subtree on `chain` has reached `level`, by the facts of this device and of the peers that it has met.
     pub(super) fn has_reached(&self, level: Level, chain: &[Key]) -> bool {
-        self.has_reached_under(&self.terms.allowances, level, chain)
-    }
-
-    /// Whether a peer had both an enrollment and the revocation of `key`, in a subtree that was full here.
-    pub(super) fn was_crowded_out(&self, key: Key) -> bool {
-        self.offers.iter().any(|met| {
-            let peer = met.peer_holds.borrow().clone();
-            peer.revoked.contains(&key)
-                && peer
-                    .grants_of(key)
-                    .any(|grant| self.has_reached_under(&met.allowances, Level::Full, &grant.above))
-        })
-    }
-
-    fn has_reached_under(&self, allowances: &Allowances, level: Level, chain: &[Key]) -> bool {
+        let allowances = &self.terms.allowances;
         // No seed signs enough to fill the usual ones.
         if *allowances == Allowances::default() {
             return false;

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use meetsync::fact::{Fact, Key};
-use meetsync::{Allowances, Fault, Outcome, Report};
+use meetsync::{Fault, Outcome, Report};
 use meetsync_testkit::Model;
 
 use super::fullness::{Level, set_allowance};
-use super::{Difference, FLOOD, Kept, Limit, OpenBug, Record, differences, live_chains, promise};
+use super::{Difference, FLOOD, Kept, Limit, Record, differences, live_chains, promise};
 
 /// Both are the judge's own figures, far beyond what a meeting over the slowest link needs.
 const LONGEST_MEETING: Duration = Duration::from_secs(3600);
@@ -27,8 +27,6 @@ pub(super) struct Met {
     pub peer_holds: RefCell<Rc<Model>>,
     pub peer_rewrites: u64,
     pub is_honest: bool,
-    /// The device's own.
-    pub allowances: Allowances,
     /// The peer has been heard, and had its past or lies.
     pub may_count: Cell<bool>,
     /// The device has reported the meeting as complete, and its peer as a witness.
@@ -67,7 +65,6 @@ impl Encounter {
                 peer_holds: peer.held.clone().into(),
                 peer_rewrites: peer.rewrites,
                 is_honest,
-                allowances: record.terms.allowances,
                 may_count: false.into(),
                 is_whole: false.into(),
                 is_recanted: false.into(),
@@ -155,8 +152,7 @@ impl Encounter {
             for key in lacked.filter(|_| *outcome == Outcome::Complete) {
                 let is_orphan = |held: &Model| held.live_grants(*key).next().is_none();
                 let is_orphan = is_orphan(&met.peer_held) || is_orphan(&giver.held);
-                let is_excused = record.excuse(Limit::D, is_orphan && *is_flooded, key)
-                    || record.blame(OpenBug::QuietRevocation, is_orphan && giver.was_crowded_out(*key), key);
+                let is_excused = record.excuse(Limit::D, is_orphan && *is_flooded, key);
                 promise!(
                     record,
                     NoDifferenceLeft,

@@ -66,22 +66,17 @@ impl Limit {
 /// A breach that no limit covers, and that is among the known issues. The run goes on, so that it hides no other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenBug {
-    QuietRevocation,
     NoSecondWord,
     NoWitnessLeft,
     DeclinedForGood,
 }
 
 impl OpenBug {
-    pub const ALL: [Self; 4] =
-        [Self::QuietRevocation, Self::NoSecondWord, Self::NoWitnessLeft, Self::DeclinedForGood];
+    pub const ALL: [Self; 3] = [Self::NoSecondWord, Self::NoWitnessLeft, Self::DeclinedForGood];
 
     /// Under which its breaches are counted.
     pub fn name(self) -> &'static str {
         match self {
-            Self::QuietRevocation => {
-                "broken by bug 2601: a complete meeting leaves a quiet revocation behind"
-            }
             Self::DeclinedForGood => {
                 "broken by bug 1341: a full or failing disk has left a doubt that needs an operator"
             }

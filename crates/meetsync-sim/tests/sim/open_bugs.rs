@@ -11,12 +11,6 @@ fn assert_no_seed_shows(bug: OpenBug) {
 }
 
 #[test]
-#[should_panic(expected = "broken by bug 2601")] // Known issue: bug 2601.
-fn a_complete_meeting_leaves_no_quiet_revocation_behind() {
-    assert_no_seed_shows(OpenBug::QuietRevocation);
-}
-
-#[test]
 #[should_panic(expected = "broken by bug 2602")] // Known issue: bug 2602.
 fn witnesses_of_one_branch_need_no_operator() {
     assert_no_seed_shows(OpenBug::NoSecondWord);

@@ -73,14 +73,10 @@ impl Placed<'_> {
     }
 }
 
-pub(super) fn offered(all: &OrphanTable) -> impl Iterator<Item = (&Key, &Orphan)> {
-    all.iter().filter(|(_, orphan)| !matches!(orphan.known, Known::SignerOfQuiet(_)))
-}
-
 pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> {
     let (mut groups, mut group_of, mut signers) =
         (BTreeMap::<_, Vec<_>>::new(), HashMap::new(), HashMap::new());
-    for (key, orphan) in offered(orphans) {
+    for (key, orphan) in super::room::offered(view, orphans)? {
         let above = match &orphan.known {
             Known::Enrollment(enrolled) => enrolled.sponsor.clone(),
             Known::Signer(signer, _) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {

@@ -7,13 +7,16 @@
 //! counts what came while a member of another scope was live in **lanes** of their own. The lane follows from the order of
 //! the log, so no later fact changes it: a thief can empty none, and a signer's fall finds the main lane free.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::rc::Rc;
 
+use itertools::Itertools;
+
 use super::Orphans;
-use super::list::Known;
+use super::list::{Known, Orphan};
+use super::table::OrphanTable;
 use crate::fact::{Key, Role};
 use crate::store::{Position, Result, Subtree, View};
 
@@ -134,6 +137,29 @@ impl<'a> Room<'a> {
                 take_one(self.by_subtree.entry((lane, subtree.up_to(depth))).or_default(), most)
             })
     }
+}
+
+/// The orphans that are offered. A signer has more quiet ones than its room only if a refused thief has planted them, and
+/// their keys' enrollments have been dropped since. Those stay behind, since a peer may hold the enrollments and take all.
+pub(super) fn offered<'a>(
+    view: &View,
+    all: &'a OrphanTable,
+) -> Result<impl Iterator<Item = (&'a Key, &'a Orphan)> + use<'a>> {
+    let signer_of_quiet =
+        |orphan: &Orphan| if let Known::SignerOfQuiet(signer) = orphan.known { Some(signer) } else { None };
+    let (mut planters, mut strangers, mut by_strangers) = (HashSet::new(), Vec::new(), 0);
+    for (count, signer) in all.iter().filter_map(|(_, it)| signer_of_quiet(it)).sorted().dedup_with_count() {
+        if view.first_subtree(&signer)?.is_none() {
+            strangers.push(signer);
+            by_strangers += count;
+        } else if count > view.caps().orphans_per_signer {
+            planters.insert(signer);
+        }
+    }
+    if by_strangers > view.caps().orphans_of_strangers.div_ceil(QUIET_PART_OF_STRANGERS) {
+        planters.extend(strangers);
+    }
+    Ok(all.iter().filter(move |(_, it)| signer_of_quiet(it).is_none_or(|signer| !planters.contains(&signer))))
 }
 
 fn take_one(used: &mut usize, most: usize) -> bool {

@@ -43,9 +43,7 @@ impl OrphanList {
     /// A digest of the keys of the orphans. `None` if they cannot be listed in about so many `reads`.
     pub fn digest(&self, store: &Store, reads: u64) -> Result<Option<[u8; 32]>> {
         self.if_soon_listed(store, reads, |orphans| {
-            *orphans
-                .digest
-                .get_or_insert_with(|| digest_of(offer::offered(&orphans.by_key).map(|(key, _)| key)))
+            *orphans.digest.get_or_insert_with(|| digest_of(orphans.by_key.iter().map(|(key, _)| key)))
         })
     }
 

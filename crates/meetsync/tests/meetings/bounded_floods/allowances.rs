@@ -61,7 +61,13 @@ fn a_thief_stays_within_its_allowance_over_any_meetings_restarts_and_keys() {
             // A device with a full subtree still gives all that it took.
             let (victim, third) = (net.restart(disk, victim, small()), net.device(&net.teams[22][4], &[]));
             net.meet(&third, &victim, 30.0);
-            assert_eq!(held(&third), held(&victim));
+            let is_in_force = |fact: &&Fact| {
+                fact.as_revocation().is_some_and(|it| {
+                    victim.trust().unwrap().revocation(&it.key).unwrap().as_ref() == Some(fact)
+                })
+            };
+            let taken = junk.iter().filter(is_in_force).map(Fact::id).chain(held(&victim));
+            assert_eq!(held(&third), taken.collect());
         });
     }
 }
