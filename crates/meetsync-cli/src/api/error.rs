@@ -92,6 +92,8 @@ impl From<Error> for ApiError {
                 CallerError::TooMuchToTakeOver
                 | CallerError::NoRoomToTakeOver { .. }
                 | CallerError::TooHighToTakeOver(_)
+                | CallerError::Undecided { .. }
+                | CallerError::NotDisputed { .. }
                 | CallerError::KnownKey(_)
                 | CallerError::RevokedRequester(_)
                 | CallerError::OwnScopeNotKept(_)

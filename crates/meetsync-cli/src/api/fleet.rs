@@ -1,5 +1,6 @@
 //! Enrolling many keys at once, and handing keys over.
 
+use meetsync::MemberDecision;
 use meetsync::fact::{Basis, FactId, Key};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -52,4 +53,7 @@ pub struct LateCopyRequest {
     pub keys: Vec<Key>,
     /// That of the plan which the person was shown. If the plan has changed, nothing is signed.
     pub basis: Basis,
+    /// A person's decision about each of the plan's disputed members. If one is missing, nothing is signed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub decisions: Vec<MemberDecision>,
 }

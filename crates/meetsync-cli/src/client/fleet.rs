@@ -1,7 +1,7 @@
 //! The requests for batches and handovers.
 
-use meetsync::Takeover;
 use meetsync::fact::{Basis, Key};
+use meetsync::{MemberDecision, Takeover};
 use meetsync_admin::{HandoverNeeds, HandoverProgress};
 
 use super::{Client, Result};
@@ -29,8 +29,13 @@ impl Client {
         self.get("/v1/handover/late-copy", ())
     }
 
-    pub fn copy_late(&mut self, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
-        self.post("/v1/handover/late-copy", api::LateCopyRequest { keys, basis })
+    pub fn copy_late(
+        &mut self,
+        keys: Vec<Key>,
+        basis: Basis,
+        decisions: Vec<MemberDecision>,
+    ) -> Result<Takeover> {
+        self.post("/v1/handover/late-copy", api::LateCopyRequest { keys, basis, decisions })
     }
 
     pub fn handover_needs(&mut self) -> Result<HandoverNeeds> {

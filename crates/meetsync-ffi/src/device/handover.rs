@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meetsync::fact::{Basis, Guardians, Key, Scope};
-use meetsync::{Standing, Takeover};
+use meetsync::{MemberDecision, Standing, Takeover};
 use meetsync_admin::{DeviceExt, HandoverNeeds};
 
 use super::signing::when_stale;
@@ -73,9 +73,15 @@ impl Device {
         Ok(self.inner()?.plan_late_copy()?)
     }
 
-    /// As `take_over`, for the plan of a late copy.
-    pub fn copy_late(&self, keys: Vec<Key>, basis: Basis) -> Result<Takeover> {
-        Ok(self.inner()?.copy_late(&keys, basis)?)
+    /// As `take_over`, for the plan of a late copy. It needs a person's decision about each disputed member.
+    #[uniffi::method(default(decisions = []))]
+    pub fn copy_late(
+        &self,
+        keys: Vec<Key>,
+        basis: Basis,
+        decisions: Vec<MemberDecision>,
+    ) -> Result<Takeover> {
+        Ok(self.inner()?.copy_late_deciding(&keys, basis, &decisions)?)
     }
 
     /// Which coordinators have no standing deputy, and whether this device has a late copy to make. It works when stale.

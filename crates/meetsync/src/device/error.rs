@@ -100,6 +100,26 @@ pub enum CallerError {
         "the keys, terms or rosters to take over have changed since the plan was shown; look at the new plan, and accept that"
     )]
     TakeoverChanged,
+    /// A late copy has a disputed member with no decision, or with several.
+    #[error(
+        "the facts do not show whether {key} belongs in {team}, so nothing was signed; decide once about each member that the plan calls disputed"
+    )]
+    Undecided {
+        /// The team.
+        team: Scope,
+        /// The member.
+        key: Key,
+    },
+    /// A decision names a member that the late copy does not call disputed.
+    #[error(
+        "the plan does not call {key} disputed in {team}, so nothing was signed; leave that decision out, and edit the roster afterwards"
+    )]
+    NotDisputed {
+        /// The team.
+        team: Scope,
+        /// The member.
+        key: Key,
+    },
     /// A handover would copy more facts than a person can check.
     #[error(
         "the leaver has signed thousands of notices, repeated enrollments or contested rosters, as a stolen key would; revoke it, and rescue its keys"

@@ -3,9 +3,7 @@
 //! A removal counts here even if it is cut off, since its admin may have been honest at the time. Devices may differ in
 //! those, so this only decides when a person is asked.
 
-use std::collections::{HashMap, HashSet};
-
-use itertools::Itertools;
+use std::collections::HashSet;
 
 use super::{Gap, Holdings, Lookup, Trust};
 use crate::fact::{Key, Scope};
@@ -88,32 +86,5 @@ impl Trust<'_> {
         let dropped =
             dropped.max(last_lacking.filter(|_| first_listed.is_some() && first_listed <= last_lacking));
         Ok(dropped.is_some() && dropped >= added)
-    }
-
-    /// For each of `keys`, the highest version that lacks it and has no edit, as none of release 0.1.0 has. Rosters that
-    /// are cut off count too, but not those by `except`. Nor does an empty one, which would leave no team to copy.
-    pub(crate) fn last_lacking_without_edit(
-        &self,
-        team: &Scope,
-        keys: &[Key],
-        except: &Key,
-    ) -> Result<HashMap<Key, u64>> {
-        let edited: HashSet<_> =
-            self.view.mentions(team, None)?.map_ok(|one| (one.via, one.version)).try_collect()?;
-        let (mut rosters, mut last) = (self.view.rosters(team)?, HashMap::new());
-        while let Some(chain) = rosters.next_chain()? {
-            while chain.last() != Some(except)
-                && let Some(Listing { version, at, .. }) = rosters.next_listing()?
-            {
-                let (roster, fact) = self.view.roster_at(at)?;
-                if !roster.members.is_empty() && !edited.contains(&(self.view.signed_under(&fact), version)) {
-                    for key in keys.iter().filter(|key| !roster.lists(key)) {
-                        let highest = last.entry(*key).or_insert(version);
-                        *highest = version.max(*highest);
-                    }
-                }
-            }
-        }
-        Ok(last)
     }
 }

@@ -1,15 +1,11 @@
-//! Whom the copy of a roster would put back against a removal, and what copies would put in force.
+//! Whom the copy of a roster may put back against a removal. It only chooses whom a plan points out.
 //!
 //! Cut-off rosters do not travel, so a later removal may well have a lower version than they have.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 
-use itertools::Itertools;
-
 use super::Trust;
-use super::signers::LiveSigners;
-use super::window::{MAX_WINDOW, below};
 use crate::fact::{Key, Roster, Scope};
 use crate::store::{Mention, Mentioned, Position, Result};
 
@@ -25,10 +21,6 @@ struct History {
     own_additions: BTreeMap<u64, Position>,
     dropped_by_another: Option<u64>,
     dropped_live_by_another: Option<(u64, Position)>,
-    /// Another admin's roster that may have dropped it, or never have known it.
-    lacking_without_edit: Option<u64>,
-    /// By anyone, or replaced by its device's new key.
-    taken_off: Option<u64>,
     earlier_keys: Vec<Key>,
 }
 
@@ -45,15 +37,9 @@ impl Removals {
             })
         };
         let added = device().filter_map(|one| one.added).max();
-        own.dropped_by_another.max(own.lacking_without_edit) > Some(version)
+        own.dropped_by_another > Some(version)
             || device().filter_map(|one| one.dropped_by_another).any(|dropped| Some(dropped) >= added)
             || !device().filter_map(|one| one.dropped_live_by_another).all(is_answered)
-    }
-
-    /// Whether a new roster must lack `key`, by anyone's removal.
-    pub fn is_out(&self, key: &Key) -> bool {
-        self.is_undone_by(key, u64::MAX)
-            || self.0.get(key).is_some_and(|one| one.taken_off.is_some() && one.taken_off >= one.added)
     }
 
     fn note(&mut self, Mention { key, version, what, at, .. }: Mention, is_own: bool, is_live: bool) {
@@ -70,7 +56,6 @@ impl Removals {
                 }
             }
             Mentioned::Dropped => {
-                raise(&mut history.taken_off);
                 if !is_own {
                     raise(&mut history.dropped_by_another);
                     history.dropped_live_by_another =
@@ -78,7 +63,6 @@ impl Removals {
                 }
             }
             Mentioned::ReplacedBy(later) if later != key => {
-                raise(&mut history.taken_off);
                 let earlier_keys = &mut self.0.entry(later).or_default().earlier_keys;
                 // Mentions come in the order of their keys.
                 earlier_keys.extend((earlier_keys.last() != Some(&key)).then_some(key));
@@ -106,37 +90,6 @@ impl Trust<'_> {
         Ok(removals)
     }
 
-    /// As [`Self::removals`], with those of `keys` that release 0.1.0, which signs no edit, has dropped.
-    pub(crate) fn removals_of(&self, team: &Scope, keys: &[Key], own: &Key) -> Result<Removals> {
-        let (mut removals, in_force) = (self.removals(team, own)?, self.apparent_roster(team)?);
-        let last_lacking = self.last_lacking_without_edit(team, keys, own)?;
-        let first_listed = if last_lacking.is_empty() { HashMap::new() } else { self.first_listed(team)? };
-        for (key, lacking) in last_lacking {
-            let history = removals.0.entry(key).or_default();
-            history.lacking_without_edit = Some(lacking);
-            if first_listed.get(&key).is_some_and(|first| *first < lacking)
-                && !in_force.as_ref().is_some_and(|roster| roster.lists(&key))
-            {
-                history.dropped_by_another = history.dropped_by_another.max(Some(lacking));
-            }
-        }
-        Ok(removals)
-    }
-
-    /// The lowest live version that lists each key.
-    fn first_listed(&self, team: &Scope) -> Result<HashMap<Key, u64>> {
-        let (mut signers, mut first) = (LiveSigners::new(self, self.view.rosters(team)?), HashMap::new());
-        while let Some(is_live) = signers.advance()? {
-            while is_live && let Some(listing) = signers.rosters.next_listing()? {
-                for key in self.view.roster_at(listing.at)?.0.members {
-                    let lowest = first.entry(key).or_insert(listing.version);
-                    *lowest = listing.version.min(*lowest);
-                }
-            }
-        }
-        Ok(first)
-    }
-
     /// Whether a live roster of its version lists other members.
     pub(crate) fn has_rival(&self, roster: &Roster) -> Result<bool> {
         let mut window = self.window(self.view.rosters(&roster.team)?, roster.version, 1)?;
@@ -148,27 +101,7 @@ impl Trust<'_> {
         Ok(false)
     }
 
-    /// The roster that would be in force if `copies` were live too.
-    pub(crate) fn in_force_with(&self, team: &Scope, copies: &[&Roster]) -> Result<Option<Roster>> {
-        let mut top = Some(u64::MAX);
-        while let Some(highest) = top {
-            let window = self.window(self.view.rosters(team)?, highest, MAX_WINDOW)?;
-            top = below(&window, MAX_WINDOW);
-            let copies = copies.iter().filter(|one| Some(one.version) > top && one.version <= highest);
-            let copies = copies.into_group_map_by(|one| one.version);
-            for version in window.keys().chain(copies.keys()).sorted().dedup().collect_vec().into_iter().rev()
-            {
-                let live = match window.get(version).map(Vec::as_slice) {
-                    Some([only]) => Some(self.view.roster_at(only.at)?.0),
-                    Some(_) => continue,
-                    None => None,
-                };
-                let copied = copies.get(version).into_iter().flatten().map(|one| **one);
-                if let Ok(only) = copied.chain(&live).all_equal_value() {
-                    return Ok(Some(only.clone()));
-                }
-            }
-        }
-        Ok(None)
+    pub(crate) fn has_live_version(&self, team: &Scope, version: u64) -> Result<bool> {
+        Ok(self.window(self.view.rosters(team)?, version, 1)?.contains_key(&version))
     }
 }

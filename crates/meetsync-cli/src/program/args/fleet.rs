@@ -76,7 +76,7 @@ pub enum Handover {
     /// Step 3, on any device: who has yet to act, and does revoking the leaver cost nothing yet?
     Status { leaver: KeyName },
     /// If the leaver was revoked before this device had followed: sign again what that has cut off
-    Recover(Plan),
+    Recover(HandoverRecover),
 }
 
 #[derive(Subcommand)]
@@ -116,6 +116,24 @@ pub struct HandoverAccept {
     pub leaver: KeyName,
     #[command(flatten)]
     pub plan: Plan,
+}
+
+#[derive(Args)]
+pub struct HandoverRecover {
+    /// Decide that a member whom the plan calls disputed belongs in that team
+    #[arg(long, value_name = "TEAM=KEY", value_parser = member_of_team)]
+    pub keep: Vec<(Scope, KeyName)>,
+    /// Decide that such a member does not
+    #[arg(long, value_name = "TEAM=KEY", value_parser = member_of_team)]
+    pub drop: Vec<(Scope, KeyName)>,
+    #[command(flatten)]
+    pub plan: Plan,
+}
+
+fn member_of_team(text: &str) -> Result<(Scope, KeyName), String> {
+    let (team, key) = text.split_once('=').ok_or("give the team and the key, as TEAM=KEY")?;
+    let Ok(key) = key.parse();
+    Ok((team.parse::<Scope>().map_err(|error| error.to_string())?, key))
 }
 
 #[derive(Args)]

@@ -4,7 +4,7 @@
 use itertools::Itertools;
 use meetsync::fact::Key;
 use meetsync::ticket::{Invitation, Ticket};
-use meetsync::{Standing, Takeover};
+use meetsync::{DisputedMember, MemberDecision, Standing, Takeover};
 use meetsync_admin::bundle::{self, Bundle};
 use meetsync_admin::{HandoverNeeds, HandoverProgress};
 use meetsync_cli::ClientError;
@@ -14,7 +14,7 @@ use serde_json::json;
 use super::describe::{self, MAX_SHOWN, count};
 use super::handover_plan::{self, Copies};
 use super::{Context, KeyNames, consequences};
-use crate::args::{Deputy, Handover, HandoverAccept, HandoverConsent, KeyName, Plan};
+use crate::args::{Deputy, Handover, HandoverAccept, HandoverConsent, HandoverRecover, KeyName};
 use crate::failure::{Exit, Failure, Result};
 use crate::input;
 use crate::output::ProgressDisplay;
@@ -185,20 +185,48 @@ fn accept(context: &Context, args: &HandoverAccept, occasion: Occasion) -> Resul
     Ok(Exit::Yes)
 }
 
-fn recover(context: &Context, args: &Plan) -> Result<Exit> {
+fn recover(context: &Context, args: &HandoverRecover) -> Result<Exit> {
     let mut client = context.client()?;
     let question = |listing: &str| {
         format!(
-            "Sign again what was cut off:{listing}\nThe rosters lack whomever another admin has dropped since.\nThese keys will be trusted again. First revoke any that was lost, \
+            "Sign again what was cut off:{listing}\nThese keys will be trusted again. First revoke any that was lost, \
              stolen or rescued since, or leave it out with --except.\nGo on?"
         )
     };
     let plan = client.plan_late_copy()?;
-    if let Some(plan) = handover_plan::agreed(context, args, Copies::OwnCutOff, plan, question)? {
-        let done = client.copy_late(plan.keys, plan.basis)?;
+    if let Some(plan) = handover_plan::agreed(context, &args.plan, Copies::OwnCutOff, plan, question)? {
+        let decisions = decide(context, args, &plan.disputed)?;
+        let done = client.copy_late(plan.keys, plan.basis, decisions)?;
         context.output.result(&done, &format!("Signed again for {}.", keys_and_rosters(&done)))?;
     }
     Ok(Exit::Yes)
+}
+
+/// The decisions that were given as options, and a person's answer about each other member.
+fn decide(
+    context: &Context,
+    args: &HandoverRecover,
+    disputed: &[DisputedMember],
+) -> Result<Vec<MemberDecision>> {
+    let (mut decisions, names) = (Vec::new(), context.names());
+    for (members, belongs) in [(&args.keep, true), (&args.drop, false)] {
+        for (team, key) in members {
+            decisions.push(MemberDecision { team: team.clone(), key: context.key(key)?, belongs });
+        }
+    }
+    let mut open = Vec::new();
+    for member @ DisputedMember { team, key } in disputed {
+        if !decisions.iter().any(|one| one.team == *team && one.key == *key) {
+            match context.output.ask(&format!("Does {} belong in {team}?", names.full_label(key)))? {
+                Some(belongs) => decisions.push(MemberDecision { team: team.clone(), key: *key, belongs }),
+                None => open.push(handover_plan::how_to_decide(&names, member)),
+            }
+        }
+    }
+    if open.is_empty() {
+        return Ok(decisions);
+    }
+    Err(Failure::Usage(format!("nothing was signed, since a person must decide:\n  {}", open.join("\n  "))))
 }
 
 fn keys_and_rosters(done: &Takeover) -> String {

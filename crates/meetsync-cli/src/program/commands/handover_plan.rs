@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use meetsync::fact::{Key, Roster};
-use meetsync::{HandedEnrollment, Takeover};
+use meetsync::{DisputedMember, HandedEnrollment, Takeover};
 
 use super::describe::{self, MAX_SHOWN};
 use super::{Context, KeyNames};
@@ -50,6 +50,14 @@ pub fn agreed(
         context.output.confirm(&question(&listing))?;
     }
     Ok(Some(plan))
+}
+
+pub fn how_to_decide(names: &KeyNames, DisputedMember { team, key }: &DisputedMember) -> String {
+    format!(
+        "the rosters disagree on whether {} belongs in {team}. Ask the team's other admins, \
+         then give --keep {team}={key:.16} or --drop {team}={key:.16}",
+        names.label(key)
+    )
 }
 
 /// The keys that the leaver has enrolled on terms that differ in more than the label.
@@ -144,6 +152,7 @@ fn listing(names: &KeyNames, plan: &Takeover) -> String {
             all(members)
         ));
     }
+    lines.extend(plan.disputed.iter().map(|member| format!("DISPUTED: {}", how_to_decide(names, member))));
     if lines.is_empty() {
         lines.push("nothing".into());
     }

@@ -135,7 +135,8 @@ class EarlierRosters(Region):
             self.omar.meet(self.root)
             self.root.ok("revoke", self.dana.key, "--yes")
             meet_all(self.root, self.omar, alma)
-            sign_as_shown(alma, "handover", "recover")
+            # The thief's roster has dropped him.
+            sign_as_shown(alma, "handover", "recover", "--keep", f"{TEAM}={self.member}")
         else:
             self.revoke_the_leaver(alma)
 

@@ -24,9 +24,9 @@ class Recovering(ProcessTest):
         self.root.ok("revoke", self.cora.key, "--yes")
         self.omar.meet(self.root)
 
-    def assert_recovers_with(self, *members):
+    def assert_recovers_with(self, *members, deciding=()):
         meet_all(*self.staying)
-        sign_as_shown(self.alma, "handover", "recover")
+        sign_as_shown(self.alma, "handover", "recover", *deciding)
         meet_all(*self.staying)
         for device in self.root, self.alma:
             for key in self.x, self.y, self.a, self.b:
@@ -58,7 +58,7 @@ class Recovering(ProcessTest):
         self.alma.ok("roster", "remove", TEAM, self.x)
         self.alma.ok("roster", "add", TEAM, self.x)
         self.omar.ok("roster", "remove", TEAM, self.x)
-        self.assert_recovers_with(self.y)
+        self.assert_recovers_with(self.y, deciding=("--drop", f"{TEAM}={self.x}"))
 
     def test_the_code_of_a_plan_signs_no_key_that_it_left_out(self):
         lost, kept = (self.alma.sponsor(name).key for name in ("lost", "kept"))

@@ -1,9 +1,8 @@
-"""`handover recover` keeps a member who was put back by someone who knew of his removal."""
+"""`handover recover` keeps both sides' changes, and leaves to a person each member on whom they disagree."""
 
 import time
 import unittest
 
-from known_issues import known_issue
 from support import NO, YES, ProcessTest
 from test_handover_limits import TEAM, meet_all, running, sign_as_shown
 
@@ -35,29 +34,39 @@ class RecoveringAdditions(ProcessTest):
         self.root.ok("revoke", self.cora.key, "--yes")
         self.omar.meet(self.root)
 
-    def after_recovery(self, key):
+    def after_recovery(self, key, decision=None, team=TEAM):
+        """Just `key` is disputed if there is a `decision`, and otherwise nobody."""
         meet_all(self.root, self.omar, self.alma)
-        sign_as_shown(self.alma, "handover", "recover")
+        plan = self.alma.ok("handover", "recover", "--dry-run")
+        recover, decided = ("handover", "recover", "--seen", plan["basis"]), ()
+        self.assertEqual(plan.get("disputed", []), [{"team": team, "key": key}] if decision else [])
+        if decision:
+            decided = decision, f"{team}={key[:16]}"
+            self.assertIn(" ".join(decided), self.alma.run(*recover).stderr.replace("\n", " "))
+            undecided = {"keys": plan["keys"], "basis": plan["basis"]}
+            self.assertEqual(self.alma.api("POST", "/v1/handover/late-copy", undecided)[0], 400)
+            for wrong in ("--keep", f"{team}={key}", "--drop", f"{team}={key}"), (*decided, "--keep", f"{team}={self.root.key}"):
+                self.assertIn("nothing was signed", self.alma.run(*recover, *wrong).stderr)
+        self.alma.ok(*recover, *decided)
+        self.assertFalse(self.alma.ok("status")["has_late_copy"])
         meet_all(self.root, self.alma)
         return self.root.run("check", key, "--team", TEAM).returncode
 
-    @known_issue(2770, "self.after_recovery(self.x), YES")
     def test_the_copy_of_a_removal_is_no_new_removal(self):
         self.remove_and_put_back(self.cora, self.alma)
         self.hand_over()
-        self.assertEqual(self.after_recovery(self.x), YES)
+        self.assertEqual(self.after_recovery(self.x, "--keep"), YES)
 
-    @known_issue(2774, "self.after_recovery(self.x), YES")
     def test_an_admin_who_has_yet_to_recover_put_him_back(self):
         self.remove_and_put_back(self.root, self.bea)
         self.hand_over()
-        self.assertEqual(self.after_recovery(self.x), YES)
+        self.assertEqual(self.after_recovery(self.x, "--keep"), YES)
 
     def test_a_revoked_admin_put_him_back(self):
         self.remove_and_put_back(self.root, self.bea)
         self.hand_over()
         self.root.ok("revoke", self.bea.key, "--yes")
-        self.assertEqual(self.after_recovery(self.x), NO)
+        self.assertEqual(self.after_recovery(self.x, "--drop"), NO)
 
     def test_a_second_removal_at_the_same_version_is_a_new_one(self):
         self.bea.ok("roster", "remove", TEAM, self.x)
@@ -66,9 +75,8 @@ class RecoveringAdditions(ProcessTest):
         self.hand_over()
         time.sleep(1)  # Dates are in seconds.
         self.omar.ok("roster", "remove", TEAM, self.x)
-        self.assertEqual(self.after_recovery(self.x), NO)
+        self.assertEqual(self.after_recovery(self.x, "--drop"), NO)
 
-    @known_issue(2776, "the successor's member is shut out")
     def test_the_successor_added_him_at_a_lower_version(self):
         self.alma.ok("roster", "remove", TEAM, self.y)
         self.hand_over()
@@ -83,11 +91,10 @@ class RecoveringAdditions(ProcessTest):
         sign_as_shown(self.alma, "handover", "recover")
         if they_meet:
             meet_all(*self.staying)
-        sign_as_shown(self.bea, "handover", "recover")
+        sign_as_shown(self.bea, "handover", "recover", *["--keep", f"{TEAM}={self.b}"] * they_meet)
         meet_all(*self.staying)
         self.assertEqual(self.root.run("check", self.x, "--team", TEAM).returncode, NO, "the removal is undone")
 
-    @known_issue(2777, "the removal is undone")
     def test_two_recover_an_addition_unheard_of_each_other(self):
         self.both_recover(they_meet=False)
 
@@ -101,7 +108,8 @@ class RecoveringAdditions(ProcessTest):
         for one in self.root, self.bea:
             self.alma.meet(one)
         self.hand_over()
-        self.assertEqual(self.after_recovery(self.x), NO, "the removal is undone")
+        self.after_recovery(key, "--drop" if key == self.x else "--keep")
+        self.assertEqual(self.root.run("check", self.x, "--team", TEAM).returncode, NO, "the removal is undone")
 
     def test_a_colleague_put_him_back_before_the_removal(self):
         self.remove_after_beas_edits(self.x)
@@ -117,7 +125,7 @@ class RecoveringAdditions(ProcessTest):
         self.omar.ok("roster", "remove", TEAM, self.x)
         self.omar.meet(self.cora)
         self.hand_over()
-        self.assertEqual(self.after_recovery(self.x), NO, "the removal is undone")
+        self.assertEqual(self.after_recovery(self.x, "--drop"), NO, "the removal is undone")
 
     def team_with_two_removals_in_one_second(self):
         for team in (f"{TEAM}/{number}" for number in range(30)):
@@ -136,7 +144,7 @@ class RecoveringAdditions(ProcessTest):
         self.alma.meet(self.bea)
         self.alma.ok("roster", "add", team, self.x)
         self.hand_over()
-        self.after_recovery(self.x)
+        self.after_recovery(self.x, "--drop", team)
         self.assertEqual(self.root.run("check", self.x, "--team", team).returncode, NO, "the removal is undone")
 
 

@@ -5,8 +5,9 @@ use meetsync::fact::{
 };
 use meetsync::ticket::Cosigned;
 use meetsync::{
-    ConsentRefusal, EarlierKey, EarlierKeys, HandedEdit, HandedEnrollment, InForce, LaterKeys, MovePlan,
-    MoveRisk, ReplacedKey, ReplacedKeys, RevocationPlan, RosterToEdit, Standing, Takeover,
+    ConsentRefusal, DisputedMember, EarlierKey, EarlierKeys, HandedEdit, HandedEnrollment, InForce,
+    LaterKeys, MemberDecision, MovePlan, MoveRisk, ReplacedKey, ReplacedKeys, RevocationPlan, RosterToEdit,
+    Standing, Takeover,
 };
 
 #[uniffi::remote(Enum)]
@@ -65,7 +66,24 @@ pub struct Takeover {
     pub cut_short: Vec<Scope>,
     /// The revoked keys of which it signs notices.
     pub notices: Vec<Key>,
+    /// In a late copy, the members about whom a person must decide. The rosters are shown without them.
+    pub disputed: Vec<DisputedMember>,
     pub basis: Basis,
+}
+
+/// A key on which a team's histories disagree, where the facts do not show what was meant last.
+#[uniffi::remote(Record)]
+pub struct DisputedMember {
+    pub team: Scope,
+    pub key: Key,
+}
+
+/// A person's word on a disputed member.
+#[uniffi::remote(Record)]
+pub struct MemberDecision {
+    pub team: Scope,
+    pub key: Key,
+    pub belongs: bool,
 }
 
 #[uniffi::remote(Record)]

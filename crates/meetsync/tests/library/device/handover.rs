@@ -78,11 +78,21 @@ fn meet_and_follow(dialer: &Phone, listener: &Phone) {
     listener.follow_handovers().unwrap();
 }
 
-/// A person looks at the late copy, and agrees to all of it.
+/// A person looks at the late copy, agrees to all of it, and of any disputed members keeps the admin and the tablet.
 pub(super) fn copy_late(phone: &Phone) -> Takeover {
+    copy_late_keeping(phone, &[key("admin"), key("tablet")])
+}
+
+fn copy_late_keeping(phone: &Phone, stays: &[Key]) -> Takeover {
     let plan = phone.plan_late_copy().unwrap();
     assert_eq!(phone.has_late_copy().unwrap(), !plan.is_empty());
-    assert_eq!(phone.copy_late(&plan.keys, plan.basis).unwrap(), plan);
+    let decisions = Vec::from_iter(plan.disputed.iter().map(|one| meetsync::MemberDecision {
+        team: one.team.clone(),
+        key: one.key,
+        belongs: stays.contains(&one.key),
+    }));
+    let done = phone.copy_late_deciding(&plan.keys, plan.basis, &decisions).unwrap();
+    assert_eq!(done == plan, decisions.iter().all(|one| !one.belongs));
     assert!(!phone.has_late_copy().unwrap());
     plan
 }
@@ -710,7 +720,13 @@ fn a_late_copy_does_not_undo_a_removal_that_was_cut_off_with_it() {
     ];
     let (successor, admin) = does_not_follow(&region, |admin| drop(admin.add(&removal)));
     let plan = admin.plan_late_copy().unwrap();
-    assert_eq!(plan.rosters[0], Roster::new(team.clone(), 2, [key("admin"), key("tablet")]));
+    assert_eq!(
+        plan.rosters[..2],
+        [4, 2].map(|version| Roster::new(team.clone(), version, [key("admin"), key("tablet")]))
+    );
+    assert_eq!(Vec::from_iter(plan.disputed.iter().map(|one| one.key)), [key("stolen")]);
+    let undecided = admin.copy_late(&plan.keys, plan.basis);
+    assert!(matches!(undecided, Err(Error::Caller(CallerError::Undecided { .. }))));
     let unseen = admin.copy_late(&plan.keys, Takeover::default().basis);
     assert!(matches!(unseen, Err(Error::Caller(CallerError::TakeoverChanged))));
     copy_late(&admin);
@@ -797,7 +813,11 @@ fn what_was_cut_off_under_a_chain_that_was_not_handed_over_stays_so() {
     let old = former.enroll("admin", Role::Admin, TEAM);
     region.facts.extend(old.enroll("old tablet", Role::Device, TEAM).chain);
     region.facts.extend([old.roster(TEAM, 9, &[&old]), region.root.revoke(&former)]);
-    let (successor, admin) = hears_of_the_revocation_first(&region, |_| {});
+    let (successor, admin) = does_not_follow(&region, |_| {});
+    copy_late_keeping(&admin, &[key("tablet"), key("stolen")]);
+    for _ in 0..2 {
+        meet_and_follow(&admin, &successor);
+    }
     assert_eq!(admin.standing(key("old tablet")), Standing::CutOff);
     assert_eq!(successor.roster(&scope(TEAM)).unwrap().unwrap().version, 2);
 }

@@ -99,9 +99,9 @@ pub async fn plan_late_copy(State(node): Shared) -> Reply {
 )]
 pub async fn copy_late(
     State(node): Shared,
-    Json(LateCopyRequest { keys, basis }): Json<LateCopyRequest>,
+    Json(LateCopyRequest { keys, basis, decisions }): Json<LateCopyRequest>,
 ) -> Reply {
-    answer(node, move |node| Ok(node.device.copy_late(&keys, basis)?)).await
+    answer(node, move |node| Ok(node.device.copy_late_deciding(&keys, basis, &decisions)?)).await
 }
 
 /// Which coordinators have no standing deputy, and whether this device has a late copy to make.

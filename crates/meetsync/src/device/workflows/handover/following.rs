@@ -1,16 +1,16 @@
 //! What a key below a leaver signs again under its new chain: by itself while the old one is live, and only on a
 //! person's word once that is cut off.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use itertools::Itertools;
 
 use super::chains::Chains;
 use super::facts_to_copy::{Draft, FactsToCopy};
-use super::late_rosters::without_the_dropped;
-use super::{FACTS_PER_COMMIT, Takeover, consent, is_sure_of, permits, require_for};
+use super::late_rosters::{LateTeam, require_decided};
+use super::{Drafted, FACTS_PER_COMMIT, MemberDecision, Takeover, consent, is_sure_of, permits, require_for};
 use crate::device::{Device, Error, Staleness};
-use crate::fact::{Basis, Body, Fact, Key, Role};
+use crate::fact::{Basis, Body, Fact, Key, Role, Scope};
 use crate::freshness::AnswerContext;
 use crate::trust::{Grant, Trust};
 
@@ -18,6 +18,7 @@ use crate::trust::{Grant, Trust};
 struct LateCopy {
     grants: Vec<Grant>,
     drafts: Vec<Draft>,
+    teams: BTreeMap<Scope, LateTeam>,
 }
 
 impl Device {
@@ -47,19 +48,37 @@ impl Device {
     }
 
     /// What [`Device::copy_late`] would sign: all that this device had signed under a leaver who was revoked before the
-    /// device had followed the handover. Its rosters lack whomever another admin has dropped since. Where they would make a conflict
-    /// that undoes a removal, a new version settles it. It is refused when stale.
+    /// device had followed the handover. Where a team has changed meanwhile, a new version has the changes of both
+    /// sides, and [`Takeover::disputed`] names the members on whom they disagree. It is refused when stale.
     ///
     /// Show it to a person. Those keys may since have been rescued or stolen, and those rosters replaced.
     pub fn plan_late_copy(&self) -> Result<Takeover, Error> {
-        self.describe(&self.key(), &self.checked_late_copy()?, Vec::new())
+        self.describe(&self.key(), &self.checked_late_copy(&self.caught_up_context()?, &[])?)
     }
 
     /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan has
     /// changed since it was shown, this signs nothing and gives
     /// [`CallerError::TakeoverChanged`](crate::CallerError::TakeoverChanged).
+    /// If it has disputed members, use [`Device::copy_late_deciding`].
     pub fn copy_late(&self, keys: &[Key], basis: Basis) -> Result<Takeover, Error> {
-        self.sign_plan(&self.key(), keys, basis, || Ok((self.checked_late_copy()?, Vec::new())))
+        self.copy_late_deciding(keys, basis, &[])
+    }
+
+    /// As [`Device::copy_late`], with a person's decision about each of the plan's disputed members. If one is missing,
+    /// this signs nothing and gives [`CallerError::Undecided`](crate::CallerError::Undecided).
+    pub fn copy_late_deciding(
+        &self,
+        keys: &[Key],
+        basis: Basis,
+        decisions: &[MemberDecision],
+    ) -> Result<Takeover, Error> {
+        self.sign_plan(&self.key(), || {
+            let context = self.caught_up_context()?;
+            let shown = self.checked_late_copy(&context, &[])?;
+            let left_out = shown.left_out(keys, basis)?;
+            require_decided(&shown.disputed, decisions)?;
+            Ok(self.checked_late_copy(&context, decisions)?.without(&left_out))
+        })
     }
 
     /// Whether [`Device::plan_late_copy`] has anything to show, as far as this device has heard. It works when stale.
@@ -74,18 +93,21 @@ impl Device {
         Ok(handed)
     }
 
-    fn checked_late_copy(&self) -> Result<Vec<Draft>, Error> {
-        let context = self.caught_up_context()?;
-        let Some(LateCopy { grants, drafts }) = self.draft_late_copy(&context.trust)? else {
-            return Ok(Vec::new());
+    fn checked_late_copy(
+        &self,
+        context: &AnswerContext,
+        decisions: &[MemberDecision],
+    ) -> Result<Drafted, Error> {
+        let Some(LateCopy { grants, drafts, teams }) = self.draft_late_copy(&context.trust)? else {
+            return Ok(Drafted::default());
         };
-        let drafts = self.with_conflicts_settled(&context.trust, drafts)?;
+        let drafted = self.settle(&context.trust, &teams, drafts, decisions)?;
         for grant in &grants {
-            let mut under_it = drafts.iter().filter(|draft| draft.via == grant.id);
-            under_it.try_for_each(|draft| require_for(&context, grant, &draft.body))?;
-            self.require_room(&context.trust, grant, &drafts)?;
+            let mut under_it = drafted.drafts.iter().filter(|draft| draft.via == grant.id);
+            under_it.try_for_each(|draft| require_for(context, grant, &draft.body))?;
+            self.require_room(&context.trust, grant, &drafted.drafts)?;
         }
-        Ok(drafts)
+        Ok(drafted)
     }
 
     /// It is under one chain, since the device then follows with any others.
@@ -95,10 +117,11 @@ impl Device {
             let cut_off = chains.cut_off_before(trust, &grants[0])?;
             if !cut_off.is_empty() {
                 let [old, new] = [&cut_off, &grants].map(|grants| FactsToCopy::of(trust, &own, grants));
-                let drafts = copies(trust, &old?, &new?, &grants, |_, _| Ok(true))?;
-                let drafts = without_the_dropped(trust, &grants[0], drafts)?;
-                if !drafts.is_empty() {
-                    return Ok(Some(LateCopy { grants, drafts }));
+                let old = old?;
+                let mut drafts = copies(trust, &old, &new?, &grants, |_, _| Ok(true))?;
+                let teams = self.late_teams(trust, &old, &grants, &mut drafts)?;
+                if !(drafts.is_empty() && teams.is_empty()) {
+                    return Ok(Some(LateCopy { grants, drafts, teams }));
                 }
             }
         }

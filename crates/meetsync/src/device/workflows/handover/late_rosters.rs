@@ -1,96 +1,147 @@
-//! Keeps the rosters of a late copy from undoing a removal, by what they list or by a conflict that they make.
+//! The rosters of a late copy. No copy takes a live roster's version, so none makes a conflict that the device could
+//! foresee. Where the team has changed meanwhile, a new version lists the members on whom both histories agree, and
+//! those whom a person has decided to keep.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use itertools::Itertools;
 
-use super::facts_to_copy::Draft;
+use super::facts_to_copy::{Draft, FactsToCopy};
+use super::{DisputedMember, Drafted, MemberDecision, team_and_version};
 use crate::device::{CallerError, Device, Error};
-use crate::fact::{Body, Change, Key, Roster, RosterEdit, Scope};
-use crate::trust::{Grant, Trust};
+use crate::fact::{Body, Change, FactId, Key, Roster, RosterEdit, Scope};
+use crate::trust::{Grant, Membership, Trust};
 
-/// Takes out of each roster whomever another admin has dropped since. That removal may have fallen with the leaver, or
-/// fall later, and a conflict would then put the copy in force. To leave the roster out would lose her own removals.
-pub fn without_the_dropped(trust: &Trust, grant: &Grant, drafts: Vec<Draft>) -> Result<Vec<Draft>, Error> {
-    let (mut kept, mut removals) = (Vec::new(), HashMap::new());
-    for (team, rosters) in rosters_by_team(&drafts) {
-        let keys = rosters.iter().flat_map(|roster| &roster.members).copied().unique().collect_vec();
-        removals.insert(team.clone(), trust.removals_of(team, &keys, &grant.key)?);
-    }
-    for mut draft in drafts {
-        if let Body::Roster(roster) = &mut draft.body {
-            let (original, removals) = (roster.clone(), &removals[&roster.team]);
-            roster.members.retain(|key| !removals.is_undone_by(key, original.version));
-            let mut signed = trust.view().rosters_by(&roster.team, &grant.subtree())?;
-            signed.skip_down_to(roster.version)?;
-            // An earlier late copy has signed it, perhaps without a key that is back since. A second list would be a conflict.
-            if let Some(earlier) = signed.next_listing()?.filter(|one| one.version == roster.version)
-                && (*roster != original
-                    || trust.view().roster_at(earlier.at)?.0.members.iter().all(|key| original.lists(key)))
-            {
-                continue;
-            }
-        }
-        kept.push(draft);
-    }
-    Ok(kept)
+/// A team of whose cut-off rosters or edits some have yet to be made up for.
+pub struct LateTeam {
+    via: FactId,
+    latest: Roster,
+    /// Another admin's list has the version of `latest`, and nobody has signed past the two.
+    is_displaced: bool,
+    next_version: u64,
 }
 
 impl Device {
-    /// Each new version comes before its team's copies, so that no crash leaves the conflict without it.
-    pub(super) fn with_conflicts_settled(
+    /// Takes out of `drafts` the rosters that cannot be copied, and names the teams that have something to recover.
+    pub(super) fn late_teams(
         &self,
         trust: &Trust,
-        drafts: Vec<Draft>,
-    ) -> Result<Vec<Draft>, Error> {
-        let (mut all, mut settling) = (Vec::new(), HashMap::new());
-        for (team, copies) in rosters_by_team(&drafts) {
-            settling.insert(team.clone(), self.settle(trust, team, &copies)?);
-        }
-        for draft in drafts {
-            if let Body::Roster(roster) = &draft.body {
-                let (via, date) = (draft.via, self.0.platform.clock.date());
-                all.extend(settling.remove(&roster.team).into_iter().flatten().map(|body| Draft {
-                    via,
-                    date,
-                    body,
-                }));
+        originals: &FactsToCopy,
+        grants: &[Grant],
+        drafts: &mut Vec<Draft>,
+    ) -> Result<BTreeMap<Scope, LateTeam>, Error> {
+        let (mut kept, mut teams) = (Vec::new(), BTreeMap::new());
+        let versions =
+            originals.rosters.iter().flat_map(|(team, all)| all.iter().map(move |one| (team, one.version)));
+        let lists = versions.counts();
+        for draft in drafts.drain(..) {
+            // A version with two lists of hers is withdrawn. Without the dropped, the two might be one and in force.
+            if let Body::Roster(Roster { team, version, .. }) = &draft.body
+                && (lists[&(team, *version)] > 1 || trust.has_live_version(team, *version)?)
+            {
+                continue;
             }
-            all.push(draft);
+            kept.push(draft);
+        }
+        let drafted = kept.iter().filter_map(|draft| team_and_version(&draft.body)).into_group_map();
+        for (team, listings) in &originals.rosters {
+            let Some(grant) = grants.iter().find(|grant| grant.may_sign_roster(team)) else { continue };
+            let Some(latest) = listings.iter().find(|one| lists[&(team, one.version)] == 1) else { continue };
+            let (latest, _) = trust.view().roster_at(latest.at)?;
+            let is_displaced = trust.highest_version(team)? == Some(latest.version)
+                && trust.has_rival(&latest)?
+                && !trust.has_signed_version(&self.key(), team, latest.version)?;
+            if is_displaced || drafted.contains_key(team) {
+                let next_version = match self.next_version(trust, team) {
+                    // A thief's roster is above all, so this team waits for its revocation.
+                    Err(Error::Caller(CallerError::NoNextVersion)) => continue,
+                    version => version?.max(latest.version.saturating_add(1)),
+                };
+                teams.insert(team.clone(), LateTeam { via: grant.id, latest, is_displaced, next_version });
+            }
+        }
+        kept.retain(|draft| team_and_version(&draft.body).is_none_or(|(team, _)| teams.contains_key(&team)));
+        *drafts = kept;
+        Ok(teams)
+    }
+
+    /// Adds the new versions. A disputed member whom no decision keeps is in no roster.
+    pub(super) fn settle(
+        &self,
+        trust: &Trust,
+        teams: &BTreeMap<Scope, LateTeam>,
+        drafts: Vec<Draft>,
+        decisions: &[MemberDecision],
+    ) -> Result<Drafted, Error> {
+        let (copies, drafts): (Vec<_>, _) =
+            drafts.into_iter().partition(|one| matches!(one.body, Body::Roster(_)));
+        let mut copies = copies.into_iter().into_group_map_by(|one| team_and_version(&one.body).unzip().0);
+        let decided: HashMap<_, _> =
+            decisions.iter().map(|one| ((&one.team, one.key), one.belongs)).collect();
+        let mut all = Drafted { drafts, ..Drafted::default() };
+        for (team, LateTeam { via, latest, is_displaced, next_version }) in teams {
+            let now = trust.apparent_roster(team)?;
+            let memberships = trust.memberships(latest, now.as_ref(), &self.key())?;
+            let disputed = memberships.iter().filter(|(_, membership)| *membership == Membership::Disputed);
+            let disputed =
+                disputed.map(|(key, _)| DisputedMember { team: team.clone(), key: *key }).collect_vec();
+            let (members, mut changes) =
+                outcome(&memberships, |key| decided.get(&(team, key)) == Some(&true));
+            let stays = |key| now.as_ref().is_some_and(|now| now.members.binary_search(&key).is_ok());
+            changes.retain(|(key, change)| *change != Change::Replaces(*key) || !stays(*key));
+
+            let mut copies = copies.remove(&Some(team.clone())).unwrap_or_default();
+            // A later conflict can put any copy in force, so none lists a key that is out.
+            for copy in &mut copies {
+                if let Body::Roster(roster) = &mut copy.body {
+                    roster.members.retain(|key| members.binary_search(key).is_ok());
+                }
+            }
+
+            let copies_suffice = match now.filter(|now| now.version >= latest.version) {
+                Some(now) => now.members == members,
+                None => latest.members == members && !trust.has_live_version(team, latest.version)?,
+            };
+            if *is_displaced || !copies_suffice {
+                let edit = RosterEdit { team: team.clone(), version: *next_version, changes };
+                let roster = Body::Roster(Roster::new(team.clone(), *next_version, members));
+                let date = self.0.platform.clock.date();
+                all.drafts.extend(edit.bodies().chain([roster]).map(|body| Draft { via: *via, date, body }));
+            }
+            all.drafts.extend(copies);
+            all.disputed.extend(disputed);
         }
         Ok(all)
     }
-
-    /// An edit and a roster with the changes of both sides, if `copies` would put an earlier roster in force that lists
-    /// someone who is out.
-    fn settle(&self, trust: &Trust, team: &Scope, copies: &[&Roster]) -> Result<Vec<Body>, Error> {
-        let (now, latest) = (trust.apparent_roster(team)?, copies[0]);
-        let is_earlier =
-            |after: &Roster| after != latest && now.as_ref().is_none_or(|now| now.version != after.version);
-        let Some(after) = trust.in_force_with(team, copies)?.filter(is_earlier) else {
-            return Ok(Vec::new());
-        };
-        let mut members: Vec<Key> =
-            now.iter().flat_map(|now| &now.members).chain(&latest.members).copied().unique().collect();
-        let removals = trust.removals_of(team, &members, &self.key())?;
-        members.retain(|key| !removals.is_out(key));
-        let dropped = after.members.iter().filter(|key| !members.contains(key));
-        let changes = dropped.map(|key| (*key, Change::Dropped)).collect_vec();
-        if changes.is_empty() {
-            return Ok(Vec::new());
-        }
-        let above_copies = latest.version.checked_add(1).ok_or(CallerError::NoNextVersion)?;
-        let version = self.next_version(trust, team)?.max(above_copies);
-        let edit = RosterEdit { team: team.clone(), version, changes };
-        Ok(edit.bodies().chain([Body::Roster(Roster::new(team.clone(), version, members))]).collect())
-    }
 }
 
-/// Highest version first.
-fn rosters_by_team(drafts: &[Draft]) -> HashMap<&Scope, Vec<&Roster>> {
-    let rosters = drafts.iter().filter_map(|draft| match &draft.body {
-        Body::Roster(roster) => Some(roster),
-        _ => None,
-    });
-    rosters.into_group_map_by(|roster| &roster.team)
+/// The members of the new version, and what its edit says. Only a person's decision is an addition, which would clear
+/// the flag of a removal that this device has yet to hear of.
+fn outcome(
+    memberships: &[(Key, Membership)],
+    is_kept: impl Fn(Key) -> bool,
+) -> (Vec<Key>, Vec<(Key, Change)>) {
+    let change = |&(key, membership): &(Key, Membership)| match membership {
+        Membership::Belongs => Some((key, Change::Replaces(key))),
+        Membership::Disputed if is_kept(key) => Some((key, Change::Added)),
+        Membership::Disputed | Membership::Dropped => Some((key, Change::Dropped)),
+        Membership::Replaced => None,
+    };
+    let changes = memberships.iter().filter_map(change).collect_vec();
+    let members = changes.iter().filter(|(_, change)| *change != Change::Dropped).map(|(key, _)| *key);
+    (members.collect(), changes)
+}
+
+/// Refuses unless each disputed member has just one decision, and nobody else has any.
+pub fn require_decided(disputed: &[DisputedMember], decisions: &[MemberDecision]) -> Result<(), CallerError> {
+    let mut counts = decisions.iter().counts_by(|one| (&one.team, one.key));
+    for DisputedMember { team, key } in disputed {
+        if counts.remove(&(team, *key)) != Some(1) {
+            return Err(CallerError::Undecided { team: team.clone(), key: *key });
+        }
+    }
+    match counts.into_keys().min() {
+        Some((team, key)) => Err(CallerError::NotDisputed { team: team.clone(), key }),
+        None => Ok(()),
+    }
 }

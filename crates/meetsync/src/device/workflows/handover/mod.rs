@@ -27,12 +27,42 @@ use crate::trust::{Grant, Trust};
 use chains::Chains;
 pub(in crate::device) use consent::{is_consent, may_be_taken_over};
 use facts_to_copy::{Draft, FactsToCopy};
-pub use plan::{HandedEdit, HandedEnrollment, Takeover};
+pub use plan::{DisputedMember, HandedEdit, HandedEnrollment, MemberDecision, Takeover};
 
 const FACTS_PER_COMMIT: usize = 1024;
 /// A leaver may have signed this many notices, further enrollments of a key and further lists of a version. Nobody would
 /// read more, and a stolen leaver could have its flood copied, and so outlast it.
 const MAX_UNUSUAL: usize = 4096;
+
+/// What a plan would sign, with the [`Takeover`]'s fields that do not follow from that.
+#[derive(Default)]
+struct Drafted {
+    drafts: Vec<Draft>,
+    cut_short: Vec<Scope>,
+    disputed: Vec<DisputedMember>,
+}
+
+impl Drafted {
+    /// Its keys that are not among `keys`, if it is still the plan that was shown with this `basis`.
+    fn left_out(&self, keys: &[Key], basis: Basis) -> Result<HashSet<Key>, Error> {
+        let (mut plan, keys) = (Takeover::of(self), HashSet::<&Key>::from_iter(keys));
+        let left_out = plan.keys.iter().copied().filter(|key| !keys.contains(key)).collect_vec();
+        let whole = plan.basis;
+        plan.leave_out(&left_out);
+        if basis != whole && basis != plan.basis {
+            return Err(CallerError::TakeoverChanged.into());
+        }
+        Ok(HashSet::from_iter(left_out))
+    }
+
+    fn without(mut self, left_out: &HashSet<Key>) -> Self {
+        self.drafts.retain(|draft| match &draft.body {
+            Body::Enrollment(one) => !left_out.contains(&one.key),
+            body => earlier_keys::new_key_in(body).is_none_or(|key| !left_out.contains(&key)),
+        });
+        self
+    }
+}
 
 impl Device {
     /// Consents to the admin who signed `invitation` as the successor of this key's sponsor `leaver`, under the rules
@@ -79,8 +109,7 @@ impl Device {
     /// What [`Device::take_over`] would sign: the enrollments of the keys that have consented, and every roster and edit
     /// of the leaver's in this admin's scope. If it cannot sign them all, or is stale, it refuses.
     pub fn plan_takeover(&self, leaver: &Key) -> Result<Takeover, Error> {
-        let (drafts, cut_short) = self.draft_takeover(leaver)?;
-        self.describe(leaver, &drafts, cut_short)
+        self.describe(leaver, &self.draft_takeover(leaver)?)
     }
 
     /// Signs the plan that has this `basis`, without the enrollments of keys that are not among `keys`. If the plan
@@ -90,36 +119,22 @@ impl Device {
     /// This vouches for all that lies below those keys, and the leaver can still revoke them for ever. If people
     /// do not trust the leaver, revoke it and rescue its keys instead.
     pub fn take_over(&self, leaver: &Key, keys: &[Key], basis: Basis) -> Result<Takeover, Error> {
-        self.sign_plan(leaver, keys, basis, || self.draft_takeover(leaver))
+        self.sign_plan(leaver, || {
+            let drafted = self.draft_takeover(leaver)?;
+            let left_out = drafted.left_out(keys, basis)?;
+            Ok(drafted.without(&left_out))
+        })
     }
 
-    /// Signs what `draft` gives of the facts of `author`, as [`Device::take_over`] says.
+    /// Signs the copies of the facts of `author`. `as_planned` fails if they are no longer those that were shown.
     fn sign_plan(
         &self,
         author: &Key,
-        keys: &[Key],
-        basis: Basis,
-        draft: impl Fn() -> Result<(Vec<Draft>, Vec<Scope>), Error>,
+        as_planned: impl Fn() -> Result<Drafted, Error>,
     ) -> Result<Takeover, Error> {
-        let keys: HashSet<_> = keys.iter().collect();
-        let as_planned = || {
-            let (drafts, cut_short) = draft()?;
-            let mut plan = Takeover::of(&drafts);
-            let left_out = plan.keys.iter().copied().filter(|key| !keys.contains(key)).collect_vec();
-            let whole = plan.basis;
-            plan.leave_out(&left_out);
-            if basis != whole && basis != plan.basis {
-                return Err(Error::Caller(CallerError::TakeoverChanged));
-            }
-            Ok((drafts, cut_short, HashSet::<Key>::from_iter(left_out)))
-        };
-        let (mut drafts, cut_short, left_out) = as_planned()?;
-        drafts.retain(|draft| match &draft.body {
-            Body::Enrollment(one) => !left_out.contains(&one.key),
-            body => earlier_keys::new_key_in(body).is_none_or(|key| !left_out.contains(&key)),
-        });
-        let takeover = self.describe(author, &drafts, cut_short)?;
-        let facts: Vec<_> = drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
+        let drafted = as_planned()?;
+        let takeover = self.describe(author, &drafted)?;
+        let facts: Vec<_> = drafted.drafts.into_iter().map(|draft| self.sign_draft(draft)).try_collect()?;
         // A key store can take any time, and meetings go on meanwhile.
         as_planned()?;
         for facts in facts.chunks(FACTS_PER_COMMIT) {
@@ -135,8 +150,7 @@ impl Device {
         Ok(takeover)
     }
 
-    /// Also names the teams of the leaver's that lie outside this admin's scope.
-    fn draft_takeover(&self, leaver: &Key) -> Result<(Vec<Draft>, Vec<Scope>), Error> {
+    fn draft_takeover(&self, leaver: &Key) -> Result<Drafted, Error> {
         let context = self.caught_up_context()?;
         let (trust, own) = (&context.trust, self.key());
         let mut grants = Chains::of(trust, &own)?.live.concat();
@@ -210,7 +224,7 @@ impl Device {
             |draft| !matches!(&draft.body, Body::Enrollment(one) if !keys_with_news.contains(&one.key)),
         );
         grants.iter().try_for_each(|grant| self.require_room(trust, grant, &drafts))?;
-        Ok((drafts, Vec::from_iter(out_of_scope)))
+        Ok(Drafted { drafts, cut_short: Vec::from_iter(out_of_scope), disputed: Vec::new() })
     }
 
     /// A device stores whatever it signs, but its peers take only what the allowances above it let through.
@@ -228,9 +242,9 @@ impl Device {
         Ok(())
     }
 
-    /// What a person is shown of `drafts`, which are copies of the facts of `author`.
-    fn describe(&self, author: &Key, drafts: &[Draft], cut_short: Vec<Scope>) -> Result<Takeover, Error> {
-        let (trust, mut plan) = (self.trust()?, Takeover { cut_short, ..Takeover::of(drafts) });
+    /// What a person is shown of these copies of the facts of `author`.
+    fn describe(&self, author: &Key, drafted: &Drafted) -> Result<Takeover, Error> {
+        let (trust, mut plan) = (self.trust()?, Takeover::of(drafted));
         for rosters in plan.rosters.chunk_by(|one, next| one.team == next.team) {
             let (latest, team) = (&rosters[0], &rosters[0].team);
             for roster in rosters {

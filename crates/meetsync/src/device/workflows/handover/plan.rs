@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::facts_to_copy::Draft;
+use super::Drafted;
 use crate::fact::{Basis, Body, Change, Enrollment, Guardians, Key, Label, Role, Roster, RosterEdit, Scope};
 
 /// All that a successor signs to take keys over, or a device in a late copy. It outlasts the leaver's revocation, so show it to a person.
@@ -32,8 +32,36 @@ pub struct Takeover {
     pub cut_short: Vec<Scope>,
     /// The revoked keys of which it signs notices, so that their revocations go on spreading.
     pub notices: Vec<Key>,
+    /// In a late copy, the members on whom the team's histories disagree. The rosters are shown without them, and
+    /// nothing is signed until a person has decided about each.
+    #[serde(default)]
+    pub disputed: Vec<DisputedMember>,
     /// Names all that is signed, for [`Device::take_over`](crate::Device::take_over).
     pub basis: Basis,
+}
+
+/// A key on which a team's histories disagree, where the facts do not show what was meant last.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(not(feature = "exhaustive"), non_exhaustive)]
+pub struct DisputedMember {
+    /// The team.
+    pub team: Scope,
+    /// The member.
+    pub key: Key,
+}
+
+/// A person's word on a disputed member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct MemberDecision {
+    /// The team.
+    pub team: Scope,
+    /// The member.
+    pub key: Key,
+    /// Whether the team's roster is to list that key.
+    pub belongs: bool,
 }
 
 /// The terms on which the leaver enrolled a key, and on which the successor does.
@@ -83,7 +111,7 @@ impl HandedEdit {
 }
 
 impl Takeover {
-    pub(super) fn of(drafts: &[Draft]) -> Self {
+    pub(super) fn of(Drafted { drafts, cut_short, disputed }: &Drafted) -> Self {
         let (mut enrollments, mut rosters, mut notices) = (Vec::new(), Vec::new(), Vec::new());
         let mut edits = Vec::new();
         for draft in drafts {
@@ -104,9 +132,22 @@ impl Takeover {
         }
         let keys = enrollments.iter().map(|one| one.key).dedup().collect();
         let teams = rosters.iter().map(|one| one.team.clone()).dedup().collect();
-        let basis = basis_of(&enrollments, &rosters, &edits, &notices);
-        let (dropped_since, widened, cut_short) = Default::default();
-        Self { keys, teams, enrollments, rosters, edits, dropped_since, widened, cut_short, notices, basis }
+        let basis = basis_of(&enrollments, &rosters, &edits, &notices, disputed);
+        let (cut_short, disputed) = (cut_short.clone(), disputed.clone());
+        let (dropped_since, widened) = Default::default();
+        Self {
+            keys,
+            teams,
+            enrollments,
+            rosters,
+            edits,
+            dropped_since,
+            widened,
+            cut_short,
+            notices,
+            disputed,
+            basis,
+        }
     }
 
     /// Leaves keys out of what is shown. The basis then names only the rest, and signs none of those keys.
@@ -114,7 +155,7 @@ impl Takeover {
         let keys: HashSet<_> = keys.iter().collect();
         self.keys.retain(|key| !keys.contains(key));
         self.enrollments.retain(|one| !keys.contains(&one.key));
-        self.basis = basis_of(&self.enrollments, &self.rosters, &self.edits, &self.notices);
+        self.basis = basis_of(&self.enrollments, &self.rosters, &self.edits, &self.notices, &self.disputed);
     }
 
     /// Whether there is nothing to sign.
@@ -131,12 +172,13 @@ fn basis_of(
     rosters: &[Roster],
     edits: &[HandedEdit],
     notices: &[Key],
+    disputed: &[DisputedMember],
 ) -> Basis {
-    Basis::of(&(enrollments, rosters, edits, notices))
+    Basis::of(&(enrollments, rosters, edits, notices, disputed))
 }
 
 impl Default for Takeover {
     fn default() -> Self {
-        Self::of(&[])
+        Self::of(&Drafted::default())
     }
 }
