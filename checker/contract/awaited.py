@@ -1,7 +1,8 @@
-"""A fact that a full disk declined may be awaited across restarts, but only while it is missing, and for one period with room."""
+"""A fact that a full disk declined, or a roster that damage took, may be awaited across restarts, but only while it is missing, and for one period with room."""
 from typing import Any
 
 from ..judge.history import TIGHT_DISK_BYTES, Call, History, Run
+from ..judge.reasons import lacks_roster
 from ..judge.rules import Trust
 
 
@@ -14,6 +15,8 @@ def may_await(history: History, call: Call, held: Trust, timeline: list[Any], wa
                 if may_await(history, call, held, timeline[:next(backups, 0)], waited):
                     return True
         elif item.start <= call.start:
+            if item.on_damage and lacks_roster(history, call, held):
+                return True
             tight = [each.end for each in item.all_calls if each.free < TIGHT_DISK_BYTES and each.start <= call.end]
             waited += time_between_meetings(item, max(tight, default=0), call.start)
             if waited >= history.boots[0]["stale_after"]:

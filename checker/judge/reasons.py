@@ -110,12 +110,21 @@ def may_lack_room(history, call, before, after):
     elif call.op == "trusted" and not is_unknown:
         return False
     if staleness["reason"] == "fact_awaited":
+        if any(run.on_damage and run.start <= call.end for run in history.runs_of[call.run.device]) and lacks_roster(history, call, before):
+            return True
         above = {top}.union(*history.catalog.lineages(top))
         return any(run.tight_since <= call.end for run in history.runs if run.device == call.run.device) or bool(above & set(history.items.fillable_keys))
     if top is None:
         return call.run.tight_since <= call.end
     bodies = [history.catalog.body(id) for id in history.catalog.enrollments.get(top, ())]
     return could_fill(history, top) and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
+
+
+def lacks_roster(history, call, held):
+    """Whether the signer that `call` awaits has signed a roster for its team that is not `held`."""
+    signer, team = call.staleness["signer"], call.args.get("team")
+    lacked = (history.catalog.body(id) for id, view in history.views.items() if view["author"] == signer and not held.holds(id))
+    return not held.finished(signer) and any("members" in body and body["team"] == team for body in lacked)
 
 
 def may_miss_revocation(history, call, key, signer, held):

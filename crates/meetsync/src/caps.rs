@@ -156,6 +156,8 @@ pub struct Caps {
     pub sampled_admins: usize,
     /// How many declined facts of one kind are awaited. The busiest subtree loses one, or for revocations is awaited whole.
     pub awaited_facts: usize,
+    /// How many rosters that the disk has lost or declined are awaited. Beyond that one stands for all its signer's teams.
+    pub unstored_rosters: usize,
 
     // Orphans. One that has no room stays behind, which is limit D of the promises.
     /// The room for those of one signer.
@@ -252,6 +254,7 @@ impl Default for Caps {
             named_keys: 256,
             sampled_admins: 256,
             awaited_facts: 64,
+            unstored_rosters: 4096,
             orphans_per_signer: 256,
             orphans_in_network: 32_768,
             orphans_of_strangers: 1024,

@@ -106,6 +106,7 @@ pub fn small_caps(rng: &mut Rng, seed: u64, node: usize) -> Caps {
             stored_filter_bytes in 1..=16,
             copied_per_commit in 1..=4,
             note_bytes in 200..=1000,
+            unstored_rosters in 1..=4,
         }
     }
 }

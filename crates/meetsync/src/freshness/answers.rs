@@ -104,7 +104,7 @@ impl AnswerContext<'_> {
         Ok(declined
             .or(self.doubted.first().map(unconfirmed))
             .or(self.support_for_all_kept()?.err())
-            .or(self.awaited(|_| Ok(true))?)
+            .or(self.awaited(|fact| Ok(!fact.is_outdated(&self.trust)?))?)
             .or(self.any_enrolled_since()?)
             .or(self.suspects.first().map(unconfirmed))
             .or(view.keep().map(|_| Staleness::NotKept)))

@@ -64,7 +64,10 @@ impl Ledger {
 
     fn search_step(&self, state: &mut SearchState) -> Result<bool> {
         let Some((search, view)) = self.due_search(state)? else { return Ok(false) };
-        let (facts, next) = search.step(&view)?;
+        let (facts, rosters, next) = search.step(&view)?;
+        if self.store().has_lost_index() {
+            self.awaited.add_unstored(rosters);
+        }
         for facts in facts.chunks(FACTS_PER_COMMIT) {
             self.store().make_room_in_memory()?;
             // They were acknowledged, so no allowance keeps them out. A thief may have planted one, so they are verified.

@@ -86,6 +86,7 @@ impl Store {
             jobs: Default::default(),
             next_table: last_table.map_or(0, |last| last.saturating_add(1)).into(),
             has_earlier_format: has_earlier_format.into(),
+            on_lost_rosters: Default::default(),
         };
         store.claim_format(&manifest);
         store.unshare_files(&manifest, has_earlier_format);

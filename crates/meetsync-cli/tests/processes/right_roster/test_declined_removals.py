@@ -5,7 +5,6 @@ import os
 import subprocess
 import unittest
 
-from known_issues import known_issue
 from test_passing_on import PassingOn, post
 from test_refused_writes import FAILING_WRITES
 
@@ -36,7 +35,6 @@ class DeclinedRemovals(PassingOn):
     def test_control_ten_teams(self):
         self.assert_he_stays_out_of(10)
 
-    @known_issue(775, "it answers from the older rosters")
     def test_a_hundred_teams(self):
         self.assert_he_stays_out_of(100)
 

@@ -181,8 +181,10 @@ impl Device {
         }
         // An admin who has not heard of a revocation counts on from the cut-off rosters. Her next one must meet this
         // one as a conflict, and not pass over it.
-        let highest =
-            trust.highest_version_held(team, highest.saturating_add(MAX_SKIPPED))?.unwrap_or(0).max(highest);
+        let most = highest.saturating_add(MAX_SKIPPED);
+        let highest = trust.highest_version_held(team, most)?.unwrap_or(0).max(highest);
+        // Answers wait for a roster that the disk has lost, until a later one is in force.
+        let highest = highest.max(self.0.ledger.highest_version_unstored(team, most));
         Ok(highest.checked_add(1).ok_or(CallerError::NoNextVersion)?)
     }
 

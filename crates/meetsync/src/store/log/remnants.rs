@@ -13,7 +13,7 @@ use super::packing::{Card, MAX_PACKED_BYTES, MAX_PACKED_MEMBERS, PackedRecord};
 use super::record::UncheckedRecord;
 use super::unpacking::{RecordUnpacker, SignerInfo, SignerSource, UnpackError};
 use super::{Log, Position};
-use crate::fact::{Body, Fact, Key, Roster};
+use crate::fact::{Body, Fact, Key, Roster, Scope};
 use crate::store::error::{Result, StoreError};
 
 /// About 4,000 records.
@@ -48,6 +48,12 @@ pub enum Rebuilt {
 }
 
 impl<'a> Remnant<'a> {
+    /// If it is a roster: the hint of its signer, its team unless that is the signer's scope, and its version.
+    pub fn as_roster(&self) -> Option<(&[u8], Option<&Scope>, u64)> {
+        let PackedRecord::Roster { team, version, .. } = &self.record.packed else { return None };
+        Some((self.record.hints.via()?, team.as_deref(), *version))
+    }
+
     fn parse(at: Position, bytes: &'a [u8]) -> Option<Self> {
         let in_place = || {
             let record = UncheckedRecord::parse(at, &bytes[..bytes.len().min(MAX_PACKED_BYTES)]).ok()?;

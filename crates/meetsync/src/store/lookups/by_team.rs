@@ -145,7 +145,7 @@ fn teams_of(mut scan: Scan<'_>) -> impl Iterator<Item = Result<Scope>> {
 }
 
 /// The team with which an entry's fields begin.
-pub(super) fn team_at(fields: &[u8]) -> Option<Scope> {
+pub(in crate::store) fn team_at(fields: &[u8]) -> Option<Scope> {
     str::from_utf8(fields.split(|byte| *byte == 0).next()?).ok()?.parse().ok()
 }
 

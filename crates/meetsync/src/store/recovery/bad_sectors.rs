@@ -63,6 +63,10 @@ impl Store {
         self.bad_sectors.0.failed_read.lock().is_some() || self.bad_sectors.has_suspect()
     }
 
+    pub(crate) fn has_sectors_aside(&self) -> bool {
+        self.bad_sectors.0.has_any_aside.load(Ordering::Acquire)
+    }
+
     /// Makes a repair due if that sets a sector aside.
     pub(crate) fn probe_suspects(&self) {
         if self.bad_sectors.probe_suspects() {

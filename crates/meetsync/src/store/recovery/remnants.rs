@@ -6,11 +6,12 @@ use std::ops::Range;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::fact::{Fact, Key, verify_on};
+use super::lost_rosters::RosterName;
+use crate::fact::{Fact, Key, Role, verify_on};
 use crate::store::compaction::Keep;
 use crate::store::error::Result;
 use crate::store::index::schema;
-use crate::store::log::{Card, HeldEnrollments, Hints, Places, Position, Rebuilt};
+use crate::store::log::{Card, HeldEnrollments, Hints, Places, Position, Rebuilt, Remnant};
 use crate::store::view::View;
 use crate::store::{Lineage, Store};
 
@@ -83,13 +84,15 @@ impl RemnantSearch {
         Ok(false)
     }
 
-    /// The facts of the next step that are not held, and how the search stands once they are. They are not verified.
-    pub fn step(&self, view: &View) -> Result<(Vec<Fact>, Self)> {
-        let (mut facts, mut next) = (Vec::new(), self.clone());
+    /// The facts of the next step that are not held, the rosters that still lack a member, and how the search stands
+    /// once those facts are held. None is verified.
+    pub fn step(&self, view: &View) -> Result<(Vec<Fact>, Vec<RosterName>, Self)> {
+        let (mut facts, mut rosters, mut next) = (Vec::new(), Vec::new(), self.clone());
         next.unread = view.log.visit_remnants(&self.unread, |remnant| {
             match view.log.rebuild(remnant, view)? {
                 Rebuilt::Fact(fact) => facts.extend(view.get(&fact.id())?.is_none().then_some(fact)),
                 Rebuilt::Wants(hints) => {
+                    rosters.extend(names_of(remnant, view)?);
                     add_place(&mut next.left, remnant.place.clone());
                     // An earlier step has seen no more enrollments than this one.
                     hints.into_iter().for_each(|(hint, tried)| _ = next.wanted.entry(hint).or_insert(tried));
@@ -97,8 +100,28 @@ impl RemnantSearch {
             }
             Ok(())
         })?;
-        Ok((facts, next))
+        Ok((facts, rosters, next))
     }
+}
+
+/// What roster it claims to be, under each admin who could have signed that.
+fn names_of(remnant: &Remnant, view: &View) -> Result<Vec<RosterName>> {
+    let Some((via, team, version)) = remnant.as_roster() else { return Ok(Vec::new()) };
+    let mut names = Vec::new();
+    for signer in view.signers_with(via)? {
+        if let Some(admin) = signer.as_enrollment().filter(|it| it.role == Role::Admin)
+            && let team = team.unwrap_or(&admin.scope).clone()
+            && admin.scope.holds(&team)
+        {
+            names.push(RosterName {
+                chain: view.chain_of(&signer)?.child(admin.key),
+                team,
+                version,
+                members: None,
+            });
+        }
+    }
+    Ok(names)
 }
 
 fn add_place(places: &mut Places, place: Range<Position>) {
@@ -117,6 +140,11 @@ impl View {
 }
 
 impl Store {
+    /// Otherwise every lost card was put back, and so only a thief can have written what looks like a remnant.
+    pub(crate) fn has_lost_index(&self) -> bool {
+        self.manifest_cache.read().losses.has_lost_index
+    }
+
     /// As it was last noted.
     pub(crate) fn remnant_search(&self) -> Result<RemnantSearch> {
         // In this order the view is never the older of the two.
@@ -178,7 +206,7 @@ impl Store {
     pub(in crate::store) fn has_remnants_to_keep(&self, view: &View) -> Result<bool> {
         let mut search = RemnantSearch::of_all_gaps(self.lineage(), view);
         while view.may_have_remnants() && !search.unread.is_empty() {
-            let (facts, next) = search.step(view)?;
+            let (facts, _, next) = search.step(view)?;
             if next.has_any_left() && !self.is_caught_up() {
                 return Ok(true);
             }

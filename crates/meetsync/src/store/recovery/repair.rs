@@ -72,7 +72,7 @@ impl Store {
         manifest.update(disk, |manifest| manifest.damage = Some(what.clone()))?;
         damage_note::remove(disk)?;
         self.bad_sectors.take_back()?;
-        let is_restored = self.restore(&manifest)?;
+        let is_restored = self.restore(&mut manifest)?;
         let (head, is_head_sure) = unless_damaged(Head::read(disk))?.unzip();
         // A head that is older than the manifest cannot say how much of the log was acknowledged.
         let is_current = |head: &Head| head.end >= manifest.indexed.max(manifest.segment);
@@ -137,6 +137,7 @@ impl Store {
         (repaired.unconfirmed_branch, repaired.indexing.watched) =
             (manifest.unconfirmed_branch.clone(), manifest.indexing.watched.clone());
         repaired.coverage = manifest.coverage.clone();
+        repaired.losses = manifest.losses;
         repaired.indexing.take_index_of(&view);
         repaired.segment = segments.iter().map(|segment| segment.end).fold(acknowledged, Position::max) + 1;
         repaired.close_log(disk)?;
@@ -178,19 +179,35 @@ impl Store {
     }
 
     /// Restores as much of the log as no earlier run has, and returns whether that was all of it.
-    fn restore(&self, manifest: &Manifest) -> Result<bool> {
+    fn restore(&self, manifest: &mut Manifest) -> Result<bool> {
         let start = match Progress::read(&*self.disk, manifest) {
             Some(Progress { stage: Stage::Repairing(_), .. }) => return Ok(false),
             Some(Progress { stage: Stage::Restoring, at, .. }) => at,
             _ => 0,
         };
-        let (mut restoring, mut from) = (Restoring::new(&*self.disk, manifest), start);
+        let before = manifest.clone();
+        let (mut restoring, mut from) = (Restoring::new(&*self.disk, &before), start);
         while let Some(at) = restoring.restore(from, from + STEPS_PER_NOTE * self.step_bytes())? {
+            self.report_losses(&mut restoring, manifest)?;
             Progress { stage: Stage::Restoring, at, indexing: Default::default() }
                 .write(&*self.disk, progress::owner(manifest))?;
             from = at;
         }
+        self.report_losses(&mut restoring, manifest)?;
         Ok(start == 0)
+    }
+
+    fn report_losses(&self, restoring: &mut Restoring, manifest: &mut Manifest) -> Result<()> {
+        let (damaged, mut rosters) = (self.current.read().clone(), Vec::new());
+        let report = |rosters| self.on_lost_rosters.get().map_or((), |handler| handler(rosters));
+        let are_all = restoring.visit_lost_rosters(&damaged, |roster| {
+            rosters.push(roster);
+            if rosters.len() >= self.caps().unstored_rosters {
+                report(std::mem::take(&mut rosters));
+            }
+        })?;
+        report(rosters);
+        if are_all { Ok(()) } else { manifest.update(&*self.disk, |it| it.losses.has_lost_index = true) }
     }
 
     /// Every segment file that has anything in it, whatever the manifest says.

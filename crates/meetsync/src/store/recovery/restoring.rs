@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
+use super::lost_rosters::{self, RosterName};
 use crate::platform::Disk;
 use crate::store::error::{Result, unless_damaged};
 use crate::store::head::Head;
@@ -18,6 +19,7 @@ use crate::store::health::Health;
 use crate::store::index::{CardFile, Cards, Index, ReadContext, SortedTable, schema};
 use crate::store::log::{Extent, Log, MAX_RECORD_BYTES, Place, Position, SEGMENTS};
 use crate::store::manifest::Manifest;
+use crate::store::view::View;
 
 /// What follows lasting damage may lie inside a thief's fact, which could ask for hundreds of long searches for a
 /// flipped bit. So after this many have failed in a segment, each failure ends them for the length of one record,
@@ -32,11 +34,13 @@ pub(super) struct Restoring<'a> {
     /// The searches that have failed in the current segment, and where the next may begin.
     failures: usize,
     search_from: Position,
+    /// What it could not restore, in order, since that was last taken.
+    lost: Vec<Range<Position>>,
 }
 
 impl<'a> Restoring<'a> {
     pub fn new(disk: &'a dyn Disk, manifest: &'a Manifest) -> Self {
-        Self { disk, manifest, extents: manifest.extents(), failures: 0, search_from: 0 }
+        Self { disk, manifest, extents: manifest.extents(), failures: 0, search_from: 0, lost: Vec::new() }
     }
 
     /// Restores the log `from` the start of a record to about `pause`, and returns where to go on, if anywhere. All
@@ -46,13 +50,34 @@ impl<'a> Restoring<'a> {
         for segment in self.segments()?.iter().filter(|segment| segment.end > from) {
             // A file may be missing or cut short.
             end.map(|end| self.restore_cards(end..segment.start)).transpose()?;
+            self.lost.extend(end.map(|end| end..segment.start));
             match self.restore_segment(segment, from.max(segment.start), pause)? {
                 ControlFlow::Break(paused) => return Ok(Some(paused)),
                 ControlFlow::Continue(intact_until) => end = Some(intact_until),
             }
             (self.failures, self.search_from) = (0, 0);
         }
+        self.lost.push(end.unwrap_or(from)..Position::MAX);
         Ok(None)
+    }
+
+    /// Visits the rosters that it has found lost since the last call, by the tables and the memtable of the `damaged`
+    /// view. Returns whether those are all that were ever in a table.
+    pub fn visit_lost_rosters(&mut self, damaged: &View, mut visit: impl FnMut(RosterName)) -> Result<bool> {
+        let (mut lost, end) = (std::mem::take(&mut self.lost), damaged.end.max(self.manifest.indexed));
+        lost.retain(|it| {
+            self.extents.iter().any(|old| it.start.max(old.start) < it.end.min(old.end).min(end))
+        });
+        if lost.is_empty() {
+            return Ok(true);
+        }
+        lost_rosters::visit(&damaged.index.unflushed(), &lost, &mut visit)?;
+        let mut intact = 0;
+        for table in self.tables_of_this_log()? {
+            let visited = lost_rosters::visit(&Index::of([table]), &lost, &mut visit);
+            intact += usize::from(unless_damaged(visited)?.is_some());
+        }
+        Ok(intact == self.manifest.indexing.tables.len() && (intact > 0 || self.manifest.indexed == 0))
     }
 
     /// The files that the manifest names or is too old to know, each up to where the next begins.
@@ -105,6 +130,7 @@ impl<'a> Restoring<'a> {
             if self.restore_cards(damage..next.unwrap_or(segment.end))? {
                 next = self.next_record(&log, damage..segment.end)?;
             }
+            self.lost.extend(next.map(|next| damage..next));
             let Some(next) = next else { return Ok(ControlFlow::Continue(damage)) };
             from = next;
         }

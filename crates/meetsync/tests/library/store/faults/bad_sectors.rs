@@ -163,12 +163,23 @@ fn with_a_removal_aside(net: &Network) -> (Tablet<'_>, Fact) {
 }
 
 #[test]
-#[should_panic(expected = "allowed by an older roster")] // Known issue: bug 2101.
 fn no_answer_lacks_the_facts_of_one_that_is_still_aside() {
     let net = Network::new();
     let ((tablet, _), team) = (with_a_removal_aside(&net), &net.teams[1]);
     let answer = tablet.device.is_allowed(&team[3].key(), &team[0].scope);
     assert!(!matches!(answer, Ok(true)), "allowed by an older roster");
+}
+
+#[test]
+fn however_long_it_stays_aside_until_a_later_roster_comes() {
+    let net = Network::new();
+    let ((tablet, _), team) = (with_a_removal_aside(&net), &net.teams[1]);
+    for news in [vec![], vec![], vec![net.roster(&team[0], 3, team)]] {
+        net.clock.advance(tablet.settings.stale_after);
+        super::support::dock(&tablet.device, &net.device(&net.root, &news));
+        assert_eq!(tablet.device.roster(&team[0].scope).is_ok(), !news.is_empty());
+        assert!(tablet.device.roster(&net.teams[2][0].scope).is_ok());
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use meetsync::fact::{Fact, Role};
 use meetsync::platform::Disk;
+use meetsync::{Error, Staleness};
 use meetsync_admin::DeviceExt;
 use meetsync_testkit::disk::DiskFault;
 use meetsync_testkit::network::{count_held, give, maintain, settings};
@@ -191,7 +192,10 @@ fn the_first_answer_after_the_enrollment_has_the_roster() {
         }
         catch_up(&scene.tablet);
         let (device, team) = (&scene.tablet.device, &net.teams[1]);
-        assert!(device.is_allowed(&team[3].key(), &team[0].scope).unwrap());
+        let why = Staleness::FactAwaited { signer: team[0].key() };
+        assert!(
+            matches!(device.is_allowed(&team[3].key(), &team[0].scope), Err(Error::Stale(it)) if it == why)
+        );
         device.add_facts(&[scene.absent.enrollment()]).unwrap();
         assert!(!matches!(device.is_allowed(&team[3].key(), &team[0].scope), Ok(true)));
         assert_eq!(count_held(device, &scene.waiting), 3);
@@ -200,7 +204,6 @@ fn the_first_answer_after_the_enrollment_has_the_roster() {
 
 /// The second roster has removed that member, and was acknowledged before the damage.
 #[test]
-#[should_panic(expected = "allowed by an older roster")] // Known issue: bug 371.
 fn no_older_roster_allows_a_member_while_a_remnant_waits() {
     let net = Network::new();
     let (scene, team) = (scene(&net), &net.teams[1]);

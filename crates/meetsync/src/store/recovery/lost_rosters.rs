@@ -1,0 +1,112 @@
+//! Names the rosters that damage has taken, so that no older one answers in their place.
+//!
+//! The old index still lists them. A thief chooses none of its bytes, unlike those of a damaged log.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use crate::fact::{Fact, Scope};
+use crate::store::error::{Result, damaged};
+use crate::store::index::{Index, schema};
+use crate::store::log::Position;
+use crate::store::lookups::by_team::team_at;
+use crate::store::subtree::own_chain;
+use crate::store::{Listing, Store, Subtree, View};
+
+/// The first bytes of the hash of a roster's members.
+pub(crate) type MembersHint = [u8; Listing::HASH_PREFIX_BYTES];
+pub(in crate::store) type LossHandler = Box<dyn Fn(Vec<RosterName>) + Send + Sync>;
+
+/// What is known of a roster without its bytes.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct RosterName {
+    /// The signer's.
+    pub chain: Subtree,
+    pub team: Scope,
+    pub version: u64,
+    pub members: Option<MembersHint>,
+}
+
+impl RosterName {
+    pub fn of(fact: &Fact, chain: &Subtree) -> Option<Self> {
+        let (roster, members) = (fact.as_roster()?, fact.members_hash()?.first_chunk().copied());
+        Some(Self { chain: chain.clone(), team: roster.team.clone(), version: roster.version, members })
+    }
+
+    fn of_entry(fields: &[u8]) -> Option<Self> {
+        let (team, chain, rest) = split(fields)?;
+        let (version, members) = rest.split_first_chunk()?;
+        Some(Self {
+            chain,
+            team,
+            version: !u64::from_be_bytes(*version),
+            members: members.first_chunk().copied(),
+        })
+    }
+}
+
+impl Store {
+    /// A repair calls `handler` before it gives up the old index, and with the store's locks held.
+    pub(crate) fn on_lost_rosters(&self, handler: LossHandler) {
+        _ = self.on_lost_rosters.set(handler);
+    }
+}
+
+impl View {
+    /// Whether it holds that roster. Without `members`, any of that signer and version will do.
+    pub(crate) fn has_roster(
+        &self,
+        chain: &Subtree,
+        team: &Scope,
+        version: u64,
+        members: Option<MembersHint>,
+    ) -> Result<bool> {
+        let mut scan = self.rosters_by(team, chain)?;
+        scan.skip_down_to(version)?;
+        let mut next = || scan.next_listing().map(|next| next.filter(|it| it.version == version));
+        let Some(first) = next()? else { return Ok(false) };
+        // Two are a conflict, which no third changes.
+        Ok(members.is_none_or(|members| first.members.starts_with(&members)) || next()?.is_some())
+    }
+}
+
+/// Visits the rosters of `index` that lie in the ascending places that are `lost`, or below an admin whose enrollment does.
+/// Of one signer's for one team it takes the first two of the highest such version.
+pub(super) fn visit(
+    index: &Index,
+    lost: &[Range<Position>],
+    mut visit: impl FnMut(RosterName),
+) -> Result<()> {
+    let is_lost = |at| lost.get(lost.partition_point(|it| it.end <= at)).is_some_and(|it| it.contains(&at));
+    let malformed = || damaged("an index entry is malformed");
+    let (mut admins, mut scan) = (HashSet::new(), index.scan(&schema::admins())?);
+    while let Some((fields, at)) = scan.rest() {
+        if is_lost(at) {
+            admins.extend(split(fields).ok_or_else(malformed)?.1.last().copied());
+        }
+        scan.advance()?;
+    }
+    let (mut taken, mut scan) = (Vec::<RosterName>::new(), index.scan(&schema::rosters())?);
+    while let Some((fields, at)) = scan.rest() {
+        if is_lost(at) || !admins.is_empty() {
+            let roster = RosterName::of_entry(fields).ok_or_else(malformed)?;
+            taken.retain(|it| (&it.team, &it.chain) == (&roster.team, &roster.chain));
+            let has_place =
+                taken.len() < 2 && taken.iter().all(|it| it.version == roster.version && *it != roster);
+            if has_place && (is_lost(at) || roster.chain.iter().any(|key| admins.contains(key))) {
+                taken.push(roster.clone());
+                visit(roster);
+            }
+        }
+        scan.advance()?;
+    }
+    Ok(())
+}
+
+/// The scope and the chain with which the fields of a roster's or an admin's entry begin, and the rest.
+fn split(fields: &[u8]) -> Option<(Scope, Subtree, &[u8])> {
+    let team = team_at(fields)?;
+    let rest = fields.get(team.as_str().len() + 1..)?;
+    let (chain, path) = own_chain(rest)?;
+    Some((team, chain, &rest[path.len()..]))
+}

@@ -1,0 +1,191 @@
+//! No older roster answers in the place of one that the disk has lost or declined.
+
+use meetsync::fact::{Fact, Role};
+use meetsync::{Caps, Error, Settings, Staleness, WhenStale};
+use meetsync_admin::DeviceExt;
+use meetsync_testkit::Network;
+use meetsync_testkit::disk::DiskFault;
+use meetsync_testkit::network::{count_held, maintain, settings};
+
+use super::support::{BEYOND_CORRECTION, LOG, Tablet, dock, find};
+
+/// Two versions of team 1, of which the second removes its fourth member.
+fn versions(net: &Network) -> [Fact; 2] {
+    let team = &net.teams[1];
+    [net.roster(&team[0], 1, team), net.roster(&team[0], 2, &team[..3])]
+}
+
+/// That of team 1's admin, with all its facts in tables.
+fn tablet<'a>(net: &'a Network, history: &[Fact]) -> Tablet<'a> {
+    let tablet = Tablet::new(net, &net.teams[1][0], history, settings());
+    tablet.device.release_memory().unwrap();
+    tablet
+}
+
+fn spoil(tablet: &Tablet, fact: &Fact) {
+    tablet.flip(find(&tablet.log(), &fact.signature().0), BEYOND_CORRECTION);
+}
+
+fn meet_a_witness_with(tablet: &Tablet, facts: &[Fact]) {
+    let witness = tablet.net.device(&tablet.net.root, facts);
+    (0..2).for_each(|_| dock(&tablet.device, &witness));
+}
+
+/// The version in force, or `None` if a roster is awaited.
+fn version(tablet: &Tablet, team: usize) -> Option<u64> {
+    match tablet.device.roster(&tablet.net.teams[team][0].scope) {
+        Err(Error::Stale(Staleness::FactAwaited { .. })) => None,
+        answer => Some(answer.unwrap().map_or(0, |roster| roster.version)),
+    }
+}
+
+/// It has lost the last of `history`, and has caught up from a witness that has the rest.
+fn after_loss<'a>(net: &'a Network, history: &[Fact]) -> Tablet<'a> {
+    let (tablet, (lost, rest)) = (tablet(net, history), history.split_last().unwrap());
+    spoil(&tablet, lost);
+    let tablet = tablet.mended();
+    meet_a_witness_with(&tablet, rest);
+    tablet
+}
+
+#[test]
+fn only_its_team_waits_and_only_until_a_peer_brings_it() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = after_loss(&net, &rosters).restart();
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!([1, 2].map(|team| version(&tablet, team)), [None, Some(0)]);
+    meet_a_witness_with(&tablet, &rosters);
+    assert_eq!((version(&tablet, 1), tablet.device.status().unwrap().partly_stale), (Some(2), None));
+}
+
+#[test]
+fn its_admin_signs_the_next_above_it() {
+    let net = Network::new();
+    let (tablet, admin) = (after_loss(&net, &versions(&net)), &net.teams[1][0]);
+    tablet.device.sign_roster(admin.scope.clone(), None, vec![admin.key()], WhenStale::SignAnyway).unwrap();
+    assert_eq!((version(&tablet, 1), tablet.device.status().unwrap().partly_stale), (Some(3), None));
+}
+
+#[test]
+fn one_that_nobody_has_is_given_up_a_period_after_catching_up() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = tablet(&net, &rosters);
+    spoil(&tablet, &rosters[1]);
+    let tablet = tablet.mended();
+    for expected in [None, Some(1)] {
+        net.clock.advance(tablet.settings.stale_after);
+        meet_a_witness_with(&tablet, &[]);
+        assert_eq!(version(&tablet, 1), expected);
+    }
+}
+
+#[test]
+fn the_other_half_of_a_conflict_does_not_answer() {
+    let net = Network::new();
+    for signer in [&net.teams[1][0], &net.root] {
+        let rival = signer.roster(net.teams[1][0].scope.as_str(), 2, &[]);
+        assert_eq!(version(&after_loss(&net, &[&versions(&net)[..], &[rival]].concat()), 1), None);
+    }
+}
+
+#[test]
+fn an_outdated_one_stops_nothing() {
+    let net = Network::new();
+    let [first, second] = versions(&net);
+    let tablet = after_loss(&net, &[second, first]);
+    assert_eq!((version(&tablet, 1), tablet.device.status().unwrap().partly_stale), (Some(2), None));
+}
+
+#[test]
+fn nor_does_a_thiefs_once_it_is_revoked() {
+    let net = Network::new();
+    let tablet = after_loss(&net, &[net.roster(&net.teams[2][0], u64::MAX, &[])]);
+    assert_eq!(version(&tablet, 2), None);
+    meet_a_witness_with(&tablet, &[net.depose(2)]);
+    assert_eq!(version(&tablet, 2), Some(0));
+}
+
+#[test]
+fn one_whose_signers_enrollment_is_lost_is_awaited_too() {
+    let net = Network::new();
+    let deputy = net.enroll(&net.teams[1][0], Role::Admin);
+    let tablet = tablet(&net, &[versions(&net)[0].clone(), deputy.enrollment(), net.roster(&deputy, 2, &[])]);
+    spoil(&tablet, &deputy.enrollment());
+    let tablet = tablet.mended();
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None);
+    meet_a_witness_with(&tablet, &[deputy.enrollment()]);
+    assert_eq!(version(&tablet, 1), Some(2));
+}
+
+#[test]
+fn and_one_that_only_the_memtable_lists() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = Tablet::new(&net, &net.teams[1][0], &rosters, Settings::default());
+    spoil(&tablet, &rosters[1]);
+    drop(tablet.device.audit(&mut |_, _| {}));
+    maintain(&tablet.device);
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None);
+}
+
+#[test]
+fn and_one_at_the_end_of_a_cut_log_whenever_the_repair_loses_power() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let mut tablet = tablet(&net, &rosters);
+    tablet.store.corrupt(LOG, |log| log.truncate(find(log, &rosters[1].signature().0)));
+    let (store, copy) = (tablet.store.image(), tablet.copy.image());
+    for step in 0.. {
+        tablet.store.restore(store.clone());
+        tablet.copy.restore(copy.clone());
+        tablet = tablet.restart();
+        tablet.store.fail_after(step, DiskFault::PowerLoss);
+        let is_done = tablet.device.ledger().store().maintain().is_ok();
+        tablet.store.stop_failing();
+        tablet.store.recover_from(DiskFault::PowerLoss);
+        tablet = tablet.mended();
+        meet_a_witness_with(&tablet, &[]);
+        assert_eq!(version(&tablet, 1), None, "at step {step}");
+        if is_done {
+            break;
+        }
+    }
+}
+
+/// The disk declines `rosters`, with four places for them, and gets room again.
+fn after_declining<'a>(net: &'a Network, rosters: &[Fact]) -> Tablet<'a> {
+    let settings = Settings { caps: Caps { unstored_rosters: 4, ..Caps::default() }, ..settings() };
+    let tablet = Tablet::new(net, &net.teams[20][4], &[], settings);
+    tablet.store.fill_up();
+    let groups = Vec::from_iter(rosters.chunks(1).map(<[Fact]>::to_vec));
+    tablet.device.ledger().deliver(&groups, || {}).unwrap();
+    tablet.store.make_room();
+    net.clock.advance(std::time::Duration::from_secs(1));
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(count_held(&tablet.device, rosters), 0);
+    tablet
+}
+
+#[test]
+fn of_too_many_declined_ones_one_stands_for_all_its_signers_teams() {
+    let net = Network::new();
+    let of_root =
+        Vec::from_iter(net.teams[..10].iter().map(|team| net.root.roster(team[0].scope.as_str(), 1, &[])));
+    let tablet = after_declining(&net, &of_root);
+    assert!((0..10).all(|team| version(&tablet, team).is_none()));
+    meet_a_witness_with(&tablet, &of_root);
+    assert!((0..10).all(|team| version(&tablet, team) == Some(1)));
+}
+
+#[test]
+fn a_thiefs_push_out_no_other_teams_and_stop_none() {
+    let net = Network::new();
+    let thief = &net.teams[2][0];
+    let flood = (0..50).map(|number| thief.roster(&format!("{}/{number}", thief.scope), u64::MAX, &[]));
+    let tablet = after_declining(&net, &Vec::from_iter(flood.chain(versions(&net))));
+    assert_eq!([1, 3].map(|team| version(&tablet, team)), [None, Some(0)]);
+}
