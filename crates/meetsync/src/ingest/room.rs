@@ -111,7 +111,7 @@ impl RoomSearch {
         for admin in admins {
             if !full.iter().any(|wider| wider.holds(admin))
                 && view.first_revoked(admin)?.is_none()
-                && allowances.level(view, admin)?.lacks_room()
+                && allowances.lacks_room_at_peers(view, admin)?
             {
                 full.push(admin.clone());
             }
@@ -128,7 +128,7 @@ impl AllowanceUse {
 }
 
 impl Ledger {
-    /// The widest live subtrees of admins that have no room.
+    /// The widest live subtrees of admins that have no room, here or on a whole device.
     pub(crate) fn without_room(&self, view: &View) -> Result<Arc<[Subtree]>> {
         self.room.without_room(&self.options.allowances, view)
     }
@@ -162,7 +162,7 @@ fn search_from_top(allowances: &Allowances, view: &View) -> Result<Vec<Subtree>>
             {
                 continue;
             }
-            let lacks_room = !is_root && allowances.level(view, &subtree)?.lacks_room();
+            let lacks_room = !is_root && allowances.lacks_room_at_peers(view, &subtree)?;
             if lacks_room { full.push(subtree) } else { open.push(subtree) }
         }
     }
