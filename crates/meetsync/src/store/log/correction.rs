@@ -1,12 +1,20 @@
 //! Finds the one bit that has flipped in a record, by trying each against the record's own checksum.
 
+use std::collections::HashMap;
+use std::iter::successors;
+use std::ops::Range;
+
+use itertools::Itertools;
+
 use super::packing::{MAX_PACKED_BYTES, PackedRecord};
-use super::record::{MAX_RECORD_BYTES, UncheckedRecord};
+use super::record::{MAX_RECORD_BYTES, Record, UncheckedRecord};
 use super::{Log, Position, format_12};
 use crate::store::error::Result;
+use crate::store::files;
 
 /// The flags, the form and the length lie within so many bytes, in every format.
 const START_BYTES: usize = 16;
+const CRC_POLYNOMIAL: u32 = 0xedb8_8320;
 
 /// The byte that makes a record intact again.
 pub struct Correction {
@@ -30,6 +38,26 @@ impl Log {
             bytes[offset] ^= 1 << bit;
         }
         Ok(None)
+    }
+
+    /// Where a record begins that ends with the `damaged` bytes, and whose checksum one flipped bit would explain. Behind
+    /// wider damage nothing else says where that is.
+    pub(in crate::store) fn last_correctable(&self, damaged: Range<Position>) -> Result<Option<Position>> {
+        let first = damaged.start.max(damaged.end.saturating_sub(MAX_RECORD_BYTES as u64));
+        let mut buffer = vec![0; damaged.end.saturating_sub(first) as usize];
+        let Some((bytes, stored)) = self.bytes_at(first, &mut buffer)?.split_last_chunk() else {
+            return Ok(None);
+        };
+        let starts = bytes.iter().positions(|byte| Record::may_have_begun_with(*byte)).map(|offset| {
+            let at = first + offset as u64;
+            (u32::from_le_bytes(files::checksum(at, &bytes[offset..])) ^ u32::from_le_bytes(*stored), at)
+        });
+        let by_difference: HashMap<u32, Position> = starts.collect();
+        // What a flipped bit does to a CRC-32 depends only on how far from the end it lies.
+        let differences = successors(Some(1u32 << 31), |it| Some((it >> 1) ^ ((it & 1) * CRC_POLYNOMIAL)));
+        Ok(differences.zip(0..(damaged.end - first) * 8).find_map(|(difference, bits)| {
+            by_difference.get(&difference).copied().filter(|at| at + bits / 8 < damaged.end)
+        }))
     }
 
     fn is_intact(&self, at: Position, bytes: &[u8], may_be_old: bool) -> Result<bool> {

@@ -113,10 +113,7 @@ impl<'a> Restoring<'a> {
             {
                 let may_be_old =
                     self.manifest.indexing.has_unconverted_records && self.failures < FREE_SEARCHES;
-                if let Some(correction) = log.correction(damage, may_be_old)?.filter(|it| it.at < segment.end)
-                {
-                    self.write(segment.segment, &[(correction.at, vec![correction.byte])])?;
-                    tracing::warn!(position = correction.at, "a flipped bit in the log is corrected");
+                if self.correct(&log, segment, damage, may_be_old)? {
                     (from, self.search_from) = (damage, damage + 1);
                     continue;
                 }
@@ -130,10 +127,28 @@ impl<'a> Restoring<'a> {
             if self.restore_cards(damage..next.unwrap_or(segment.end))? {
                 next = self.next_record(&log, damage..segment.end)?;
             }
+            while self.failures <= FREE_SEARCHES
+                && let Some(at) = log.last_correctable(damage..next.unwrap_or(segment.end))?
+                && at > damage
+                && self.extents.iter().any(|it| (it.start..it.end).contains(&at))
+                && self.correct(&log, segment, at, false)?
+            {
+                next = Some(at);
+            }
             self.lost.extend(next.map(|next| damage..next));
             let Some(next) = next else { return Ok(ControlFlow::Continue(damage)) };
             from = next;
         }
+    }
+
+    /// Returns whether one bit has made the record at `at` intact.
+    fn correct(&self, log: &Log, segment: &Extent, at: Position, may_be_old: bool) -> Result<bool> {
+        let Some(correction) = log.correction(at, may_be_old)?.filter(|it| it.at < segment.end) else {
+            return Ok(false);
+        };
+        self.write(segment.segment, &[(correction.at, vec![correction.byte])])?;
+        tracing::warn!(position = correction.at, "a flipped bit in the log is corrected");
+        Ok(true)
     }
 
     /// The first record in `range` that is intact, or else is the first after the gap of an earlier repair.

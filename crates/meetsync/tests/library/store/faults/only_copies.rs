@@ -138,6 +138,27 @@ fn nor_does_one_in_each_of_many_records_beside_worse_damage() {
 }
 
 #[test]
+fn nor_does_one_right_behind_wider_damage() {
+    let net = Network::new();
+    let team = &net.teams[1];
+    let rosters = [1, 2, 3].map(|version| net.roster(&team[0], version, &team[..2]));
+    let mut tablet = Tablet::empty(&net, &team[1], Settings::default());
+    let ends = rosters.each_ref().map(|roster| {
+        give(&tablet.device, std::slice::from_ref(roster));
+        tablet.device.ledger().store().view().unwrap().end() as usize
+    });
+    let image = tablet.store.image();
+    for at in ends[0]..ends[1] {
+        tablet.store.restore(image.clone());
+        tablet.store.corrupt(LOG, |bytes| bytes[ends[0] - 100..ends[0]].fill(0));
+        tablet.flip(at, 1 << (at % 8));
+        tablet.flip(ends[1] + 40, at as u8 % 2);
+        tablet = tablet.mended();
+        assert_eq!(count_held(&tablet.device, &rosters[1..]), 2, "byte {}", at - ends[0]);
+    }
+}
+
+#[test]
 fn nor_does_one_next_to_the_gap_of_an_earlier_repair() {
     let net = Network::new();
     for place in [0, 2] {
