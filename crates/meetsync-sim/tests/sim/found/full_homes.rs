@@ -97,6 +97,32 @@ fn a_device_vouches_for_a_team_again_once_its_doubted_keys_are_revoked() -> Chec
     Ok(())
 }
 
+#[test]
+fn and_once_they_are_cut_off() -> Checked {
+    let mut script = Script::new(0);
+    (script.caps.home_bytes, script.caps.left_out) = (0, 3);
+    let mut nodes = [script.node("root-0")?, script.node("root-1")?];
+    let teammate = GENESIS.member("phone-a1");
+    let (mut enrollments, mut of_subkeys, mut of_devices) = (teammate.chain.clone(), Vec::new(), Vec::new());
+    for n in 0..6 {
+        let device = script.enroll(GENESIS.member("admin-a"), &format!("lost-{n}"), Role::Device);
+        let subkey = script.enroll(&device, &format!("subkey-{n}"), Role::Subkey);
+        of_subkeys.extend(script.revocation("admin-a", &subkey).pop());
+        of_devices.extend(script.revocation("admin-a", &device).pop());
+        enrollments.extend(subkey.chain);
+    }
+    nodes[0].add(&enrollments)?;
+    nodes[0].maintain(20)?;
+    nodes[0].disk.fail_after(0, DiskFault::Error);
+    nodes[0].add(&of_subkeys)?;
+    nodes[0].disk.stop_failing();
+    assert_eq!(revoked_count(&nodes[0], &of_subkeys), 0);
+    nodes[0].add(&of_devices)?;
+    script.meet(&mut nodes, |_| Ok(()))?;
+    assert!(nodes[1].ask(&Question::Trusted(teammate.key()))?);
+    Ok(())
+}
+
 /// The witness has only the name of a revoked key, so it cannot vouch that it has shown everything.
 #[test]
 fn a_witness_that_kept_a_name_during_a_repair_lets_no_unknown_key_be_denied() -> Checked {

@@ -3,7 +3,7 @@
 //! The home had no room for it and kept only the key's name, or the store cannot take it. No yes rests on such a key, it
 //! gets no meeting, and the device is no witness for it. That ends when the revocation is in force, whoever brings it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Home;
@@ -73,9 +73,11 @@ pub(super) struct Places {
     generation: Generation,
     read_up_to: Position,
     subtrees: SubtreeSet,
-    /// How many enrollments those stand for, and how many of these have been revoked since.
+    /// How many enrollments those stand for, and how many of these have been revoked or cut off since.
     placed: usize,
     revoked: usize,
+    /// How many of them lie below each key.
+    below: Arc<BTreeMap<Name, usize>>,
 }
 
 impl Places {
@@ -91,15 +93,19 @@ impl Places {
             subtrees: SubtreeSet::default(),
             placed: 0,
             revoked: 0,
+            below: Arc::default(),
         });
         let (mut subtrees, cap) = (known.subtrees.clone(), view.caps().left_out);
-        let (mut placed, mut revoked) = (known.placed, known.revoked);
+        let (mut placed, mut revoked, mut below) = (known.placed, known.revoked, known.below.clone());
         let mut add = |record: Result<Record>| -> Result<()> {
             let record = record?;
-            if let Some(key) = record.fact.revoked_key().filter(|key| doubts.is_on(&[*key]))
+            if let Some(key) = record.fact.revoked_key()
+                && let (is_doubted, cut_off) = (doubts.is_on(&[key]), below.get(&name_of(&key)))
+                && (is_doubted || cut_off.is_some())
                 && view.is_first_to_revoke(&record)?
             {
-                revoked += view.enrollments_with_prefix(&name_of(&key))?.count();
+                revoked += cut_off.unwrap_or(&0);
+                revoked += if is_doubted { view.enrollments_with_prefix(&name_of(&key))?.count() } else { 0 };
             }
             if let Some(key) = record.fact.as_enrollment().map(|enrollment| enrollment.key)
                 && doubts.is_on(&[key])
@@ -110,6 +116,9 @@ impl Places {
             {
                 subtrees.insert(&link.subtree(), cap);
                 placed += 1;
+                link.chain
+                    .iter()
+                    .for_each(|key| *Arc::make_mut(&mut below).entry(name_of(key)).or_default() += 1);
             }
             Ok(())
         };
@@ -126,7 +135,7 @@ impl Places {
         for root in view.roots().iter().filter(|root| doubts.is_on(&[**root])) {
             subtrees.insert(&Subtree::from_iter([*root]), cap);
         }
-        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, placed, revoked, ..known })
+        Ok(Self { of: doubts, read_up_to: view.end(), subtrees, placed, revoked, below, ..known })
     }
 }
 
