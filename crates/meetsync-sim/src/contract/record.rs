@@ -122,6 +122,8 @@ pub struct Record {
     /// One disk died under a call that brought revocations, and the other had no room even for their names.
     pub(super) has_dropped_names: bool,
     pub(super) has_been_cramped: bool,
+    /// Those that it has listed, and then no longer.
+    pub(super) lost_rosters: Vec<Fact>,
     /// Grows whenever it stops, its disks give trouble, or its store is rewritten.
     pub(super) upsets: u64,
     /// How often it has lost facts.
@@ -173,6 +175,7 @@ impl Record {
             left_unstored: BTreeSet::new(),
             has_dropped_names: false,
             has_been_cramped: false,
+            lost_rosters: Vec::new(),
             upsets: 0,
             losses: 0,
             rewrites: 0,
