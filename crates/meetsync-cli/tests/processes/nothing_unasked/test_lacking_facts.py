@@ -168,6 +168,7 @@ class Allowances(TwoRegions):
             "--yes",
             "--even-if-stale",
         )
+        self.root.ok("allowance", "raise", leaver.key, "100", "--even-if-stale")
         self.gather(leaver, member, successor.serve())
         plan = successor.api("GET", f"/v1/handover/takeover?key={leaver.key}")[1]
         self.assertIn(
