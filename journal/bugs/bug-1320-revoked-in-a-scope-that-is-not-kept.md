@@ -36,3 +36,20 @@ The argument holds, with three amendments.
   But a thief can revoke subkeys until any bounded filter is full. P must then either refuse in history 1, against promises 10 and 11, or say yes in history 2. So some such limit is forced, and a filter would only move it, for a new message and a new file.
 - S can come back as an admin. On real daemons its roster was then in force, and gave a yes for another key. One meeting with the depot ended that. The limit now says so.
 - A briefed device lacks the same revocations, even if it is whole. The limit now names that too.
+
+## A new whole device
+
+**Partly fixed:** the limit now holds only for partial devices, as its two histories do.
+
+A whole device that had not caught up took a partial teammate's word for a key, although neither could know of a revocation in another scope. Now only a whole witness speaks for an enrollment there, and the refusal is `not_caught_up`.
+So each of its yeses is one that a whole, confirmed device gives after seeing that enrollment. If that witness has not heard of the revocation, catching up from it gives the same yes, as it did in 0.1.0: that is limit B.
+
+| weighed | why not |
+| --- | --- |
+| Only the key that briefed it speaks for an enrollment | It needs that key and places of the log in the manifest. A phone that a depot briefed would admit no new teammate until a gigabyte had crossed |
+| Any key above it does | An admin that has not heard still gives the yes |
+| Drop the early round of orphans with either | A device that then catches up from a witness that has not heard says yes, where it now says no |
+
+The test is `a_partial_witness_gives_a_whole_one_no_yes_for_a_key_that_was_revoked_in_another_scope`.
+
+**Cost.** A new whole device that meets only partial ones gives no yes. It needs a whole one after each restart and once in each period, until it has caught up. No thief can bring that about.

@@ -1,6 +1,6 @@
 # Bug 2051: a briefed device trusted a revoked device
 
-**Found by** an independent check of earlier leads. **Fixed.** The first fix missed [bug 2451](bug-2451-an-early-round-without-room.md), and bred two bugs that are open: see the cost.
+**Found by** an independent check of earlier leads. **Fixed.** The first fix missed [bug 2451](bug-2451-an-early-round-without-room.md), and bred two more: see the cost.
 
 A tablet had two sponsors. The first revoked it, and was then revoked herself. A depot that knew both revocations briefed a new phone in a short meeting. The phone then met the second sponsor, who had not heard, and allowed the tablet.
 
@@ -16,5 +16,5 @@ A tablet had two sponsors. The first revoked it, and was then revoked herself. A
 
 **Test.** `its_briefing_brings_the_revocation_of_a_device_whose_sponsor_has_fallen`.
 
-**Cost.** The orphans cross before the first answer, within the bounds of limit D: by arithmetic about 1 MB for 4,096. A thief's 5,000 made it 8 to 10 short meetings instead of one: [bug 2453](bug-2453-a-thiefs-orphans-delay-briefings.md).
+**Cost.** The orphans cross before other witnesses count, within the bounds of limit D: by arithmetic about 1 MB for 4,096. A thief's 5,000 made it 8 to 10 short meetings instead of one: [bug 2453](bug-2453-a-thiefs-orphans-delay-briefings.md).
 A sponsor of release 0.2.0 knows no early round. If its orphans differ from the new device's, it briefs it only in a meeting that gets as far as the usual round. They differ in nearly every fleet: [bug 2452](bug-2452-a-sponsor-of-0-2-0-does-not-brief.md). A device that 0.2.0 has briefed stays briefed.

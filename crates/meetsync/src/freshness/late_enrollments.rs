@@ -27,6 +27,8 @@ impl AnswerContext<'_> {
             }
             match self.first_to_speak_for(&link, &is_shown)? {
                 Some(speaker) => index = index.max(speaker),
+                // Not every witness would do.
+                None if self.is_only_briefed => return Ok(Err(Staleness::NotCaughtUp)),
                 None => return Ok(Err(Staleness::EnrolledSince { key: link.enrollment().key })),
             }
             next = link.above.clone();

@@ -21,8 +21,8 @@ pub enum Staleness {
         "it has not caught up yet; finish a meeting with {WITNESS} and that keeps every scope that this one does. \
          Or, if this one is whole, provision it from a snapshot. If there is \
          neither, and its folder was only moved or copied, declare it current. A new device answers for its own team \
-         sooner, once it has met its sponsor. That can take several short meetings, and a sponsor of release 0.2.0 \
-         may have to be upgraded first"
+         sooner, once it has met its sponsor. If that keeps only some scopes, it must also meet a device that keeps \
+         everything, or join afresh with `keep`"
     )]
     NotCaughtUp,
     /// It has agreed with no witness since it started, or since its store was rewritten.

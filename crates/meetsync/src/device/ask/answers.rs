@@ -106,7 +106,7 @@ impl Device {
         let trust = self.settled_trust()?;
         was_well?;
         let left = self.fresh_for(&agreements, &trust)?.map_err(Error::Stale)?;
-        if !was_caught_up && self.briefing(&trust)?.is_none() {
+        if !was_caught_up && !self.answers_early(&agreements, &trust)? {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         let (now, period) = (self.0.platform.clock.uptime(), self.0.settings.stale_after);

@@ -29,7 +29,7 @@ impl Device {
             is_excluded: matches!(is_excluded, Ok(true)),
             has_members_secret: self.members_secret().is_some(),
             alarm: self.0.ledger.alarm(),
-            is_caught_up: self.store().is_caught_up() || self.briefing(trust)?.is_some(),
+            is_caught_up: self.store().is_caught_up() || self.answers_early(agreements, trust)?,
             age: agreements.age(trust.view().generation(), self.0.platform.clock.uptime()),
             period: self.0.settings.stale_after,
         };

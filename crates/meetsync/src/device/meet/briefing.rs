@@ -1,20 +1,35 @@
 //! Lets a new device answer for admins, devices and its own teams before it has caught up.
 //!
 //! It has forgotten nothing, but has no past to hold against a witness either: a revoked tablet could tell it anything.
-//! So no agreement counts before its **briefing**, one meeting in which a key above it agrees on all revoked admins and
-//! devices and on its teams, and hands over its orphans. It then knows as much of those as a device that has been away since.
+//! So at first only a key above it is a witness, in a meeting that agrees on all revoked admins and devices and on its teams.
+//! If that key's orphans cross too, this is its **briefing**. It then knows as much of those as a device that has been away
+//! since, and other witnesses count.
 
 use crate::device::{Device, Error};
 use crate::fact::FactId;
+use crate::freshness::Agreements;
 use crate::meeting::Agreement;
 use crate::store::Briefing;
 use crate::store::address::{self, Spans, Tier};
 use crate::trust::Trust;
 
 impl Device {
+    /// Whether it answers before it has caught up. With no briefing, all its `agreements` are with keys above it.
+    pub(in crate::device) fn answers_early(
+        &self,
+        agreements: &Agreements,
+        trust: &Trust,
+    ) -> Result<bool, Error> {
+        if self.store().briefing().is_some() {
+            return Ok(self.briefing(trust)?.is_some());
+        }
+        let age = agreements.age(trust.view().generation(), self.clock().uptime());
+        Ok(age.is_some_and(|age| age < self.0.settings.stale_after) && self.store().is_made_with(&self.key()))
+    }
+
     /// Its briefing, if that still stands. It does not once the device has lost facts or has another team, or if a roster
     /// has come into force that is older than those which were agreed.
-    pub(in crate::device) fn briefing(&self, trust: &Trust) -> Result<Option<Briefing>, Error> {
+    fn briefing(&self, trust: &Trust) -> Result<Option<Briefing>, Error> {
         let Some(briefing) = self.store().briefing().filter(|_| self.store().is_made_with(&self.key()))
         else {
             return Ok(None);
@@ -44,7 +59,7 @@ impl Device {
         let has_orphans = agreement.has_orphans || self.store().briefing().is_some();
         let mut briefing = match before.clone() {
             Some(briefing) => briefing,
-            None if has_orphans && briefs_on(&of_members) => {
+            None if briefs_on(&of_members) => {
                 Briefing { teams: self.teams_to_brief(trust)?, has_subkeys: false }
             }
             None => {
@@ -58,10 +73,14 @@ impl Device {
         for marks in of_subkeys.iter().filter(|_| briefing.has_subkeys) {
             briefed.extend([marks.clone(), address::shifted(marks, 1)]);
         }
-        if before.as_ref() != Some(&briefing) {
+        if has_orphans && before.as_ref() != Some(&briefing) {
             self.store().set_briefing(trust.view(), briefing)?;
         }
         briefed.gaps(&address::everything()).for_each(|gap| agreement.spans.remove(gap));
+        // Any key may have been revoked as a subkey, in a scope of which neither side has heard.
+        if agreement.witness_keep.is_some() && self.store().keep().is_none() {
+            agreement.shown.clear();
+        }
         Ok(())
     }
 

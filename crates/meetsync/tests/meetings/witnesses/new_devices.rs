@@ -7,6 +7,7 @@ use meetsync_testkit::network::{give, is_revoked, settings};
 use meetsync_testkit::{Member, Network, scope};
 
 use super::answers::why;
+use crate::same_facts::partial_devices::caught_up;
 
 const OWN: usize = 21;
 
@@ -165,8 +166,20 @@ fn it_is_not_briefed_while_orphans_lack_room_because_their_signers_have_not_cros
         let sponsor = net.device(&team[0], &facts);
         give(&sponsor, &[net.revoke(&net.root, &fallen)]);
         let small = Settings { caps: Caps { orphans_of_strangers: 4, ..settings().caps }, ..settings() };
-        let new = Device::join(net.platform(), team[2].identity(), small).unwrap();
-        assert!(is_briefed_within(20, &net, order([&new, &sponsor])));
+        let platform = net.platform();
+        let mut new = Device::join(platform.clone(), team[2].identity(), small.clone()).unwrap();
+        // Only a briefing outlasts a restart.
+        let is_briefed = |new: &Device| new.status().unwrap().stale == Some(Staleness::JustStarted);
+        for _ in 0..20 {
+            let [dialer, listener] = order([&new, &sponsor]);
+            net.meet(dialer, listener, 3.0);
+            drop(new);
+            new = Device::open(platform.clone(), team[2].identity(), small.clone()).unwrap();
+            if is_briefed(&new) {
+                break;
+            }
+        }
+        assert!(is_briefed(&new));
         assert_eq!(stolen.iter().filter(|tablet| !is_revoked(&new, tablet)).count(), 0);
         assert!(!new.status().unwrap().caught_up);
     });
@@ -180,22 +193,78 @@ fn is_briefed_within(meetings: usize, net: &Network, pair: [&Device; 2]) -> bool
     })
 }
 
-/// Whether two short meetings brief a device, if so many revoked devices of another team have revoked 250 keys each.
+/// So many revoked devices of another team have revoked 250 keys each.
+fn give_orphans(net: &Network, device: &Device, puppets: usize) {
+    for _ in 0..puppets {
+        let puppet = net.enroll(&net.coordinators[1], Role::Device);
+        let junk = (0..250).map(|_| net.revoke(&puppet, &net.enroll(&puppet, Role::Subkey)));
+        give(device, &Vec::from_iter([puppet.enrollment()].into_iter().chain(junk)));
+        give(device, &[net.revoke(&net.coordinators[1], &puppet)]);
+    }
+}
+
+/// Whether a device answers after two short meetings with a sponsor that has their orphans.
 fn is_briefed_beside_puppets(puppets: usize) -> bool {
     let net = Network::new();
     let team = &net.teams[OWN];
     let sponsor = net.device(&team[0], &history(&net));
-    for _ in 0..puppets {
-        let puppet = net.enroll(&net.coordinators[1], Role::Device);
-        let junk = (0..250).map(|_| net.revoke(&puppet, &net.enroll(&puppet, Role::Subkey)));
-        give(&sponsor, &Vec::from_iter([puppet.enrollment()].into_iter().chain(junk)));
-        give(&sponsor, &[net.revoke(&net.coordinators[1], &puppet)]);
-    }
+    give_orphans(&net, &sponsor, puppets);
     is_briefed_within(2, &net, [&join(&net, &team[2]).0, &sponsor])
 }
 
 #[test]
-#[should_panic(expected = "is_briefed_beside_puppets")] // Known issue: bug 2453.
+fn until_its_sponsors_orphans_have_crossed_it_answers_on_no_other_word() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (team, fallen, history) = (&net.teams[OWN], &net.teams[3], history(&net));
+        let [sponsor, mate] = [0, 1].map(|place| net.device(&team[place], &history));
+        give(&sponsor, &[net.revoke(&fallen[0], &fallen[1]), net.depose(3)]);
+        give_orphans(&net, &sponsor, 20);
+        let again = [net.enroll_again(&net.teams[4][0], &fallen[1], Role::Device).enrollment()];
+        let (new, platform) = join(&net, &team[2]);
+        give(&mate, &again);
+        for peer in [&sponsor, &mate] {
+            let [dialer, listener] = order([&new, peer]);
+            net.meet(dialer, listener, 3.0);
+        }
+        give(&new, &again);
+        assert_eq!(new.verdict(&team[3].key(), Some(&team[0].scope)).unwrap().witness, Some(team[0].key()));
+        assert!(!new.is_trusted(&fallen[1].key()).unwrap_or(false));
+        drop(new);
+        let new = Device::open(platform, team[2].identity(), settings()).unwrap();
+        net.meet(&new, &mate, 1.0);
+        assert_eq!(why(new.is_trusted(&team[3].key())), Staleness::NotCaughtUp);
+        net.meet(&new, &sponsor, 3.0);
+        assert!(!new.is_trusted(&fallen[1].key()).unwrap());
+    });
+}
+
+#[test]
+fn a_partial_witness_gives_a_whole_one_no_yes_for_a_key_that_was_revoked_in_another_scope() {
+    for role in [Role::Subkey, Role::Device] {
+        let net = Network::new();
+        let (team, other) = (&net.teams[OWN], &net.teams[1][1]);
+        let (sponsor, (new, _)) = (net.device(&team[0], &history(&net)), join(&net, &team[2]));
+        let mate = caught_up(&net, &team[1], &[&team[0].scope.to_string()], &sponsor);
+        let subkeys = Vec::from_iter((0..2000).map(|_| net.enroll(other, Role::Subkey)));
+        give(
+            &sponsor,
+            &Vec::from_iter(subkeys.iter().flat_map(|it| [it.enrollment(), net.revoke(other, it)])),
+        );
+        net.meet(&new, &sponsor, 1.5);
+        let stolen = subkeys.iter().find(|subkey| !is_revoked(&new, subkey)).unwrap();
+        let honest = net.enroll(&team[0], role);
+        give(&mate, &[net.enroll_again(&team[0], stolen, role).enrollment(), honest.enrollment()]);
+        net.meet(&new, &mate, 3.0);
+        assert!(new.is_trusted(&team[3].key()).unwrap());
+        assert_eq!(why(new.is_trusted(&stolen.key())), Staleness::NotCaughtUp);
+        net.meet(&new, &sponsor, 2.0);
+        assert_eq!([stolen, &honest].map(|it| new.is_trusted(&it.key()).unwrap()), [false, true]);
+        assert!(!new.status().unwrap().caught_up);
+    }
+}
+
+#[test]
 fn a_distant_thiefs_orphans_do_not_delay_its_briefing() {
     assert!(is_briefed_beside_puppets(20));
 }
