@@ -52,3 +52,10 @@ By reading, two things are left. A peer drops the answer to a first probe if 8,1
 The first is mended since: 4,096 answers have room however full the queue is (`a_full_queue_still_has_room…` in `transfer/outbox.rs`). The second is left. That meeting was cut, its report names the subtree, and the yes is that of [bug 78](bug-78-a-cut-meeting.md). Calling it cut would take two more round trips in every partial meeting, which was not tried.
 
 A second check agrees with the two replacements in `known_full.rs`: partial was false while a probe was unanswered. One now also asserts that no held-back fact is sent while the probes are answered. In 1,500 fresh seeds, the new rule changed one of 688 undisturbed meetings that were not complete, from partial to cut.
+
+## The last case
+
+**Fixed.** A meeting that leaves a subtree out is now partial only once it has run to its end, when the leader hangs up. That takes no further message or round trip.
+The test is `nor_is_one_that_is_cut_between_the_acknowledgement_of_a_probe_and_its_answers`, which looks at the report after every 16 bytes. The two tests in `known_full.rs` pinned the old moment, and now expect partial after `Bye`.
+
+A link that goes in the last round trip of such a meeting is now cut, so the daemon may dial again. What was agreed counts as before. The yes after a cut meeting is [bug 78](bug-78-a-cut-meeting.md).

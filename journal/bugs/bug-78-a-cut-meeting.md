@@ -30,3 +30,13 @@ Nothing. The yes names its witness and its age, and ends with the next meeting w
 ## The independent check
 
 It agrees with the argument, by reading. Signing the sketch would not help, since a thief that is not yet revoked signs as well as any carrier.
+
+## The two histories, for each moment of the cut
+
+| the cut comes | history 1 | history 2 | a refusal would let |
+| --- | --- | --- | --- |
+| after the first flight | A carrier announces | A thief sends the same count and sketch, beside five revocations that are public | anyone who ever had the members' secret stop the answers about any keys. It proves no key, so revoking it ends nothing |
+| later: the key is proved, some revocations are in, and more are named | A carrier has the rest in its queue | The same tablet is stolen and not yet revoked. It has only those that it sent, and names the others falsely | one stolen tablet stop the answers about any keys, such as the roots', at every device that it calls |
+
+Only a revocation itself tells the two apart, and each one that is unpacked is now [stored](bug-1240-revocations-that-wait-for-a-worker.md). A quota for each caller would let the thief pick its victims, and leave the yes beyond the quota. A longer announcement only moves the number.
+`a_thief_can_make_the_carriers_sketch_without_any_revocation` makes the sketch of the marked test, byte for byte. The second row has no test: a name is just the first bytes of a public key.

@@ -2,7 +2,7 @@
 
 use meetsync::fact::{Body, Fact, Role};
 use meetsync::{Allowances, Device, Outcome, Settings};
-use meetsync_testkit::link::both_ways;
+use meetsync_testkit::link::{both_ways, sessions};
 use meetsync_testkit::network::{count_held, give, is_revoked};
 use meetsync_testkit::{Member, Network};
 
@@ -130,6 +130,28 @@ fn a_meeting_that_is_cut_before_it_has_asked_about_every_key_is_not_partial() {
                 return assert_eq!(left, 0, "after {tenths} tenths of a second");
             }
         }
+    });
+}
+
+#[test]
+fn nor_is_one_that_is_cut_between_the_acknowledgement_of_a_probe_and_its_answers() {
+    both_ways(|order| {
+        let net = Network::new();
+        let ([carrier, taker], stolen) = full_region(&net, 10, 10);
+        give(&carrier, &stolen.iter().map(|key| net.revoke(&net.coordinators[0], key)).collect::<Vec<_>>());
+        let pair = order([&carrier, &taker]);
+        let (mut ends, own) = (sessions(pair), usize::from(pair[1].key() == taker.key()));
+        for from in [0, 1].repeat(100) {
+            while let Some(bytes) = ends[from].transmit() {
+                for piece in bytes.chunks(16) {
+                    ends[1 - from].receive(piece);
+                    if ends[own].report().outcome == Outcome::Partial {
+                        assert_eq!(stolen.iter().filter(|key| !is_revoked(&taker, key)).count(), 0);
+                    }
+                }
+            }
+        }
+        assert_eq!(ends.map(|end| end.finish().outcome), [Outcome::Partial; 2]);
     });
 }
 

@@ -229,6 +229,52 @@ fn revocations_are_kept_if_the_commit_ahead_of_them_fails_while_they_are_checked
 }
 
 #[test]
+fn an_unpacked_revocation_is_committed_although_the_meeting_is_cut_for_its_memory() {
+    for jobs in [&[Job::Unpack][..], &[Job::Unpack, Job::Check]] {
+        let (net, mut settings) = (Network::new(), settings());
+        settings.meeting_memory_bytes = 1 << 20;
+        let stolen = net.enroll(&net.teams[7][3], Role::Subkey);
+        let giver =
+            net.device(&net.teams[0][3], &[stolen.enrollment(), net.revoke(&net.teams[7][3], &stolen)]);
+        let taker = net.device_with(&net.teams[1][3], &[stolen.enrollment()], settings);
+        let mut link = Link::new(&giver, &taker);
+        link.talk();
+        assert!(jobs.iter().all(|job| link.work_off(*job) == 1) && !is_revoked(&taker, &stolen));
+        link.taker.receive(&vec![0; 1 << 20]);
+        assert_eq!(link.taker.report().fault, Some(meetsync::Fault::Limit));
+        link.work_off(Job::CommitPushed);
+        assert!(is_revoked(&taker, &stolen));
+    }
+}
+
+#[test]
+fn revocations_are_kept_if_the_commit_ahead_of_them_fails_before_they_are_unpacked() {
+    let ends_the_meeting = |reads| {
+        let (net, disk) = (Network::new(), Arc::<FaultyDisk>::default());
+        let device = &net.teams[7][3];
+        let subkeys = [(); 3].map(|()| net.enroll(device, Role::Subkey));
+        let enrollments = subkeys.each_ref().map(|subkey| subkey.enrollment());
+        let giver = net.device(&net.teams[0][3], &enrollments);
+        drop(net.device_on(disk.clone(), &net.teams[1][3], &enrollments));
+        let taker = net.restart(disk.clone(), &net.teams[1][3], in_batches_of(1));
+        give(&giver, &subkeys.each_ref().map(|subkey| net.revoke(device, subkey)));
+        let mut link = Link::new(&giver, &taker);
+        link.talk();
+        assert!(link.worker.work_on(Job::Unpack) && link.worker.work_on(Job::Check));
+
+        taker.release_memory().unwrap();
+        disk.time_out(0, reads);
+        assert!(link.worker.work_on(Job::Commit));
+        disk.stop_failing();
+        let fault = link.taker.finish().fault;
+        maintain(&taker);
+        assert_eq!(subkeys.each_ref().map(|subkey| is_revoked(&taker, subkey)), [true; 3]);
+        fault == Some(meetsync::Fault::Disk)
+    };
+    assert!((1..100).any(ends_the_meeting));
+}
+
+#[test]
 fn an_announcement_of_known_revocations_waits_for_no_worker() {
     let net = Network::new();
     let (one, other) = net.pair(&[net.revoke(&net.teams[7][0], &net.teams[7][3])]);

@@ -35,30 +35,39 @@ fn outcome_once_all_is_agreed(call: &mut Call) -> Outcome {
     call.say([all]).listen().session.report().outcome
 }
 
-/// While a probe of a full subtree is unanswered, the meeting is cut.
-fn outcome_once_the_probes_are_answered_too(call: &mut Call) -> Outcome {
+/// Until the leader hangs up, the answers to a probe of a full subtree may be under way, so the meeting is cut.
+fn outcome_once_the_probes_are_answered_too(call: &mut Call, hangs_up: bool) -> Outcome {
     assert_eq!(outcome_once_all_is_agreed(call), Outcome::Cut);
     take_all(call, 0);
-    call.session.report().outcome
+    assert_eq!(call.session.report().outcome, Outcome::Cut);
+    call.say(hangs_up.then_some(Message::Bye)).listen().session.report().outcome
 }
 
 #[test]
 fn a_device_names_a_full_subtree_once_in_each_meeting_and_takes_that_back_when_it_is_cut_off() {
-    let net = Network::new();
-    let (thieves, device) = ([&net.teams[4][3], &net.teams[5][3]], tight_device(&net, &[]));
-    let [first, second] = thieves.map(subtree_of);
-    let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
-    for thief in [thieves[0], thieves[0], thieves[1]] {
-        call.say([raw(&thief.subkeys(4))]).listen();
-    }
-    assert_eq!(lists_heard(&call), [vec![first.clone()], vec![first, second]]);
-    assert_eq!(outcome_once_the_probes_are_answered_too(&mut call), Outcome::Partial);
-    assert_eq!(call.session.report().unsettled.len(), 2);
-    assert_eq!(lists_heard(&Call::new(&net.teams[3][4], Side::Listener, &device)), lists_heard(&call)[1..]);
+    for hangs_up in [true, false] {
+        let net = Network::new();
+        let (thieves, device) = ([&net.teams[4][3], &net.teams[5][3]], tight_device(&net, &[]));
+        let [first, second] = thieves.map(subtree_of);
+        let mut call = Call::new(&net.teams[3][3], Side::Listener, &device);
+        for thief in [thieves[0], thieves[0], thieves[1]] {
+            call.say([raw(&thief.subkeys(4))]).listen();
+        }
+        assert_eq!(lists_heard(&call), [vec![first.clone()], vec![first, second]]);
+        let outcome = outcome_once_the_probes_are_answered_too(&mut call, hangs_up);
+        if hangs_up {
+            assert_eq!((outcome, call.session.report().unsettled.len()), (Outcome::Partial, 2));
+            continue;
+        }
+        assert_eq!(
+            lists_heard(&Call::new(&net.teams[3][4], Side::Listener, &device)),
+            lists_heard(&call)[1..]
+        );
 
-    give(&device, &[net.depose(4), net.depose(5)]);
-    assert_eq!(lists_heard(call.say([raw(&[])]).listen()).pop(), Some(vec![]));
-    assert_eq!(outcome_once_all_is_agreed(&mut call), Outcome::Complete);
+        give(&device, &[net.depose(4), net.depose(5)]);
+        assert_eq!(lists_heard(call.say([raw(&[])]).listen()).pop(), Some(vec![]));
+        assert_eq!(outcome_once_all_is_agreed(&mut call), Outcome::Complete);
+    }
 }
 
 #[test]
@@ -73,18 +82,24 @@ fn a_device_names_no_more_full_subtrees_than_its_peer_will_hear_of() {
 
 #[test]
 fn facts_are_held_back_while_the_peer_calls_their_subtree_full_and_no_longer() {
-    let net = Network::new();
-    let (author, another) = (&net.teams[4][3], subtree_of(&net.teams[5][3]));
-    let (facts, full) = (junk(&net, author, 4), subtree_of(author));
-    let mut call = leading(&net, &[&facts[..], &author.subkeys(4)].concat());
-    call.say([Message::KnownFull(List(vec![full.clone()])), want(&facts)]).listen();
-    assert_eq!((call.count_heard(is_facts), times_left_out(&call)), (0, 1));
+    for hangs_up in [true, false] {
+        let net = Network::new();
+        let (author, another) = (&net.teams[4][3], subtree_of(&net.teams[5][3]));
+        let (facts, full) = (junk(&net, author, 4), subtree_of(author));
+        let mut call = leading(&net, &[&facts[..], &author.subkeys(4)].concat());
+        call.say([Message::KnownFull(List(vec![full.clone()])), want(&facts)]).listen();
+        assert_eq!((call.count_heard(is_facts), times_left_out(&call)), (0, 1));
 
-    call.say([Message::KnownFull(List(vec![full, another.clone()]))]);
-    assert_eq!(outcome_once_the_probes_are_answered_too(&mut call), Outcome::Partial);
-    assert_eq!(call.count_heard(is_facts), 0);
-    call.say([Message::KnownFull(List(vec![another])), want(&facts)]).listen();
-    assert_eq!(call.count_heard(is_facts), 1);
+        call.say([Message::KnownFull(List(vec![full, another.clone()]))]);
+        let outcome = outcome_once_the_probes_are_answered_too(&mut call, hangs_up);
+        assert_eq!(call.count_heard(is_facts), 0);
+        if hangs_up {
+            assert_eq!(outcome, Outcome::Partial);
+            continue;
+        }
+        call.say([Message::KnownFull(List(vec![another])), want(&facts)]).listen();
+        assert_eq!(call.count_heard(is_facts), 1);
+    }
 }
 
 #[test]

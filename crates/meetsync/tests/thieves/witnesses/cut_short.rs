@@ -1,6 +1,8 @@
 //! A meeting that is cut after the announcements leaves older agreements as they were.
 
-use meetsync::fact::Fact;
+use meetsync::fact::{Fact, Role};
+use meetsync::store::address::{Tier, mark_id};
+use meetsync::store::sums::{Sketch, Sum};
 use meetsync::{Device, Outcome};
 use meetsync_testkit::link::sessions;
 use meetsync_testkit::network::is_revoked;
@@ -35,9 +37,24 @@ fn no_yes_follows_a_meeting_that_was_cut_before_an_announced_difference_crossed(
 fn a_thief_that_announces_revocations_of_its_own_and_hangs_up_stops_no_answer() {
     let net = Network::new();
     let thief = &net.teams[20][0];
-    let puppets = (0..8).map(|_| net.enroll(thief, meetsync::fact::Role::Device));
+    let puppets = (0..8).map(|_| net.enroll(thief, Role::Device));
     let junk: Vec<Fact> =
         puppets.flat_map(|puppet| [puppet.enrollment(), net.revoke(thief, &puppet)]).collect();
     let peer = after_one_flight(&net, &device(&net, thief, &junk));
     assert!(net.teams[..8].iter().all(|team| says_yes(&peer, &team[5])));
+}
+
+/// Its count, and the names in the next flight, are as easily made up.
+#[test]
+fn a_thief_can_make_the_carriers_sketch_without_any_revocation() {
+    let net = Network::new();
+    let sketch_of = |device: Device| {
+        device.ledger().store().view().unwrap().sum(&Tier::RevokedMembers.span(), &Sketch::empty(44)).unwrap()
+    };
+    let revocations: Vec<Fact> = net.teams[..8].iter().map(|team| net.revoke(&team[0], &team[5])).collect();
+    let mut forged = sketch_of(device(&net, &net.teams[20][4], &[]));
+    for team in &net.teams[..8] {
+        forged.insert(&mark_id(&team[0].subtree(), Role::Device, &team[5].key()));
+    }
+    assert_eq!(forged.to_bytes(), sketch_of(device(&net, &net.teams[20][4], &revocations)).to_bytes());
 }

@@ -93,16 +93,27 @@ impl Pipeline {
             Job::Check => self.check_batch(state, host, pace),
             Job::Unpack => self.unpack(state, host, pace),
         }
-        // A job that was under way when the disk failed has only now put its batch back.
+        // A job that was under way when the pipeline stopped has only now put its batch back.
         if state.has_disk_failed {
-            let revocations = state.take_uncommitted_revocations();
-            self.keep(state, host, &revocations);
+            self.keep_revocations(state, host, pace);
+        } else if state.is_abandoned {
+            state.push_uncommitted_revocations();
         }
     }
 
-    fn keep(&self, state: &mut MutexGuard<State>, host: &Host, revocations: &[Fact]) {
-        if !revocations.is_empty() {
-            self.unlocked(state, || host.ledger.keep_unchecked(revocations, None));
+    /// Gives the home the revocations among all that has arrived, as far as it can still be unpacked.
+    fn keep_revocations(&self, state: &mut MutexGuard<State>, host: &Host, pace: Pace) {
+        loop {
+            let revocations = state.take_uncommitted_revocations();
+            if !revocations.is_empty() {
+                self.unlocked(state, || host.ledger.keep_unchecked(&revocations, None));
+            }
+            if !state.has_unread() {
+                return;
+            }
+            // Or the reader would hold every batch.
+            state.first_uncommitted = state.next_batch;
+            self.unpack(state, host, pace);
         }
     }
 
@@ -194,13 +205,13 @@ impl Pipeline {
             Ok(deliveries) => state.note_committed(batches, deliveries),
             Err(error) => failure = Some(error.into()),
         }
-        if let Some(failure) = failure {
-            state.has_disk_failed = matches!(failure, Failure::Store(_));
-            let revocations = state.take_uncommitted_revocations();
-            state.abandon(failure);
-            if state.has_disk_failed {
-                self.keep(state, host, &revocations);
+        match failure {
+            Some(failure @ Failure::Store(_)) => {
+                state.has_disk_failed = true;
+                state.stop(failure);
             }
+            Some(failure) => state.abandon(failure),
+            None => {}
         }
     }
 

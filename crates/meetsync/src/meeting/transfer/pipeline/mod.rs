@@ -98,10 +98,7 @@ impl Pipeline {
     /// Queues revocations that were not asked for, and are not acknowledged.
     pub(in crate::meeting) fn queue_pushed(&self, host: &Host, mut facts: Vec<Fact>) {
         facts.retain(|fact| fact.as_revocation().is_some());
-        self.queue(host, |State { pushed, .. }| {
-            pushed.bytes += facts.iter().map(|fact| fact.bytes().len()).sum::<usize>();
-            pushed.queued.extend(facts);
-        });
+        self.queue(host, |state| state.pushed.add(facts));
     }
 
     /// The size of the pushed revocations whose results have not been taken.
@@ -169,9 +166,11 @@ impl Pipeline {
         }
     }
 
-    /// Drops all that waits, but for the pushed revocations. They are few, and may not come again.
+    /// Drops all that waits, but for the revocations that were pushed or are unpacked. They may not come again.
     pub(crate) fn give_up_memory(&self) {
-        self.state.lock().abandon(Failure::NO_MEMORY);
+        let mut state = self.state.lock();
+        state.push_uncommitted_revocations();
+        state.abandon(Failure::NO_MEMORY);
     }
 
     /// Whether the meeting has something to take back.
@@ -194,6 +193,11 @@ impl Pipeline {
 }
 
 impl Pushed {
+    fn add(&mut self, revocations: Vec<Fact>) {
+        self.bytes += revocations.iter().map(|fact| fact.bytes().len()).sum::<usize>();
+        self.queued.extend(revocations);
+    }
+
     fn is_busy(&self) -> bool {
         self.is_committing || !self.queued.is_empty()
     }
@@ -211,12 +215,15 @@ impl State {
                 }
                 Job::Check => !self.unchecked.is_empty(),
                 Job::Unpack => {
-                    !self.is_unpacking
-                        && (self.reader.is_mid_message() || !self.unread.is_empty())
+                    self.has_unread()
                         && self.unpacked_bytes
                             < if self.is_alone { self.caps.unpacked_bytes } else { self.caps.commit_bytes }
                 }
             }
+    }
+
+    fn has_unread(&self) -> bool {
+        !self.is_unpacking && (self.reader.is_mid_message() || !self.unread.is_empty())
     }
 
     /// A commit is left to the workers that are busy, which know best whether it should wait.
@@ -268,10 +275,19 @@ impl State {
         batches.flat_map(|batch| batch.groups).flat_map(|group| group.revocations).collect()
     }
 
-    fn abandon(&mut self, why: Failure) {
+    fn push_uncommitted_revocations(&mut self) {
+        let revocations = self.take_uncommitted_revocations();
+        self.pushed.add(revocations);
+    }
+
+    fn stop(&mut self, why: Failure) {
         if !std::mem::replace(&mut self.is_abandoned, true) {
             self.failure = Some(why);
         }
+    }
+
+    fn abandon(&mut self, why: Failure) {
+        self.stop(why);
         (self.unread, self.reader, self.unchecked, self.checked) = Default::default();
     }
 }
