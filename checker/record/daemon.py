@@ -3,9 +3,13 @@ import collections
 import contextlib
 import json
 import math
+import shutil
 import socket
 import subprocess
+import tempfile
 import threading
+from pathlib import Path
+from signal import SIGKILL
 
 from .recorder import Api, NoAnswer
 
@@ -27,6 +31,7 @@ class Daemon(Api):
         recorder = machine.recorder
         super().__init__(recorder, next(recorder.numbers), folder)
         self.cursors, self.ids = collections.deque([0], maxlen=20), []
+        self.machine, self.unread = machine, []
         self.deaf_reader = None
         self.reads_bulletins, self.bulletins = False, set()
         self.following = threading.Lock()
@@ -59,6 +64,20 @@ class Daemon(Api):
         self.close()
         if self.deaf_reader:
             self.deaf_reader.close()
+        with self.following:
+            unread, self.unread = self.unread, []
+        if unread:
+            self.read_from_a_copy(unread)
+
+    def read_from_a_copy(self, ids: list[str]) -> None:
+        """It died between listing these and showing them, and the next fault may destroy its store."""
+        with tempfile.TemporaryDirectory(dir=self.machine.scratch) as scratch, contextlib.suppress(NoAnswer):
+            copy = shutil.copytree(self.folder, Path(scratch, "d"), ignore=shutil.ignore_patterns("api.sock", "lock"))
+            reader = Daemon(self.machine, copy)
+            for id in ids:
+                with contextlib.suppress(NoAnswer):
+                    reader.get("fact", id=id)
+            reader.stop(SIGKILL)
 
     def follow(self):
         """Reads arrivals to their end. These listings tell the judge which facts the device held, and when."""
@@ -67,7 +86,9 @@ class Daemon(Api):
                 self.ids += page["ids"]
                 self.cursors.append(page["next"])
                 if self.reads_bulletins:
+                    self.unread += page["ids"]
                     self.read_bulletins()
+                    self.unread = []
 
     def read_bulletins(self):
         """No reply names one, and faults may take all its copies before the end."""
