@@ -133,8 +133,9 @@ class Clients:
             if random.random() < 0.3:  # a key with two sponsors outlives one of them
                 second = random.choice(self.machine.devices)
                 another = self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0]
+                assert another["key"] == consent["key"]
                 if another != consent:  # A sponsor refuses the consent that it has just enrolled.
-                    second.api().post("enrollments", consent=another, role=role)
+                    second.api().post("enrollments", consent=another, role=role, even_if_known=True)
 
     def remember(self, key, sponsor, guardians):
         self.keys.append(key)

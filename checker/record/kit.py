@@ -60,7 +60,9 @@ def enroll(program, folder, sponsor, role, scope):
 def copy_key(folder, other):
     """`join` makes a fresh key for each request. A thief gets a second consent out of one by passing it off as unused."""
     other.mkdir(mode=0o700)
-    shutil.copy(folder / "secret.key", other)
+    copy = Path(shutil.copy(folder / "secret.key", other))
+    # Its last line is the open request, which would make `join` take another key.
+    copy.write_text("".join(copy.read_text().partition("-----END OPENSSH PRIVATE KEY-----\n")[:2]))
     (other / "fresh").touch(0o600)
     return other
 

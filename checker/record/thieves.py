@@ -75,6 +75,7 @@ def bring_key_back(clients):
         folder = admin.folder.with_name("tablet")
         first = enroll_below(clients, admin, folder, "device")
         second = enroll_below(clients, other, kit.copy_key(folder, other.folder.with_name("tablet")), "device")
+        assert second["body"]["key"] == first["body"]["key"]
         key, has_notice = first["body"]["key"], random.random() < 0.5
         if has_notice:
             hub.api().add_file([first["bytes"]])

@@ -1,9 +1,9 @@
 # Bug 2650: the checkers gave no key two sponsors
 
-**Found by** work on the enrollment guards, and confirmed by an independent check of the judges. **Partly fixed.**
+**Found by** work on the enrollment guards, and confirmed by an independent check of the judges. **Fixed.**
 
 To get a second consent, both checkers copied `secret.key` to a new folder and ran `join` there. That works with 0.1.0. Since 0.2.0 the file's last line is the open request, so `join` with another sponsor's invitation makes a fresh key. The scenes `second-sponsor` and `control-notice` thus enrolled two different keys, and passed without testing anything about a second sponsor.
 
 **The strict check** now copies the key without that line, and stops if the consents are not of one key. Both scenes then held. So did a fleet of 45 s with 14 such keys, and one of 90 s with `--phones` and at least 30.
 
-**The history checker is not mended.** `copy_key` in `checker/record/kit.py` has the same mistake, which empties the second sponsors of `clients.py` and `thieves.py`. It needs the same cure, and those enrollments need `even_if_known`. It has no marked test.
+**The history checker** has the same cure in `copy_key`, and its load asserts that both consents are of one key. `test_real_run` passed 9 runs of 9 with it.
