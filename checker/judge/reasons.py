@@ -41,8 +41,12 @@ def following(calls, status):
 def may_be_handed_over(history, call, before, after):
     """A lost store may have held a handover. So the fall of its old chain proves nothing, until a trusted peer refuses it."""
     run, own_key = call.run, history.keys[call.run.device]
-    events = (item for item in history.timelines[run.device] if not isinstance(item, Run) and item["t"] <= run.start)
-    has_lost_its_store = any(event["event"] == "emptied" or event.get("kind") in ("wipe", "restore", *DAMAGE) for event in events)
+    timeline, has_lost_its_store = history.timelines[run.device], False
+    for item in timeline[:timeline.index(run)]:
+        if not isinstance(item, Run):
+            has_lost_its_store |= item["event"] == "emptied" or item.get("kind") in ("wipe", "restore", *DAMAGE)
+        elif any(status.body["caught_up"] for status in item.statuses()[-1:]) and not (item.on_damage and run.on_damage):
+            has_lost_its_store = False  # It has made up for the loss, or the damage cost nothing.
     refused = (meeting for meeting in run.answers("meetings") if meeting.end < call.start and meeting.body["outcome"] == "refused")
     is_told = any(after.trusted(history.keys[peer.device]) for meeting in refused for peer in history.far_ends(meeting))
     return has_lost_its_store and not before.revoked(own_key) and not is_told
