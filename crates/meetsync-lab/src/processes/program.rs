@@ -22,7 +22,11 @@ impl Program {
     }
 
     /// The one beside this program. If cargo started the lab, or there is none, cargo brings it up to date.
+    /// `MEETSYNC` names another, which is taken as it is.
     pub fn beside_lab() -> Result<Self> {
+        if let Some(named) = env::var_os("MEETSYNC") {
+            return Self::at(named.as_ref());
+        }
         let lab = env::current_exe().context("cannot tell where the lab is; pass --meetsync")?;
         // Cargo keeps a test's program one folder down.
         let folder =
