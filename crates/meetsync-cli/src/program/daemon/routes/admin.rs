@@ -9,8 +9,8 @@ use meetsync_admin::{
     DeviceExt, ExportFile, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, fact_file,
 };
 use meetsync_cli::api::{
-    BundleEnd, CaughtUp, CheckpointQuery, ExportQuery, FactList, KeyList, KeysRequest, PrefixQuery,
-    SuccessorQuery, Vouched, VoucherBytes,
+    BundleEnd, CaughtUp, CheckpointQuery, ErrorCode, ExportQuery, FactList, KeyList, KeysRequest,
+    PrefixQuery, SuccessorQuery, Vouched, VoucherBytes,
 };
 
 use super::Shared;
@@ -159,6 +159,11 @@ fn with_earlier_keys(
 /// Has the daemon start again, and so read its key and settings anew.
 #[utoipa::path(post, path = "/v1/restart", responses((status = OK, body = Object)))]
 pub async fn restart(State(node): Shared) -> Reply {
+    if let Err(error) = node.folder.config() {
+        return Err(ErrorCode::BadRequest
+            .because(format!("it goes on running, since it could not start again: {error}"))
+            .into());
+    }
     node.restarts.store(true, Ordering::SeqCst);
     node.stop();
     respond(&serde_json::Map::new())

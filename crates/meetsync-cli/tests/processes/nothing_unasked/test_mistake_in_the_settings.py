@@ -1,0 +1,38 @@
+"""The settings get a mistake while the daemon runs. Nothing may then stop it for a start that must fail."""
+
+import unittest
+
+from support import ERROR, ProcessTest
+
+
+class MistakeSinceTheStart(ProcessTest):
+    def setUp(self):
+        super().setUp()
+        self.root = self.founder().serve()
+        self.tablet = self.root.sponsor("tablet").serve()
+        self.tablet.meet(self.root)
+        self.key = self.tablet.key
+        with open(self.tablet.dir / "config.toml", "a") as config:
+            config.write('news_within = "72h"\n' * 2)
+
+    def assert_it_runs_as_before(self):
+        self.assertEqual(self.tablet.api("GET", "/v1/status")[1]["key"], self.key)
+        self.assertEqual(self.tablet.key, self.key)
+
+    def test_a_restart_is_refused(self):
+        status, reply = self.tablet.api("POST", "/v1/restart")
+        self.assertEqual(status, 400)
+        self.assertIn("config.toml", reply["error"]["message"])
+        self.assert_it_runs_as_before()
+
+    def test_a_move_is_refused_before_it_erases_the_key(self):
+        admin = self.root.sponsor("admin", "--role", "admin")
+        self.tablet.meet(self.root)
+        moved = self.tablet.run("join", admin.ok("invite")["invitation"], "--yes")
+        self.assertEqual(moved.returncode, ERROR)
+        self.assertIn("config.toml", moved.stderr)
+        self.assert_it_runs_as_before()
+
+
+if __name__ == "__main__":
+    unittest.main()
