@@ -90,7 +90,7 @@ impl Store {
     }
 
     /// Whether it was widened, and has not caught up since.
-    pub(crate) fn has_unseen_scopes(&self) -> bool {
+    pub fn has_unseen_scopes(&self) -> bool {
         let manifest = self.manifest_cache.read();
         !manifest.caught_up && manifest.unconfirmed_branch.as_ref().is_some_and(|keys| keys.is_empty())
     }
