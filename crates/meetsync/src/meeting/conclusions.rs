@@ -76,7 +76,7 @@ impl Conclusions {
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 has_orphans,
                 witness_keep: exchange.peers_keep().cloned(),
-                skipped: exchange.full_only_at_peer(),
+                skipped: exchange.full_only_at_peer(host),
                 only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },
             });
         }

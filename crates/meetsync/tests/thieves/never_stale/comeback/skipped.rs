@@ -3,6 +3,7 @@
 use meetsync::fact::Role;
 use meetsync::{Allowances, Device, Outcome, Settings};
 use meetsync_testkit::Network;
+use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked, settings};
 
 use super::support::{assert_no_yes, meet};
@@ -33,6 +34,38 @@ fn two_wiped_devices_that_never_got_a_subtree_back_are_no_witnesses_for_it() {
 
     net.meet(&a, &net.device(&net.teams[15][3], &held), 30.0);
     assert!(a.status().unwrap().confirmed);
+}
+
+#[test]
+fn a_tablet_that_is_full_at_every_witness_keeps_no_wiped_device_unconfirmed() {
+    assert_confirmed_beside_a_flood(Allowances { device_bytes: 1, ..Allowances::default() });
+}
+
+#[test]
+#[should_panic(expected = "it stays unconfirmed")] // Known issue: bug 3151.
+fn nor_does_a_team() {
+    assert_confirmed_beside_a_flood(Allowances { team_bytes: 1, ..Allowances::default() });
+}
+
+fn assert_confirmed_beside_a_flood(allowances: Allowances) {
+    both_ways(|order| {
+        let net = Network::new();
+        let thief = &net.teams[2][5];
+        let revoked: Vec<_> = (0..3000).map(|_| net.enroll(thief, Role::Subkey)).collect();
+        let mut held =
+            Vec::from_iter(revoked.iter().flat_map(|one| [one.enrollment(), net.revoke(thief, one)]));
+        held.extend(thief.subkeys(3000));
+        let wiped = net.new_device(&net.teams[9][4]);
+        give(&wiped, &net.enroll(thief, Role::Subkey).chain);
+        let witnesses = [15, 19]
+            .map(|team| net.device_with(&net.teams[team][4], &held, Settings { allowances, ..settings() }));
+        for (witness, seconds) in witnesses.iter().cycle().zip([1.0, 1.0, 2.0, 2.0, 60.0, 60.0]) {
+            let [dialer, listener] = order([witness, &wiped]);
+            net.meet(dialer, listener, seconds);
+            assert!(!wiped.status().unwrap().confirmed || revoked.iter().all(|one| is_revoked(&wiped, one)));
+        }
+        assert!(wiped.status().unwrap().confirmed, "it stays unconfirmed");
+    });
 }
 
 #[test]
