@@ -64,6 +64,8 @@ pub struct Config {
 
 /// About what an ordinary meeting holds.
 const BYTES_PER_MEETING: usize = 256 << 10;
+/// For callers in their handshakes, who hold about 85 KiB each, and come on top of `max_meetings`.
+const LOBBY_BYTES: usize = 8 << 20;
 
 impl Default for Config {
     fn default() -> Self {
@@ -126,7 +128,8 @@ impl Config {
             idle_timeout: self.idle_timeout,
             meeting_memory_bytes: defaults
                 .meeting_memory_bytes
-                .max(self.max_meetings.get().saturating_mul(BYTES_PER_MEETING)),
+                .max(self.max_meetings.get().saturating_mul(BYTES_PER_MEETING))
+                .saturating_add(LOBBY_BYTES),
             allowances: Allowances {
                 device_bytes: self.device_allowance_bytes,
                 team_bytes: self.team_allowance_bytes,
@@ -211,7 +214,7 @@ keep = {keep}
 idle_timeout = "{idle_timeout}"
 
 # The most meetings at once that peers may open, and the most that this device dials.
-# Together they may hold 16 MiB of memory, or 256 KiB for each of this number if that is more.
+# Together they may hold 16 MiB of memory, or 256 KiB for each of this number if that is more, and 8 MiB for new callers.
 max_meetings = {max_meetings}
 
 # How many bytes of facts peers may add below one device, one admin of a team (such as north/team-17)

@@ -3,7 +3,7 @@
 //! Only a few have a **place**: a thread and a session. The others wait, which costs only their sockets. What a caller
 //! has sent stays in its socket even if it drives on, so its announcement is read when its turn comes.
 //!
-//! Half of the places are **open** to any caller, for as long as its meeting lasts. The others are **shared**: they go
+//! Some of the places are **open** to any caller, for as long as its meeting lasts. The others are **shared**: they go
 //! round among callers whose first words have arrived whole. So nobody is cut for another before its announcement is read.
 
 use std::net::IpAddr;
@@ -21,7 +21,8 @@ use super::link::Link;
 use crate::daemon::descriptors;
 
 const OPEN_PLACES: usize = 64;
-const SHARED_PLACES: usize = 64;
+/// With the open ones, more than the crowd that a depot is built for. So none of that crowd is cut for another.
+const SHARED_PLACES: usize = 192;
 /// Ten times the crowd that a depot is built for.
 pub const MAX_WAITING: usize = 2048;
 /// No caller loses its place sooner. It is enough for a handshake on a poor link.
@@ -56,7 +57,7 @@ impl Lobby {
         Self {
             waiting: Mutex::new(FairCap::new(MAX_WAITING.min(descriptors::limit() / 8))),
             open: Mutex::default(),
-            shared: Mutex::new(FairCap::new(SHARED_PLACES)),
+            shared: Mutex::new(FairCap::new((descriptors::limit() / 8).clamp(OPEN_PLACES, SHARED_PLACES))),
             leaving: Mutex::default(),
             changed: Notify::new(),
         }
