@@ -1,6 +1,6 @@
 # Bug 284: a device that its thief confirmed under the earlier release stayed confirmed
 
-**Found by:** an independent tester of the operator's tools.
+**Found by:** an independent tester of the operator's tools. **Fixed:** see [the last part](#the-fix-of-the-rest).
 
 ## How it showed
 
@@ -47,3 +47,13 @@ The four refused every question, and only the coordinator answered. No meeting a
 `declare-current` on each device would end it, but an operator who has to give that word to a whole fleet gives it to the thief's victim too. The yes that is left was given before the upgrade as well, and ends at the first meeting with a carrier.
 
 Without the attempt one of the five refused, the first admin: the root's snapshot began with her chain. That is the cost named above, and in such a fleet she needs a root or `declare-current`.
+
+## The fix of the rest
+
+**Fixed,** by the attempt above, whose cost is now accepted: `d65c0dc` is older than any release, so no released program wrote such a folder.
+Every confirmed store of format 12 or 13 waits for a second word on its own chain. The three signs, and the search for the log's first chain, are deleted. Formats 14 and 15 cost no answer, unless an earlier conversion left the file `first-chain`, which said that it could not decide.
+
+**Cost.** Each such device refuses about the keys above it, and so about all below those, until it has met a witness outside that branch or is declared current. With one coordinator, only a root is such a witness.
+A first store that 0.1.0 or 0.2.0 has converted already has no mark, and is like [an image](bug-17-coming-back.md).
+
+`test_by_its_thiefs_snapshot` is no longer marked. The controls that pinned an upgrade with no wait now have that meeting.

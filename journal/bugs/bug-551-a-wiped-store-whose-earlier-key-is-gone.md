@@ -2,7 +2,7 @@
 
 **Found by:** an independent check of the fix of [bug 284](bug-284-confirmed-by-its-thief-before-the-upgrade.md).
 
-**Open** if nothing on the device names that key. The full disk, the app, and a deleted file beside its `request` are fixed.
+**Fixed** by [doubting every such store](bug-284-confirmed-by-its-thief-before-the-upgrade.md#the-fix-of-the-rest), so no earlier key need be named. `…_is_not_in_its_folder` is no longer marked. What follows is the first fix, which that one has replaced.
 
 ## How it showed
 

@@ -4,7 +4,6 @@ use std::io;
 use std::path::Path;
 
 use meetsync::fact::Key;
-use meetsync::ticket::WholeRequest;
 
 use super::secrets::KeyHome;
 use super::{AtPath, DeviceFolder, Result, SECRET_KEY, STAGED};
@@ -20,13 +19,6 @@ impl DeviceFolder {
         let mut keys: Vec<Key> = self.file_names()?.iter().filter_map(key_in).collect();
         keys.sort();
         Ok(keys)
-    }
-
-    /// Those, and the one that vouched for the last request, whose secret may be gone.
-    pub(super) fn leftover_keys(&self) -> Result<Vec<Key>> {
-        let last = self.leftover_request().ok().and_then(|text| WholeRequest::read(&text).ok());
-        let voucher = last.and_then(|last| last.request.rescue).map(|proof| proof.old);
-        Ok(self.leftover_secrets()?.into_iter().chain(voucher).collect())
     }
 
     /// Also any copy that a killed `join` has left. The caller holds the lock on [the keys](Self::lock_keys).

@@ -230,7 +230,7 @@ impl Device {
         Ok(self.inner()?.replaced_keys()?)
     }
 
-    /// After a store of format 12 or 13 was converted, call it with the keys that this device had before, until it succeeds.
+    /// Fails unless a store of format 12 or 13 has noted that its own chain needs a second word. The keys make no difference.
     pub fn name_keys_before_upgrade(&self, keys: Vec<Key>) -> Result<()> {
         Ok(self.inner()?.name_keys_before_upgrade(&keys)?)
     }

@@ -24,7 +24,7 @@ pub(super) const NOT_REWRITTEN: &str = "its last commit could not be made durabl
 
 impl Store {
     /// An empty file, from before a conversion until the device has looked at what it says: an earlier release has
-    /// confirmed this store, which is not its key's first or has lost facts.
+    /// confirmed this store.
     pub(crate) const CONFIRMED_AGAIN: &str = "confirmed-again";
 
     /// Opens the store on `disk`, or makes an empty one. A damaged store opens too, so that it can be
@@ -62,7 +62,7 @@ impl Store {
             tracing::warn!("this store is a copy, and may be an old one, so it must catch up again");
             manifest.forget_past();
         }
-        if is_earlier && manifest.caught_up && manifest.made_with.is_none() {
+        if is_earlier && manifest.caught_up {
             disk.create(Self::CONFIRMED_AGAIN)?;
         }
         if options.has_chosen_keep {

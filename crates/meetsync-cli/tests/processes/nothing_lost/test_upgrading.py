@@ -17,7 +17,6 @@ import tarfile
 import unittest
 from pathlib import Path
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -57,7 +56,6 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
     def test_one_that_has_changed_its_key_since(self):
         self.assert_its_admin_needs_a_second_word("moved")
 
-    @known_issue(551, "a thief would be trusted")
     def test_one_whose_earlier_key_is_not_in_its_folder(self):
         # The test above is its control. An operator can delete that file, and this folder has no request.
         next(self.device("moved").dir.glob("retired-*")).unlink()
@@ -95,8 +93,8 @@ class WipedAndChangedUnderAnEarlierRelease(EarlierRelease):
         self.start_with_no_room_for_the_doubt("twice")
         self.assert_its_admin_needs_a_second_word("twice")
 
-    def test_control_one_that_has_only_changed_its_key(self):
-        self.assertTrue(self.trusts_its_admin("first-moved"))
+    def test_one_that_has_only_changed_its_key(self):
+        self.assert_its_admin_needs_a_second_word("first-moved")
 
 
 class ConfirmedUnderAnEarlierRelease(EarlierRelease):
@@ -109,9 +107,24 @@ class ConfirmedUnderAnEarlierRelease(EarlierRelease):
         self.assertTrue(self.trusts_its_admin("wiped", self.root))
         self.assertTrue(self.trusts_its_admin("wiped"))
 
-    def test_control_a_first_store_and_a_provisioned_one_need_no_other(self):
+    def test_so_do_a_first_store_and_a_provisioned_one(self):
+        for name in "first", "by-root":
+            self.assertTrue(self.trusts_its_admin(name, self.root))
+            self.assertTrue(self.trusts_its_admin(name))
+
+    def test_a_team_that_is_alone_is_declared_current_instead(self):
+        self.device("first").ok("declare-current", "--yes")
         self.assertTrue(self.trusts_its_admin("first"))
-        self.assertTrue(self.trusts_its_admin("by-root"))
+
+    def test_a_backup_that_is_put_back_with_new_times(self):
+        tablet = self.device("first")
+        shutil.copytree(tablet.dir, self.home / "backup")
+        self.root.ok("revoke", self.admin.key, "--yes")
+        tablet.run("meet", self.root.address)
+        self.assertEqual(tablet.standing(self.admin.key), "revoked")
+        subprocess.run("rm -r first && cp -r backup first", shell=True, check=True, cwd=self.home)
+        for _ in range(2):
+            self.assertFalse(self.trusts_its_admin("first"), "the thief is trusted")
 
     def date_ahead(self, name):
         for file in (self.home / name).rglob("*"):
@@ -123,7 +136,7 @@ class ConfirmedUnderAnEarlierRelease(EarlierRelease):
         self.assertFalse(self.trusts_its_admin("first"), "the thief is trusted")
 
     def test_after_the_upgrade_such_times_cost_nothing(self):
-        self.assertTrue(self.trusts_its_admin("first"))
+        self.assertTrue(self.trusts_its_admin("first", self.root))
         self.date_ahead("first")
         self.assertTrue(self.trusts_its_admin("first"))
 
@@ -138,7 +151,6 @@ class ConfirmedUnderAnEarlierRelease(EarlierRelease):
             status = tablet.ok("status")
             self.assertEqual((status["confirmed"], status["stale"]["reason"]), (False, "not_caught_up"))
 
-    @known_issue(284, "the thief is trusted")
     def test_by_its_thiefs_snapshot(self):
         self.root.ok("revoke", self.admin.key, "--yes")
         self.assertFalse(self.trusts_its_admin("by-admin"), "the thief is trusted")

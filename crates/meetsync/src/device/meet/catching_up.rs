@@ -184,7 +184,7 @@ impl Device {
     /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling
     /// this key again in a higher role. A snapshot may have brought a former sponsor's first. So it is the one that was
     /// given until the snapshot has had a second word, and for good if the first is a subkey's.
-    pub(super) fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
+    pub(in crate::device) fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
         let (view, given) = (trust.view(), self.given_chain());
         let is_subkeys =
             view.first_enrollment(&self.key())?.is_some_and(|link| link.enrollment().role == Role::Subkey);

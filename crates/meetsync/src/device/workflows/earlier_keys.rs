@@ -55,11 +55,19 @@ impl Device {
         self.unrevoked_earlier_keys(key)
     }
 
-    /// Only for a store that was converted from format 12 or 13. Such a store may have been wiped, and confirmed by a
-    /// thief, while the device had one of these `keys`. No fact of that time links them to the present one.
-    pub fn name_keys_before_upgrade(&self, keys: &[Key]) -> Result<(), Error> {
+    /// Fails unless a store that was converted from format 12 or 13 has noted that its own chain needs a second word.
+    /// Opening the store does the same, and the keys make no difference.
+    pub fn name_keys_before_upgrade(&self, _keys: &[Key]) -> Result<(), Error> {
         self.check_process()?;
-        Ok(self.0.ledger.seals().doubt_earlier_confirmation(self.store(), &[keys, &[self.key()]].concat())?)
+        let (seals, given) = (self.0.ledger.seals(), &self.0.identity.chain);
+        if !seals.has_earlier_confirmation()? {
+            return Ok(());
+        }
+        let chain = match given.last() {
+            Some(own) => given.iter().map(|link| link.author()).chain(own.subject()).collect(),
+            None => self.own_chain(&self.trust()?)?,
+        };
+        Ok(seals.doubt_earlier_confirmation(self.store(), chain)?)
     }
 
     fn plans_for(&self, earlier: Vec<EarlierKey>) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {

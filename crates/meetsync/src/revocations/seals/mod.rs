@@ -11,8 +11,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use super::Seal;
-use crate::fact::Key;
-use crate::fact::limits::MAX_CHAIN;
 use crate::platform::{Clock, Disk};
 use crate::store::files::{is_there, read_note_if_there};
 use crate::store::{Result, Store, Subtree, View, remove_if_there, write_note};
@@ -22,8 +20,8 @@ use retrying::{OF_COPY, OF_STORE};
 /// A second copy of a seal's `repeats` and `provided_by`. A full disk loses the seal whenever that is renewed, and a
 /// device without them would pass for a second word. This is written only when they change.
 const SOURCES: &str = "sources";
-/// The keys with which an earlier release's log began, if none was known as the device's own at the conversion.
-const FIRST_CHAIN: &str = "first-chain";
+/// A conversion leaves the first. Releases 0.1.0 and 0.2.0 left the second where they could not decide on a doubt.
+const UPGRADE_MARKS: [&str; 2] = [Store::CONFIRMED_AGAIN, "first-chain"];
 
 /// Each method that takes a store must be given the one on `disk`.
 pub struct Seals {
@@ -157,53 +155,22 @@ impl Seals {
         self.seal_keys(store, &self.provided_by, chain)
     }
 
-    /// An earlier release let a wiped device be confirmed by the thief of a key on its own chain, and kept no note of
-    /// the witness. So such a store waits for a second word on that chain. It may have been that of any of the
-    /// device's `own` keys, present or earlier, and a later call may name more of those.
-    pub fn doubt_earlier_confirmation(&self, store: &Store, own: &[Key]) -> Result<()> {
-        let mut chain = match store.read_note(FIRST_CHAIN) {
-            Some(chain) => chain,
-            // A note that cannot be read is made again.
-            None if !is_there(store.disk(), Store::CONFIRMED_AGAIN)?
-                && !is_there(store.disk(), FIRST_CHAIN)? =>
-            {
-                return Ok(());
-            }
-            None if store.is_confirmed() => Self::first_chain(store)?,
-            None => Vec::new(),
-        };
-        // A device's own root needs no second word.
-        if let Some(at) = (2..chain.len()).find(|at| own.contains(&chain[*at])) {
-            let chain: Subtree = chain.drain(..=at).collect();
+    /// A store of format 12 or 13 does not show whether it was put back, or who confirmed it. That may have been the thief
+    /// of a key on its own `chain`, so it waits for a second word on those.
+    pub fn doubt_earlier_confirmation(&self, store: &Store, chain: Subtree) -> Result<()> {
+        // A device's own key and root need no second word.
+        if store.is_confirmed() && chain.len() > 2 {
             let sealed = self.set_provided_by(store, chain.clone());
             // It holds even if the disk does not take it, and the next call then looks again.
             *self.provided_by.lock() = chain;
             sealed.and_then(|()| self.save_sources())?;
-            remove_if_there(store.disk(), FIRST_CHAIN)?;
-        } else if chain.len() > 2 && store.read_note::<Vec<Key>>(FIRST_CHAIN).is_none() {
-            store.write_note(FIRST_CHAIN, &chain)?;
         }
-        remove_if_there(store.disk(), Store::CONFIRMED_AGAIN)
+        UPGRADE_MARKS.iter().try_for_each(|name| remove_if_there(store.disk(), name))
     }
 
-    fn first_chain(store: &Store) -> Result<Vec<Key>> {
-        // A wiped store begins with its own chain, and a provisioned one with what its snapshot began with.
-        // Only the revocations of the second copy can lie before that.
-        let (view, mut chain) = (store.view()?, Vec::new());
-        let after_copy = view
-            .records()
-            .skip_while(|record| record.as_ref().is_ok_and(|it| it.fact.as_revocation().is_some()));
-        for record in after_copy.take(MAX_CHAIN) {
-            let fact = record?.fact;
-            let Some(link) = fact.as_enrollment() else { break };
-            match chain.last() {
-                None => chain.push(fact.author()),
-                Some(last) if *last == fact.author() => {}
-                Some(_) => break,
-            }
-            chain.push(link.key);
-        }
-        Ok(chain)
+    /// Whether that has yet to be done.
+    pub fn has_earlier_confirmation(&self) -> Result<bool> {
+        UPGRADE_MARKS.iter().try_fold(false, |has, name| Ok(has || is_there(&*self.disk, name)?))
     }
 
     fn seal_keys(&self, store: &Store, field: &Mutex<Subtree>, keys: Subtree) -> Result<()> {

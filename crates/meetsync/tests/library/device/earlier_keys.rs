@@ -67,21 +67,20 @@ fn no_meeting_or_restart_revokes_it_and_a_promotion_that_comes_later_is_heeded()
 }
 
 #[test]
-fn an_app_whose_wiped_store_an_earlier_release_confirmed_doubts_its_admin_once_it_names_its_old_key() {
+fn an_app_whose_store_an_earlier_release_confirmed_doubts_its_admin_without_naming_its_old_key() {
     let [root, ..] = roots();
     let admin = root.enroll("admin", Role::Admin, "n");
-    let [old, new, other] = ["old", "new", "other"].map(|name| admin.enroll(name, Role::Device, "n"));
-    for (named, is_answered) in [(&other, true), (&old, false)] {
+    let [old, new] = ["old", "new"].map(|name| admin.enroll(name, Role::Device, "n"));
+    // As a conversion leaves it, as release 0.2.0 left it after one, and with none.
+    for mark in [Some("confirmed-again"), Some("first-chain"), None] {
         let (sponsor, wiped) =
             (Phone::caught_up(&admin).holding(&[new.enrollment()]), Phone::caught_up(&old));
         let disk = wiped.disk.clone();
         drop(wiped);
-        // As a conversion leaves it.
-        disk.create("confirmed-again").unwrap();
+        mark.into_iter().for_each(|mark| drop(disk.create(mark).unwrap()));
         let phone = Phone::on(disk, &new, settings()).restart();
-        phone.name_keys_before_upgrade(&[named.key()]).unwrap();
         meet(&phone, &sponsor);
-        assert_eq!(phone.is_trusted(&admin.key()).is_ok(), is_answered);
+        assert_eq!(phone.is_trusted(&admin.key()).is_ok(), mark.is_none());
     }
 }
 
