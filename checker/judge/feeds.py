@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import accumulate
 
 from . import unread
-from .history import DAMAGE, Run
+from .history import DAMAGE, Call, History, Run
 from .items import State
 from .travel import runs_with_own_facts
 
@@ -121,6 +121,13 @@ def may_be_true(history, trust, event):
     return True
 
 
+def declined_until(history: History, call: Call) -> set[str]:
+    """The revocations that this run signed and its full disk declined. An export must not enroll their keys without them."""
+    asked = [each for each in call.run.all_calls if each.op == "revocations" and each.error == "disk_full" and each.start < call.end]
+    own = (history.views[id] for id in history.catalog.revoked_by if history.views[id]["author"] == history.keys[call.run.device])
+    return {view["id"] for view in own if any(each.asks_for(view) for each in asked)}
+
+
 def check_export(history, findings, call):
     """Every accepted fact byte for byte, nothing else, and no part that would make a finished key trusted."""
     run, catalog = call.run, history.catalog
@@ -141,6 +148,7 @@ def check_export(history, findings, call):
     findings.require(not idle, EXPORT, call, f"has revocations of keys with no live enrollment: {idle[:3]}")
     held = set(run.arrivals[:listing.length])
     held |= {catalog.revocation_in(id) for id in held & items.revoked_by.keys() | listing.notices}
+    held |= declined_until(history, call)
     strange = ids - held - ({None} if held - history.views.keys() else set())
     findings.require(not strange, EXPORT, call, f"has facts that are not in force, or have other bytes: {strange}")
     trust, imported = run.trust(owed), {None}
