@@ -67,7 +67,7 @@ impl Placed<'_> {
         let start = |key: &Key| std::array::from_fn(|index| key.0[index]);
         let signer = match &self.orphan.known {
             Known::Enrollment(enrolled) => enrolled.signer,
-            Known::Signer(signer, _) | Known::SignerOfQuiet(signer) => start(signer),
+            Known::Signer(signer, ..) | Known::SignerOfQuiet(signer) => start(signer),
         };
         Offered { key: start(self.key), signer }
     }
@@ -79,7 +79,7 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
     for (key, orphan) in super::room::offered(view, orphans)? {
         let above = match &orphan.known {
             Known::Enrollment(enrolled) => enrolled.sponsor.clone(),
-            Known::Signer(signer, _) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {
+            Known::Signer(signer, ..) | Known::SignerOfQuiet(signer) => match signers.entry(signer) {
                 Entry::Occupied(known) => Subtree::clone(known.get()),
                 Entry::Vacant(new) => new.insert(view.first_subtree(signer)?.unwrap_or_default()).clone(),
             },
@@ -146,7 +146,7 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
 /// A thief's can be the latest in both ways, so half are shared down the tree.
 fn latest_unenrolled<'a>(all: impl Iterator<Item = &'a Placed<'a>>, most: usize) -> Vec<Offered> {
     let dated = all.filter_map(|placed| match placed.orphan.known {
-        Known::Signer(_, date) => Some((date, placed)),
+        Known::Signer(_, date, _) => Some((date, placed)),
         _ => None,
     });
     let by_arrival = dated.sorted_by_key(|(_, placed)| placed.orphan.revoked_at).collect_vec();
@@ -174,8 +174,27 @@ fn choose_in_group<'a>(all: &[Placed<'a>], most: usize) -> impl Iterator<Item = 
         None => (true, placed.orphan.revoked_at),
     };
     let mut oldest = fair(all.iter().cloned().sorted_by_key(known_since).collect());
-    oldest.sort_by_key(|placed| !placed.orphan.enrolled().is_some_and(|enrolled| enrolled.is_member));
+    oldest.sort_by_key(|placed| match &placed.orphan.known {
+        Known::Enrollment(enrolled) if enrolled.is_member => 0,
+        Known::Signer(.., true) => 1,
+        _ => 2,
+    });
+    let sponsors = sponsors_among_strangers(&oldest);
+    if !sponsors.is_empty() {
+        oldest = oldest.into_iter().interleave(sponsors).unique_by(|placed| placed.key).collect();
+    }
     let mut others = oldest.split_off(oldest.len().min(most / 2));
     others.sort_by_key(|placed| Reverse(placed.orphan.revoked_at));
     oldest.into_iter().chain(fair(others)).take(most)
+}
+
+/// After a wipe every record is flagged as a member's. But only an admin or a device has other keys to revoke.
+/// A thief can make such keys too, so they only take turns with the oldest, in the one group that has twice the places.
+fn sponsors_among_strangers<'a>(all: &[Placed<'a>]) -> Vec<Placed<'a>> {
+    let strangers = || all.iter().filter(|placed| placed.above.is_empty());
+    let signers = BTreeSet::from_iter(strangers().filter_map(|placed| match &placed.orphan.known {
+        Known::Signer(signer, ..) if signer != placed.key => Some(signer),
+        _ => None,
+    }));
+    strangers().filter(|placed| signers.contains(placed.key)).cloned().collect()
 }

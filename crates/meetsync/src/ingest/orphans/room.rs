@@ -75,7 +75,7 @@ impl<'a> Room<'a> {
         let Some(held) = self.uncounted.take() else { return Ok(()) };
         let unpaid = held.by_key.iter().filter_map(|(_, orphan)| match orphan.known {
             Known::Enrollment(_) => None,
-            Known::Signer(signer, _) => Some((orphan.revoked_at, signer, false)),
+            Known::Signer(signer, ..) => Some((orphan.revoked_at, signer, false)),
             Known::SignerOfQuiet(signer) => Some((orphan.revoked_at, signer, true)),
         });
         let all = unpaid.chain(held.taken_since.iter().copied());

@@ -6,6 +6,7 @@ mod declined;
 mod inquiries;
 mod large_subtrees;
 mod listing;
+mod lost_enrollments;
 mod midway;
 mod search;
 

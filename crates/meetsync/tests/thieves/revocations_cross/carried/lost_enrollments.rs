@@ -1,0 +1,59 @@
+//! A carrier no longer has the enrollments that told a fallen region's stolen tablets from its replaced subkeys.
+
+use std::sync::Arc;
+
+use meetsync::fact::Role;
+use meetsync::{Device, Platform};
+use meetsync_testkit::link::meet;
+use meetsync_testkit::network::{count_held, give, maintain, open_caught_up, settings};
+use meetsync_testkit::{FaultyDisk, Network};
+
+/// How many of ten tablets' revocations reach a peer from among those of 6,000 subkeys.
+fn tablets_passed_on(is_wiped: bool, have_subkeys: bool) -> usize {
+    let (net, [store, second]) = (Network::new(), <[FaultyDisk; 2]>::default());
+    let (coordinator, own) = (&net.coordinators[0], &net.teams[20][4]);
+    let (mut history, mut stolen) = (net.enrollments(), Vec::new());
+    for _ in 0..10 {
+        let admin = net.enroll(coordinator, Role::Admin);
+        let tablet = net.enroll(&admin, Role::Device);
+        history.extend([admin.enrollment(), tablet.enrollment()]);
+        let sponsor = if have_subkeys { &tablet } else { &admin };
+        let subkeys = (0..600).map(|_| net.enroll(sponsor, Role::Subkey));
+        history.extend(subkeys.flat_map(|key| [key.enrollment(), net.revoke(sponsor, &key)]));
+        stolen.push(net.revoke(&admin, &tablet));
+        history.extend(stolen.last().cloned());
+    }
+    let platform =
+        Platform { disk: Arc::new(store.clone()), second_disk: Some(Arc::new(second)), ..net.platform() };
+    let mut carrier = open_caught_up(platform.clone(), &net.root, own.identity(), settings());
+    give(&carrier, &history);
+    give(&carrier, &[net.revoke(&net.root, coordinator)]);
+    maintain(&carrier);
+    if is_wiped {
+        drop(carrier);
+        store.restore(Default::default());
+        carrier = Device::open(platform, own.identity(), settings()).unwrap();
+        maintain(&carrier);
+    } else {
+        carrier.compact(&mut |_, _| {}).unwrap();
+    }
+    let peer = net.device(&net.teams[22][4], &[]);
+    (0..2).for_each(|_| _ = meet(&peer, &carrier));
+    count_held(&peer, &stolen)
+}
+
+#[test]
+fn after_a_wipe_the_tablets_still_go_first() {
+    assert_eq!(tablets_passed_on(true, true), 10);
+}
+
+#[test]
+fn so_they_do_after_a_compaction() {
+    assert_eq!(tablets_passed_on(false, false), 10);
+}
+
+#[test]
+#[should_panic(expected = "they are buried")] // Known issue: bug 3101.
+fn so_does_a_tablet_that_has_revoked_no_subkey() {
+    assert_eq!(tablets_passed_on(true, false), 10, "they are buried after a wipe");
+}

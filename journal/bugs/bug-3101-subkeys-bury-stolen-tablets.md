@@ -1,0 +1,15 @@
+# Bug 3101: after a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer
+
+**Found by** an independent check of the operator's tools. **Partly fixed.** Release 0.2.0 has it too.
+
+A region had revoked 40 tablets and 6,800 subkeys, and its coordinator fell. The root's store was wiped, and filled from its own export. Three complete meetings then gave a new device 4 of the 40.
+
+**Cause.** The offer puts admins and devices first, and knew those only by their enrollments. Cut-off enrollments do not come back after a wipe, and `compact` drops them, with the same effect.
+
+**Fix.** The offer also goes by the flag that a compaction puts on a member's revocation. After a wipe all have that flag. So keys that have themselves revoked another, which no subkey has cause to, take turns with the oldest (`ingest/orphans/offer.rs`). They do not go ahead of those, since a thief can make such keys.
+
+**Tests.** `carried/lost_enrollments.rs`.
+
+**Cost.** No refusal and no byte. Of the orphans with unknown signers, the 256 oldest are sure of a place, where 512 were.
+
+**What is left.** After a wipe, a tablet that has never revoked a subkey still looks like one, as in [bug 721](bug-721-the-list-after-a-compaction.md). To keep the role in the second copy needs a format that release 0.2.0 would skip, which was not tried. `so_does_a_tablet_that_has_revoked_no_subkey` is marked.
