@@ -13,11 +13,12 @@ const MARKS_PER_PAUSE: usize = 1024;
 type Drawn = (usize, u64, Position);
 
 /// The positions of up to `most` marks. The subtrees take turns at every level, and within a turn the lowest `lot` is first.
+/// A mark without a lot is left out.
 pub(crate) fn draw_marks<E: From<StoreError>>(
     view: &View,
     tiers: &[Tier],
     most: usize,
-    lot: impl Fn(&Item) -> u64,
+    lot: impl Fn(&Item) -> Option<u64>,
     pause: impl Fn() -> Result<(), E>,
 ) -> Result<Vec<Position>, E> {
     let marks_in = |tier: &Tier| {
@@ -38,13 +39,18 @@ pub(crate) fn draw_marks<E: From<StoreError>>(
             draw.levels.resize(next.len() + 2, Vec::new());
             sponsor = next;
         }
-        draw.add([(0, lot(&mark), mark.at)]);
+        draw.add(lot(&mark).map(|lot| (0, lot, mark.at)));
         if count % MARKS_PER_PAUSE == 0 {
             pause()?;
         }
     }
     draw.close_below(0);
     Ok(draw.close().map(|(.., at)| at).collect())
+}
+
+/// A lot that differs from one meeting to the next.
+pub(crate) fn salted_lot(salt: &[u8; 32], mark: &Item) -> u64 {
+    u64::from_be_bytes(blake3::keyed_hash(salt, &mark.id.0).as_bytes().as_chunks().0[0])
 }
 
 struct Draw {

@@ -450,8 +450,11 @@ impl OrphanSwap {
         if self.names_subkeys {
             // Release 0.2.0 asks for all that are named.
             let room = if self.may_page_subkeys { MAX_ORPHAN_PAGES } else { 0 };
-            self.subkeys =
-                host.ledger.revoked_subkeys(room.saturating_sub(self.offer.chosen.len()), &host.pause())?;
+            self.subkeys = host.ledger.revoked_subkeys(
+                room.saturating_sub(self.offer.chosen.len()),
+                &self.salt,
+                &host.pause(),
+            )?;
         }
         let tag = |page| tag(&self.salt, page);
         self.unserved =

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use itertools::Itertools;
 
 use crate::fact::{Fact, Key, file};
-use crate::ingest::draw_marks;
+use crate::ingest::{draw_marks, salted_lot};
 use crate::meeting::codec::{List, ShortId};
 use crate::meeting::limits::{
     FURTHER_AT_ONCE, FURTHER_BYTES, FURTHER_IN_ALL, FURTHER_NAMED, FURTHER_WANTED, MAX_HANDED_BEYOND,
@@ -93,8 +93,7 @@ impl Handing {
         let (view, offer) = (host.view()?, host.offered_orphans()?);
         let orphans = offer.first.iter().chain(offer.pages().flat_map(|page| page.names.iter()));
         // Each call draws other lots, and so names other keys.
-        let lot =
-            |mark: &Item| u64::from_be_bytes(prefix(blake3::keyed_hash(&self.salt, &mark.id.0).as_bytes()));
+        let lot = |mark: &Item| Some(salted_lot(&self.salt, mark));
         let tiers = [Tier::RevokedMembers, Tier::RevokedSubkeys];
         let drawn = draw_marks(&view, &tiers, FURTHER_IN_ALL, lot, || host.yield_turn())?;
         let marked = drawn.into_iter().map(|at| Ok(view.read(at)?.fact.subject().map(|key| prefix(&key.0))));
@@ -126,7 +125,7 @@ pub struct Hearing {
 
 #[derive(Default)]
 pub struct Heard {
-    pub reply: Option<Message>,
+    pub reply: Vec<Message>,
     /// How many revocations were new, and what those that were asked for and are no longer needed took of the link.
     pub new: u64,
     pub useful_bytes: usize,
@@ -151,7 +150,7 @@ impl Hearing {
     pub fn hear(&mut self, host: &Host, words: LastWords) -> Result<Heard> {
         match words {
             LastWords::Names(List(named)) => {
-                Ok(Heard { reply: Some(self.ask(host, &named)?), ..Heard::default() })
+                Ok(Heard { reply: vec![self.ask(host, &named)?], ..Heard::default() })
             }
             LastWords::Revocations(bytes) if !self.has_failed => self.take(host, &bytes),
             _ => Ok(Heard::default()),

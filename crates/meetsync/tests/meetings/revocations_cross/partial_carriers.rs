@@ -52,9 +52,29 @@ fn a_teammates_flood_of_revoked_subkeys_does_not_hide_it() {
 }
 
 #[test]
-#[should_panic(expected = "crosses_behind")] // Known issue: bug 2400.
 fn nor_does_a_flood_by_its_own_sponsor() {
     assert!(crosses_behind(8200, 1, |pair| pair));
+}
+
+#[test]
+#[should_panic(expected = "crosses_behind")] // Known issue: bug 2400.
+fn nor_does_a_larger_one() {
+    both_ways(|order| assert!(crosses_behind(16_000, 1, order)));
+}
+
+#[test]
+fn further_meetings_name_other_keys_of_such_a_flood() {
+    let net = Network::new();
+    let [revoker, peer] = unlike_phones(&net);
+    let shared = revoke_shared(&net, &revoker);
+    give(&peer, &[shared.enrollment()]);
+    let (enrolled, revoked) = replaced(&net, &net.teams[0][1], 9200, 0);
+    give(&revoker, &[enrolled, revoked].concat());
+    let has_crossed = |_| {
+        reconcile([&revoker, &peer]);
+        is_revoked(&peer, &shared)
+    };
+    assert!((0..100).any(has_crossed));
 }
 
 #[test]

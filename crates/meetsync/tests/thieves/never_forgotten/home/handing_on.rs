@@ -78,3 +78,33 @@ fn one_under_repair_is_handed_more_than_the_latest_in_some_meetings() {
     assert_eq!(count_held(&tablet, &all[599..]), 1);
     assert_eq!(count_held(&tablet, &all[..1]), 1, "the oldest stay behind");
 }
+
+#[test]
+fn one_meeting_brings_it_a_revocation_from_behind_thousands_that_it_has() {
+    both_ways(|order| {
+        let scene = Scene::new();
+        let (history, all) = scene.junk(&scene.net.teams[1][0], Role::Subkey, 3000);
+        let tablet = under_repair(&scene, &[&history[..], &all[1..]].concat());
+        let carrier = scene.net.device(&scene.net.teams[8][4], &[&history[..], &all].concat());
+        let [dialer, listener] = order([&tablet, &carrier]);
+        meet(dialer, listener);
+        maintain(&tablet);
+        assert_eq!(count_held(&tablet, &all[..1]), 1);
+    });
+}
+
+#[test]
+fn of_those_beyond_the_carriers_share_of_the_home_it_keeps_the_names() {
+    let scene = Scene::new();
+    let admin = &scene.net.teams[1][0];
+    let (oldest, (mut history, all)) =
+        (scene.net.enroll(admin, Role::Subkey), scene.junk(admin, Role::Subkey, 700));
+    history.push(oldest.enrollment());
+    let tablet = under_repair(&scene, &history);
+    let held = [&history[..], &[scene.net.revoke(admin, &oldest)], &all].concat();
+    let carrier = scene.net.device(&scene.net.teams[8][4], &held);
+    meet(&carrier, &tablet);
+    maintain(&tablet);
+    assert!((550..700).contains(&count_held(&tablet, &all)), "it holds {}", count_held(&tablet, &all));
+    assert!(!scene.comes_to_trust(&tablet, &history, &oldest));
+}
