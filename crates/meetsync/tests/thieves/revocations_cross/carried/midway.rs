@@ -65,6 +65,32 @@ fn so_does_one_in_which_a_second_sponsor_falls() {
     });
 }
 
+/// Either fall may come in the last round of orphans, and on either side.
+#[test]
+fn so_does_one_in_which_two_keys_lose_their_sponsors() {
+    let net = Network::new();
+    let stolen = [0, 1, 2].map(|team| net.enroll(&net.teams[team][0], Role::Device));
+    let revocations = [0, 1, 2].map(|team| net.revoke(&net.teams[team][0], &stolen[team]));
+    both_ways(|order| {
+        for (first, gap, enrolled_at, falls_at) in iproduct!(2..7, 0..7, [0, 1], [[0, 1], [1, 0], [1, 1]]) {
+            let mut histories = [revocations.to_vec(), Vec::new()];
+            histories[enrolled_at].extend(stolen[..2].iter().map(|key| key.enrollment()));
+            let sides = [0, 1].map(|side| device(&net, &net.teams[20 + side][4], &histories[side]));
+            let ([dialer, listener], mut flights) = (order(sides.each_ref()), 0..);
+            let reports = meet_through(dialer, listener, |to, bytes| {
+                let flight = flights.next();
+                for team in [first, first + gap].into_iter().positions(|at| Some(at) == flight) {
+                    give(&sides[falls_at[team]], &[net.depose(team)]);
+                }
+                to.receive(bytes)
+            });
+            assert!(reports.iter().all(|report| report.outcome == Outcome::Complete), "{reports:?}");
+            let has_all = stolen.iter().all(|key| is_revoked(&sides[1], key));
+            assert!(has_all, "left behind with {:?}", (first, gap, enrolled_at, falls_at));
+        }
+    });
+}
+
 /// The holder's other orphans make the first round outlast all else. The link goes as soon as a side is complete.
 #[test]
 fn so_does_one_whose_link_goes_between_two_rounds_of_orphans() {
