@@ -37,3 +37,8 @@ That case was staged: the first sponsor falls, the holder hears of a second spon
 - The taker dropped the revocation after the holder's last offer. Once orphans have been named, it now takes such a revocation as an orphan, in the same rooms (`Inbox::take_late_orphans`). The simulator's `CutOffTaken` allows that.
 
 **A wrong turn.** The first fix called a meeting cut if a sponsor fell during the second round. It cut 6 staged meetings that had lacked nothing, and missed the first way. A side cannot tell which falls its peer had heard of when that made its offer.
+
+## A fall in the last round
+
+The known issues still listed this case, from reading. It was staged (`so_does_one_in_which_two_keys_lose_their_sponsors`): two sponsors fall at every pair of flights from the third to the thirteenth, up to six apart, on the holder or the taker, with either as leader and the enrollments on either side.
+All 420 meetings were complete, and none left a revocation behind. No code was changed, since the two fixes above cover it. The simulator's judge demands the same of every complete meeting. **Fixed.**

@@ -1,6 +1,6 @@
 # Bug 772: an enrollment crossed without the revocation in the spare
 
-**Found by:** a tester of the core.
+**Found by** a tester of the core. **Partly fixed.**
 
 ## How it showed
 A carrier's disk had declined a key's revocation. A tablet that had not heard of that key got its enrollment in a complete meeting. After meeting a witness that had not heard of the revocation, it said yes.
@@ -26,4 +26,14 @@ A full disk has the revocation itself. One that has only the name is no witness 
 
 ## Still open for a name
 
-`its_enrollment_is_not_passed_on` is marked. To hold such an enrollment back would leave its span unagreed, which is often all of tier 1. So it needs the leader to divide around it, and was not tried.
+`its_enrollment_is_not_passed_on` is marked.
+
+**Tried: holding back the enrollment, and all below it** ([the patch](bug-772-holding-it-back.patch)). The marked test then passes. But a stolen tablet can have a full disk keep any number of names, by revoking its own subkeys. With 1,500 of those:
+
+| | as it is | held back |
+| --- | --- | --- |
+| a new device that meets only this carrier | catches up | has not caught up after three meetings |
+| each idle meeting of the two | 2.9 KB, complete | 332 KB, partial |
+
+So one thief would stop answers outside its subtree, and it was undone. Leaving the subtree out as a whole would save the bytes, and still catch nobody up.
+It also gains little. A yes needs another witness that holds the enrollment and lacks the revocation, and the thief of an admin or a device can show that witness its own chain.
