@@ -28,7 +28,7 @@ pub(super) fn reporting_to(progress: Option<Arc<dyn Progress>>) -> impl FnMut(u6
 
 /// Fills the empty `folder` from a snapshot of `network`, verifying every fact. Then open a device on it.
 /// It counts as caught up only if a trusted device that had caught up signed the snapshot.
-/// If it fails, delete the folder before trying again.
+/// If it fails or the app is killed, the folder counts as empty, so try again.
 ///
 /// Give `fresh_key` if the folder is for a key that has never had one, as with `Device.join`, and never after a wipe.
 /// The device then takes the snapshot's word about its own chain, and needs no second witness if a key above it

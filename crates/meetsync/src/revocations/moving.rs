@@ -262,7 +262,7 @@ fn unite(name: &str, former: &Path, to: Arc<dyn Disk>, place: &Path) -> Result<(
     let from = Arc::new(Folder::read_only(former)?);
     if name.starts_with("revocations-") {
         CopyFile::named(to, name.into()).add_all_of(&CopyFile::named(from, name.into()))
-    } else if name.starts_with("home-") {
+    } else if HomeFile::is_named(name) {
         HomeFile::unite(name, &*from, to)
     } else if fs::read(former.join(name))? == fs::read(place.join(name))? {
         Ok(())

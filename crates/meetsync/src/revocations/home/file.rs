@@ -204,6 +204,10 @@ impl HomeFile {
         Self::named(disk, format!("home-{:016x}", network.short()), room, is_alone)
     }
 
+    pub(crate) fn is_named(name: &str) -> bool {
+        name.starts_with("home-")
+    }
+
     fn named(disk: Arc<dyn Disk>, name: String, room: u64, is_alone: bool) -> Self {
         let size = FIRST_RECORD + (room << u8::from(is_alone));
         let (handle, label, saved, found) = Default::default();

@@ -1,4 +1,5 @@
 //! Promise 1: no acknowledged fact is lost.
 
+pub mod cut_provisioning;
 pub mod smuggling;
 pub mod snapshots;

@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use meetsync::{Device, Error, Platform, Side, Staleness};
+use meetsync::fact::{Key, SignError, Signature, Signer};
+use meetsync::{Device, Error, Identity, Platform, Side, Staleness};
 use meetsync_testkit::link::{meet, meet_through};
 use meetsync_testkit::network::{give, is_revoked, maintain, open_caught_up, settings};
 use meetsync_testkit::{FaultyDisk, Member, Network};
@@ -252,6 +253,31 @@ fn idle_meetings_sync_nothing_and_each_leaves_a_note() {
     drop(device);
     let answer = Device::open(platform, identity, settings()).unwrap().verdict(&peer.key(), None).unwrap();
     assert!(answer.value && answer.age_seconds <= 1);
+}
+
+struct Locked(Key);
+
+impl Signer for Locked {
+    fn key(&self) -> Key {
+        self.0
+    }
+
+    fn sign(&self, _: &[u8]) -> Result<Signature, SignError> {
+        Err(SignError::KeyStore("the phone is locked".into()))
+    }
+}
+
+#[test]
+fn a_start_with_a_locked_key_store_leaves_the_note() {
+    let net = Network::new();
+    let [disk, second] = [(); 2].map(|()| std::sync::Arc::new(FaultyDisk::default().with_birthmarks()));
+    let platform = Platform { disk, second_disk: Some(second), is_never_restored: true, ..net.platform() };
+    let identity = net.teams[0][4].identity();
+    meet_and_rest(&net, &open_caught_up(platform.clone(), &net.root, identity.clone(), settings()));
+    let locked = Identity { signer: std::sync::Arc::new(Locked(identity.signer.key())), ..identity.clone() };
+    assert!(Device::open(platform.clone(), locked, settings()).is_err());
+    let device = Device::open(platform, identity, settings()).unwrap();
+    assert!(device.verdict(&net.teams[1][4].key(), None).unwrap().value);
 }
 
 #[test]
