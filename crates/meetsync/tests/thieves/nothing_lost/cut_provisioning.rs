@@ -1,7 +1,8 @@
-//! A provisioning that is cut short leaves all of the snapshot or none of it.
+//! A provisioning that is cut short leaves all of the snapshot or none of it, and a finished one leaves no revocation out.
 
 use std::sync::Arc;
 
+use meetsync::fact::Role;
 use meetsync::platform::MemoryDisk;
 use meetsync::{CallerError, Device, Error, Platform, Provenance, Settings, provision};
 use meetsync_testkit::disk::DiskFault;
@@ -37,6 +38,17 @@ fn assert_no_enrollment_lacks_its_revocation(tries_again: bool) {
 #[test]
 fn a_device_that_is_opened_on_it_has_no_enrollment_without_its_revocation() {
     assert_no_enrollment_lacks_its_revocation(false);
+}
+
+#[test]
+fn a_partial_store_takes_the_revocation_of_a_key_that_the_snapshot_does_not_enroll() {
+    let net = Network::new();
+    let (stolen, snapshot) = (net.enroll(&net.root, Role::Device), Arc::new(MemoryDisk::default()));
+    net.device(&net.root, &[net.root.revoke(&stolen)]).snapshot(&*snapshot).unwrap();
+    let (platform, settings) =
+        (net.platform(), Settings { keep: vec!["north".parse().unwrap()], ..settings() });
+    provision(&platform, snapshot, Provenance::Outside, &settings, &mut |_, _| {}).unwrap();
+    assert!(is_revoked(&Device::open(platform, net.teams[0][4].identity(), settings).unwrap(), &stolen));
 }
 
 #[test]
