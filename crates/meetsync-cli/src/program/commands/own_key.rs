@@ -22,7 +22,7 @@ pub fn key(context @ Context { folder, output, .. }: &Context, args: &KeyArgs) -
     } else if args.passphrase && matches!(folder.key(), Err(FolderError::NoKey(_))) {
         let (secret, path) = (new_secret()?, folder.path().join(SECRET_KEY));
         let file = passphrase::new_for(&path, false).and_then(|new| KeyFile::encrypt(&secret, &new));
-        create(folder, &file.map_err(FolderError::from)?)?.mark_fresh()?;
+        create(folder, &file.map_err(FolderError::from)?, true)?;
     } else if args.passphrase {
         folder.change_passphrase()?;
         output.advise(
@@ -39,7 +39,7 @@ pub fn key(context @ Context { folder, output, .. }: &Context, args: &KeyArgs) -
 /// The folder's key. If there is no device there yet, this makes one.
 pub fn made_if_missing(folder: &DeviceFolder) -> Result<Key> {
     if let Err(FolderError::NoKey(_)) = folder.key() {
-        create(folder, &KeyFile::Plain(new_secret()?))?.mark_fresh()?;
+        create(folder, &KeyFile::Plain(new_secret()?), true)?;
     } else if !folder.path().join(CONFIG).exists() && matches!(folder.credentials(), Ok(None)) {
         // The run that made the key was killed.
         folder.key().and_then(|_| folder.write_config(&first_config()))?;
@@ -60,15 +60,12 @@ fn use_agent(folder: &DeviceFolder, public: &Path, is_fresh: bool) -> Result<()>
         )));
     };
     AgentKey::find(key).map_err(FolderError::from)?;
-    let folder = create(folder, &KeyFile::Public(key))?;
-    if is_fresh {
-        folder.mark_fresh()?;
-    }
-    Ok(())
+    create(folder, &KeyFile::Public(key), is_fresh).map(drop)
 }
 
-fn create(folder: &DeviceFolder, key: &KeyFile) -> Result<DeviceFolder> {
-    Ok(DeviceFolder::create_with_key(folder.path(), key, &first_config())?)
+fn create(folder: &DeviceFolder, key: &KeyFile, is_fresh: bool) -> Result<DeviceFolder> {
+    let create = if is_fresh { DeviceFolder::create_with_fresh_key } else { DeviceFolder::create_with_key };
+    Ok(create(folder.path(), key, &first_config())?)
 }
 
 fn first_config() -> Config {

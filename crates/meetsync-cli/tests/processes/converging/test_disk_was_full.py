@@ -8,7 +8,6 @@ import subprocess
 import sys
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, YES, ProcessTest
 from syncs import preloaded
 
@@ -111,17 +110,9 @@ class DiskWasFull(ProcessTest):
 
     @on_a_small_disk
     def test_join(self):
-        self.despite_a_full_disk(new := self.blank("disk/new"), "join", self.invitation, "--name", "new", "--yes", "--give-up-key")
-        new.ok("accept", self.root.ok("enroll", self.request_of(new), "--role", "device", *SIGN)["welcome"])
+        self.despite_a_full_disk(new := self.blank("disk/new"), "join", self.invitation, "--name", "new")
+        new.ok("accept", self.root.ok("enroll", self.request_of(new), *SIGN)["welcome"])
         self.assert_is_sound(new)
-
-    @known_issue(3053, "add --yes")
-    def test_join_asks_nothing(self):
-        self.join_unattended()
-
-    @on_a_small_disk
-    def join_unattended(self):
-        self.despite_a_full_disk(self.blank("disk/new"), "join", self.invitation, "--name", "new")
 
     @on_a_small_disk
     def test_accept(self):

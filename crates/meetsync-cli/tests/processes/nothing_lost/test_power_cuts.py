@@ -4,7 +4,6 @@ import itertools
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 from syncs import power_cut
 
@@ -62,7 +61,6 @@ class AfterTheAcknowledgement(PowerCuts):
     def test_control_it_is_lost_without_the_syncs_of_the_second_folder(self):
         self.assertFalse(self.keeps_a_revocation_through_a_wipe(IGNORED="/store.revocations/"))
 
-    @known_issue(3051, "accept")
     def test_each_step_of_a_new_device(self):
         tablet, invitation = self.device("disk/devices/tablet"), self.root.ok("invite")["invitation"]
         with power_cut(self.disk):
