@@ -140,3 +140,7 @@ On the library, in 600 histories with failing writes and power losses, a key tha
 ## With the home
 
 The home keeps whole revocations, and then names. What is left is an unknown key beyond an eighth of the room for names, which is limit D. See [the home](../home.md).
+
+## Past the room for names
+
+In one history a thief's key K is among more revoked keys than the home can name, and the full disk stores none of their enrollments. In the other the flood has another key in its place, and K is an honest newcomer. The name had no room, so the device's bytes are the same. To refuse K in both is to refuse every unknown key, which any thief could then bring about. Nothing was built.

@@ -84,3 +84,11 @@ By reading, it found no honest set-up that refuses for good: the wait ends one p
 ## With the home
 
 A full disk now takes the revocation, and one that comes with a full subtree's enrollment is stored as quiet. The bounds that are left are limit D. See [the home](../home.md).
+
+## Why the wait still ends by time
+
+This is an argument, and nothing was built. Take the marked test in `left_behind.rs`. A team is full on the device and on a carrier. The carrier names 40 revoked keys there, and is never met again. After a raise, an honest peer that has not heard brings their enrollments, for a period and longer.
+
+In a second history the carrier is a thief of another team, whom nobody has noticed. It has seen the enrollments that wait for room, and names those honest keys. An account has no signatures, since the revocations do not fit. So the device stores and hears the same in both.
+
+Only that carrier could tell them apart. A wait that ends with its next account never ends in the second history, and one thief has then stopped the answers about another team's keys for good ([bug 440](bug-440-a-false-account.md), without its bound). A wait that ends with any witness's account ends sooner than today's.

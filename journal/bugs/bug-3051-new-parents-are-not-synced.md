@@ -7,3 +7,5 @@
 `Folder::make` now syncs the name of each folder that it makes, for the library and the program. That costs one sync for each further new folder.
 
 The test is `test_each_step_of_a_new_device`.
+
+With the sync in `Appender::write_records` removed from the program, two tests of that file fail. Two controls there ignore the syncs of the log or the second folder, and demand the loss. It does not model a write of which only a part lands.
