@@ -4,6 +4,19 @@
 
 All of a depot's agreements with honest devices have expired. A tablet that was revoked meanwhile calls, and the depot says yes for it on its word alone, as often as it comes.
 
-No fix was tried. To try: once all other agreements have expired, wait for a second word, as after a boot. Measure those refusals against `news_within` by default.
+**Tried, and not kept.** To wait for a second word once all agreements have expired is not enough, since the thief need only call before the last one does.
+So [the attempt](bug-2607-a-second-word-in-each-period.patch) refuses about a key outside the device's own chain once the last word from outside that key's subtree is a period old.
+
+| | refused within the hour after a contact, of 3,980 honest questions |
+| --- | --- |
+| as it is | 0.13% |
+| the attempt | 0.13% |
+| `news_within` of 72 hours | 40.5% |
+
+That is `meetsync-lab bench --seed 1 refusals`, for Android, on the first 48 people of the workplace trace, for up to 12 days with 100 facts a day. The benchmark was changed to give the busiest phone a bulletin after a contact, at most every 12 hours.
+Its phones boot each night and forget their agreements, so the attempt's rule hardly applies. That is also a hole: a restarted depot believes the thief again, unless the time of each last word goes to the disk.
+
+**Two histories.** A depot has met nobody for a period, and from then on meets only one tablet. In the first, that was revoked meanwhile. In the second it is honest, and the two are cut off. The tablet holds and sends the same in both.
+A refusal in the second lasts for good, with no fault and no boot, against promise 10. `a_depot_that_is_cut_off_with_one_tablet_goes_on_admitting_it` is that history, and fails with the attempt. A second stolen key, or the depot's own clerk, [would defeat it anyway](../rejected-bulletin-chain.md).
 
 The marked test is `test_lone_depot`.

@@ -235,7 +235,35 @@ impl AnswerContext<'_> {
             };
             Ok(self.trust.basis_of_team(team, lowest, is_settled, || self.unsettled(&has_say))?)
         };
-        self.support_for_basis(basis, &has_say)
+        let support = self.support_for_basis(basis, &has_say)?;
+        if support.is_ok() || self.trust.view().keep().is_none() {
+            return Ok(support);
+        }
+        // A partial store comes to keep an admin's subtree only with her enrollment, and cannot have agreed on it before.
+        let (mut oldest, mut needed) = (0, Vec::new());
+        for span in basis()? {
+            match self.agreed_before_enrollment(&span, &has_say)? {
+                Some(index) => oldest = oldest.max(index),
+                None => needed.push(span),
+            }
+        }
+        Ok(self.support_for_spans(needed, &has_say)?.map(|index| index.max(oldest)))
+    }
+
+    /// An agreement whose witness held no roster in `span`, since neither side held the enrollment of its admin.
+    fn agreed_before_enrollment(&self, span: &Span, has_say: HasSay) -> crate::store::Result<Option<usize>> {
+        let admin = address::subtree_around(span);
+        let (Tier::Rest, [_, .., key]) = (Tier::of(&span.start), &admin[..]) else { return Ok(None) };
+        let Some(first) = self.trust.view().first_enrollment(key)? else { return Ok(None) };
+        let sponsor = admin.up_to(admin.len() - 1);
+        let slots = [Tier::RevokedMembers, Tier::Members].map(|tier| tier.slot(&sponsor, Role::Admin, key));
+        let slots = Spans::from_iter(slots);
+        for (index, it) in self.agreements.iter().enumerate() {
+            if it.log_end <= first.at && has_say(it) && it.covers(&slots) && self.is_valid(it)? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
     }
 
     /// The subtrees around the spans that no valid agreement covers, an enrollment together with its mark.

@@ -2,7 +2,6 @@
 
 import unittest
 
-from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -22,7 +21,6 @@ class NewAdmin(ProcessTest):
     def test_control_a_whole_device_goes_on_answering(self):
         self.assert_it_goes_on_answering()
 
-    @known_issue(2604, "not_agreed")
     def test_so_does_a_partial_one(self):
         self.assert_it_goes_on_answering("--keep", "north")
 

@@ -123,6 +123,27 @@ fn revoked_elsewhere(net: &Network) -> (Member, Device, Device) {
 }
 
 #[test]
+fn a_new_admin_stops_no_answer_unless_a_witness_may_have_had_her_rosters() {
+    for has_depot_told_of_her in [false, true] {
+        let net = Network::new();
+        let team = &net.teams[0];
+        let depot = net.device(&net.root, &[net.roster(&team[0], 1, team)]);
+        let phone = caught_up(&net, &team[2], &["r0"], &depot);
+        let admin = net.admin(&net.root, "r0/t0");
+        give(&depot, &[admin.enrollment(), net.roster(&admin, 2, &team[..3])]);
+        if !has_depot_told_of_her {
+            give(&phone, &[admin.enrollment()]);
+            assert!(phone.is_allowed(&team[3].key(), &team[0].scope).unwrap());
+        }
+        net.clock.advance(settings().stale_after);
+        for hundredths in 1..60 {
+            net.meet(&phone, &depot, f64::from(hundredths) / 100.0);
+            assert!(!phone.is_allowed(&team[3].key(), &team[0].scope).unwrap_or(false));
+        }
+    }
+}
+
+#[test]
 fn it_is_a_witness_only_for_what_it_keeps() {
     both_ways(|order| {
         let net = Network::new();

@@ -273,3 +273,14 @@ fn a_distant_thiefs_orphans_do_not_delay_its_briefing() {
 fn control_it_is_briefed_at_once_without_that_thief() {
     assert!(is_briefed_beside_puppets(0));
 }
+
+#[test]
+#[should_panic(expected = "is_briefed_within")] // Known issue: bug 3152.
+fn a_distant_thiefs_revoked_devices_do_not_delay_its_first_answer() {
+    let net = Network::new();
+    let (team, thief) = (&net.teams[OWN], &net.teams[1][0]);
+    let sponsor = net.device(&team[0], &history(&net));
+    let puppets = (0..6000).map(|_| net.enroll(thief, Role::Device));
+    give(&sponsor, &Vec::from_iter(puppets.flat_map(|it| [it.enrollment(), net.revoke(thief, &it)])));
+    assert!(is_briefed_within(2, &net, [&join(&net, &team[2]).0, &sponsor]));
+}

@@ -1,6 +1,7 @@
 //! Promise 4: no yes rests on a witness that knew better.
 
-pub mod cut_short;
+pub mod alone;
+mod cut_short;
 pub mod full_subtree;
 pub mod late_enrollment;
 pub mod midway;
