@@ -8,7 +8,7 @@ use super::commit_builder::{CommitBuilder, FactSource};
 use super::{Intake, Ledger, Refusal};
 use crate::fact::{self, Fact, FactId, Verified};
 use crate::platform::in_parallel;
-use crate::store::{Prefetch, Record, Result, View};
+use crate::store::{Prefetch, Record, Result, StoreError, View};
 use crate::trust::Trust;
 
 type Guard<'a> = &'a mut dyn FnMut(&Trust) -> bool;
@@ -81,7 +81,12 @@ impl Ledger {
 
     /// As [`Self::add_own`], if `guard` agrees once no other commit can come between. If not, the list is empty.
     pub(crate) fn add_own_if(&self, facts: &[Fact], guard: Guard) -> Result<Vec<Intake>> {
-        self.add_or_keep(self.check_facts(facts), true, Some(guard))
+        let intakes = self.add_or_keep(self.check_facts(facts), true, Some(guard))?;
+        // A repair must be able to name a lost roster, of which this is the only copy.
+        if facts.iter().any(|fact| fact.as_roster().is_some()) {
+            self.store().flush_soon();
+        }
+        Ok(intakes)
     }
 
     fn add_or_keep(&self, checked: CheckedFacts, are_own: bool, guard: Option<Guard>) -> Result<Vec<Intake>> {
@@ -163,7 +168,18 @@ impl Ledger {
         if is_cut_short && let Err(error) = self.finish_release() {
             tracing::warn!(%error, "could not release the pending facts that are due");
         }
-        is_kept_twice.map(|()| intakes)
+        match is_kept_twice {
+            // A repair is about to do the same, as its last step.
+            Err(StoreError::Damaged(_)) => self.finish_second_copy()?,
+            is_kept_twice => is_kept_twice?,
+        }
+        Ok(intakes)
+    }
+
+    fn finish_second_copy(&self) -> Result<()> {
+        self.maintain_second_copy()?;
+        self.check_restored(&self.store().view()?)?;
+        self.fill_second_copy()
     }
 
     /// A commit copies only a key's first revocation. Older ones, such as a snapshot's, reach the second copy only once

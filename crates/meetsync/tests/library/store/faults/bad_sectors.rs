@@ -183,6 +183,17 @@ fn however_long_it_stays_aside_until_a_later_roster_comes() {
 }
 
 #[test]
+#[should_panic(expected = "the compaction gave it up")] // Known issue: bug 6.
+fn its_facts_come_back_with_it_after_a_compaction() {
+    let net = Network::new();
+    let (tablet, removal) = with_a_removal_aside(&net);
+    give(&tablet.device, &[net.depose(10)]);
+    drop(tablet.device.compact(&mut |_, _| {}));
+    tablet.store.stop_failing();
+    assert_eq!(count_held(&tablet.mended().device, &[removal]), 1, "the compaction gave it up");
+}
+
+#[test]
 fn no_answer_lacks_the_facts_of_one_that_is_back() {
     let net = Network::new();
     let ((tablet, removal), team) = (with_a_removal_aside(&net), &net.teams[1]);

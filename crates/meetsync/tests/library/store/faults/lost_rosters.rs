@@ -133,6 +133,32 @@ fn and_one_that_only_the_memtable_lists() {
 }
 
 #[test]
+fn and_one_that_the_device_has_just_signed_before_it_stopped() {
+    let net = Network::new();
+    let admin = &net.teams[1][0];
+    let tablet = Tablet::new(&net, admin, &versions(&net)[..1], Settings::default());
+    let removal =
+        tablet.device.sign_roster(admin.scope.clone(), None, vec![], WhenStale::SignAnyway).unwrap();
+    maintain(&tablet.device);
+    spoil(&tablet, &removal);
+    let tablet = tablet.mended();
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None);
+}
+
+#[test]
+#[should_panic(expected = "an older roster answers")] // Known issue: bug 371.
+fn and_one_that_no_table_lists_after_a_restart() {
+    let net = Network::new();
+    let rosters = versions(&net);
+    let tablet = Tablet::new(&net, &net.teams[20][4], &rosters, Settings::default());
+    spoil(&tablet, &rosters[1]);
+    let tablet = tablet.mended();
+    meet_a_witness_with(&tablet, &[]);
+    assert_eq!(version(&tablet, 1), None, "an older roster answers");
+}
+
+#[test]
 fn and_one_at_the_end_of_a_cut_log_whenever_the_repair_loses_power() {
     let net = Network::new();
     let rosters = versions(&net);

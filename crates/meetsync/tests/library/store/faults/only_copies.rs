@@ -114,6 +114,20 @@ fn a_repair_leaves_two_copies_of_what_others_refer_to() {
 }
 
 #[test]
+fn a_revocation_that_is_repeated_in_the_last_step_of_a_repair_is_acknowledged_and_outlasts_a_wipe() {
+    let net = Network::new();
+    let revocation = [net.depose(2)];
+    let tablet = Tablet::new(&net, &net.teams[20][4], &revocation, settings());
+    tablet.store.remove("manifest").unwrap();
+    tablet.copy.restore(Default::default());
+    let tablet = tablet.restart();
+    assert!(tablet.device.ledger().store().maintain().unwrap());
+    tablet.device.add_facts(&revocation).unwrap();
+    tablet.store.restore(Default::default());
+    assert_eq!(count_held(&tablet.restart().device, &revocation), 1);
+}
+
+#[test]
 fn one_flipped_bit_does_not_cost_a_roster_that_was_just_signed() {
     let net = Network::new();
     let admin = &net.teams[0][0];
