@@ -20,7 +20,8 @@ pub enum Staleness {
     #[error(
         "it has not caught up yet; finish a meeting with {WITNESS} and that keeps every scope that this one does. \
          Or, if this one is whole, provision it from a snapshot. If there is \
-         neither, and its folder was only moved or copied, declare it current. A new device answers for its own team \
+         neither, and its folder was only moved or copied, declare it current. If it has lost facts, first hand \
+         them in, and declare that they were handed in again. A new device answers for its own team \
          sooner, once it has met its sponsor. If that keeps only some scopes, it must also meet a device that keeps \
          everything, or join afresh with `keep`"
     )]
@@ -80,11 +81,15 @@ too many came to remember them all: give it them all, and then declare that they
         /// The admin whose subtree has used up its allowance. `None` if the disk is full.
         subtree: Option<Key>,
     },
-    /// It declined a roster, an enrollment or a revocation that could change this answer, and may still lack it.
+    /// It declined a roster, an enrollment or a revocation that could change this answer, or lost such a roster, and may
+    /// still lack it.
     #[error(
-        "it had no room for a roster or an enrollment that {signer:.8} signed, or for revocations below that key, and may \
-         still lack it; if that key's allowance is used up, have its sponsor raise it or revoke the key. Then meet a device \
-         that has the fact. If none does, or the revocations were too many to name, it is given up after one period with room"
+        "it had no room for a roster or an enrollment that {signer:.8} signed, or for revocations below that key, or has \
+         lost such a roster to damage, and may still lack it; if that key's allowance is used up, have its sponsor raise it \
+         or revoke the key. Then meet a device that has the fact, or have an admin sign that roster anew, \
+         even if stale. If none has it, or the \
+         revocations were too many to name, it is given up after one period with room. But while a sector of its disk \
+         is unreadable, only a later version replaces a lost roster"
     )]
     FactAwaited {
         /// The key that signed it.

@@ -234,14 +234,12 @@ class DeclaringCurrent(TwoRegions):
     def test_control_without_a_widening(self):
         self.assertEqual(self.declare_a_phone_that_was_once_wiped(["north"])[1], YES)
 
-    @known_issue(2556, "it is a witness")
     def test_not_after_a_widening_and_the_loss_of_its_manifest(self):
         phone, _ = self.declare_a_phone_that_was_once_wiped([""])
         (phone.dir / "store" / "manifest").unlink()
         phone.run("declare-current", "--yes")
         self.assertFalse(phone.ok("status")["confirmed"], "it is a witness")
 
-    @known_issue(2504, "it is a witness")
     def test_not_after_a_loss_that_the_store_has_noticed(self):
         alma = self.admin("alma", "north")
         for members in [alma.key, self.root.key], [alma.key]:
@@ -254,6 +252,29 @@ class DeclaringCurrent(TwoRegions):
         self.assertFalse(alma.ok("status")["caught_up"])
         alma.run("declare-current", "--yes")
         self.assertFalse(alma.ok("status")["confirmed"], "it is a witness")
+
+    def test_a_lone_founder_is_declared_current_once_its_loss_is_handed_in_again(self):
+        self.root.ok("roster", "sign", "north/t", self.root.key, "--even-if-stale")
+        self.root.stop()
+        (self.root.dir / "store" / "manifest").unlink()
+        refusal = self.root.run("declare-current", "--yes")
+        self.assertEqual(refusal.returncode, ERROR)
+        self.assertIn("handed in again", refusal.stderr)
+        self.root.ok("declare-current", "--handed-in-again", "--yes")
+        self.assertFalse(self.root.ok("status")["confirmed"])
+        self.root.ok("declare-current", "--yes")
+        self.assertTrue(self.root.ok("status")["confirmed"])
+
+    def test_control_a_flipped_bit_is_no_loss(self):
+        self.root.ok("roster", "sign", "north/t", self.root.key, "--even-if-stale")
+        self.root.stop()
+        self.root.dir = shutil.copytree(self.root.dir, self.home / "moved")
+        (log,) = self.root.dir.glob("store/facts-*")
+        flipped = bytearray(log.read_bytes())
+        flipped[50] ^= 1
+        log.write_bytes(flipped)
+        self.assertFalse(self.root.ok("status")["caught_up"])
+        self.root.ok("declare-current", "--yes")
 
 
 if __name__ == "__main__":

@@ -70,7 +70,6 @@ class DeclaredCurrent(ProcessTest):
     def test_control_a_store_that_was_put_back(self):
         self.assert_an_old_store_is_no_witness(is_declared=False)
 
-    @known_issue(111, "it knows that it was put back")
     def test_it_is_declared_current(self):
         self.assert_an_old_store_is_no_witness(is_declared=True)
 

@@ -17,8 +17,8 @@ impl Device {
     /// the device and its peers then trust the keys that it has forgotten to be revoked.
     ///
     /// It lasts until the next boot, or the next start if the disk cannot name its mount. A store that has not caught
-    /// up, and is new, was widened or holds only its own chain and revocations, gives [`Staleness::NotCaughtUp`]: it
-    /// would vouch for what it has never seen.
+    /// up, and is new, was widened, has noticed a loss or holds only its own chain and revocations, gives
+    /// [`Staleness::NotCaughtUp`]: it would vouch for what it knows that it lacks.
     pub fn declare_current(&self) -> Result<(), Error> {
         self.check_process()?;
         let (_turn, trust) = (self.0.catching_up.lock(), self.trust()?);
@@ -28,7 +28,7 @@ impl Device {
             view.revoked_keys(0..view.end(), usize::MAX).map(|keys| view.len() <= (chain + keys.len()) as u64)
         };
         let is_unseen = self.store().is_made_with(&self.key()) || self.store().has_unseen_scopes();
-        if !self.store().is_caught_up() && (is_unseen || is_empty()?) {
+        if !self.store().is_caught_up() && (is_unseen || self.store().has_unmended_loss() || is_empty()?) {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
@@ -41,12 +41,16 @@ impl Device {
     }
 
     /// Takes the operator's word that this device has again been given every revocation that a full or damaged disk
-    /// dropped. That ends the refusals where it dropped more than it could name, and no others.
+    /// dropped. That ends the refusals where it dropped more than it could name. Where no confirmed device is left to
+    /// catch up from, it also lets a store that has noticed a loss be [declared current](Self::declare_current).
     ///
     /// **If that word is false**, the device and its peers trust the keys whose revocations it still lacks.
     pub fn declare_handed_in_again(&self) -> Result<(), Error> {
         self.check_process()?;
         self.0.ledger.home.clear_alarm()?;
+        if self.store().has_unmended_loss() {
+            self.store().mark_loss_mended()?;
+        }
         self.store().notify();
         Ok(())
     }

@@ -229,7 +229,7 @@ impl Seals {
             tracing::warn!(
                 "this device's folder is a copy, and may be an old one, so it must catch up again"
             );
-            store.mark_lost_facts(view)?;
+            store.mark_copied(view)?;
         }
         // The file is read through only if the store cannot speak for itself.
         let remembers = !store.needs_no_confirming() && self.copy_remembered && is_copy_whole()?;

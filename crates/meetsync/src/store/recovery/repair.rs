@@ -92,7 +92,7 @@ impl Store {
         }
         manifest.update(disk, |manifest| {
             if !is_same_log {
-                manifest.forget_past();
+                manifest.note_loss();
             }
             manifest.indexing.tables.clear();
         })?;
@@ -143,7 +143,8 @@ impl Store {
         repaired.close_log(disk)?;
         // Replacing the head erases the evidence of a loss, so that is recorded first.
         if !keeps_past {
-            manifest.update(disk, |manifest| manifest.forget_past())?;
+            manifest.update(disk, Manifest::note_loss)?;
+            repaired.note_loss();
         }
         if keeps_past && is_same_store {
             // As in a compaction, the old head is valid for both manifests. So a kill finds a whole one at any point.

@@ -475,7 +475,9 @@ fn the_room_that_comes_later_costs_no_record_that_waits_for_a_lost_enrollment() 
     let phone = open();
     assert!(phone.fact(&roster.id()).unwrap().is_none(), "it refers to nothing");
     // It catches up, and is stopped before its maintenance.
-    phone.holding(&[admin.enrollment()]).declare_current().unwrap();
+    let phone = phone.holding(&[admin.enrollment()]);
+    phone.declare_handed_in_again().and_then(|()| phone.declare_current()).unwrap();
+    drop(phone);
     let phone = open();
     phone.tidy();
     assert!(phone.fact(&roster.id()).unwrap().is_some(), "the roster is lost");
@@ -501,6 +503,7 @@ fn nor_does_the_rewriting_before_that_enrollment_is_back() {
     tamper::remove_index(&disk);
     let phone = open();
     phone.tidy();
+    phone.declare_handed_in_again().unwrap();
     phone.declare_current().unwrap();
     drop(phone);
 
