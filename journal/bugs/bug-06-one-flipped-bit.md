@@ -63,3 +63,10 @@ The replaced tests are as strict as the old, but for two, which were put right:
 - `smuggling.rs::nor_is_one_taken_that_comes_before_any_sign_of_damage` had become empty, since its bit is corrected. It now leaves the bytes of format 13, and fails if a repair or a start does not verify.
 
 A second check agrees with three replaced tests. With one bit, the two of format 12 fail only because nothing is lost any more. The one in `smuggling.rs` fails with the verifying taken out of the repair, and of the start. The mends were only read.
+
+## Right behind wider damage
+
+**Partly fixed.** Nothing says where such a record begins, but it ends where the next intact one begins. The repair takes the checksum from each possible start, and looks for a difference that one bit would explain (`Log::last_correctable`). The usual correction then verifies the signatures. It goes on backwards while that works.
+`nor_does_one_right_behind_wider_damage` in `only_copies.rs` flips a bit in each byte of such a record. It costs a repair up to 33 KB of reading for each stretch of damage, and ends after the ninth in a segment, as the other search slows down there. A record with wider damage on both sides is still lost.
+
+**Open:** `compact` deletes a segment with a sector that is [set aside](bug-90-a-bad-sector.md), and might return. To refuse would let one dead sector stop all compaction, which is the only cure for some full subtrees. Keeping the old file and searching it later was not built. The marked test is `its_facts_come_back_with_it_after_a_compaction`.

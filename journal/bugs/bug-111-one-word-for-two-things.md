@@ -30,4 +30,4 @@ One more call in the library, the bindings and the API. The word itself still ca
 
 ## On the real program
 
-`declare-current --yes` still confirms a store that was put back beside its newer second copy, and that says it has not caught up. The marked test is in `test_taken_on_trust.py`.
+**Fixed.** `declare-current --yes` confirmed a store that was put back beside its newer second copy. A store that lacks a revocation of that copy has now [noticed a loss](bug-2504-a-damaged-store-is-declared-current.md). The test in `test_taken_on_trust.py` is unmarked. One that lacks none looks like a store that was moved.

@@ -1,6 +1,6 @@
 # Bug 1760: a repeated revocation is refused, and stops an import
 
-**Found by** an independent check of the fix of [bug 1640](bug-1640-held-in-the-log-alone.md), which caused it. **Partly fixed.**
+**Found by** an independent check of the fix of [bug 1640](bug-1640-held-in-the-log-alone.md), which caused it. **Fixed.**
 
 Until the store has been checked against its second copy, a call fails if it has a revocation of a key that is revoked already. That has two further effects.
 
@@ -13,4 +13,4 @@ Nothing that was acknowledged is lost, the reasons are true, and the same call s
 
 After any error of the disk, `import` goes on with the revocations of the later parts and bundles, and then ends with that error. So a failing import takes longer. The test is `test_an_import_goes_on_to_a_new_revocation`.
 
-The second effect stays: in the last step of a repair, a call with a repeated revocation gives `damaged`, although its new facts are stored. To acknowledge it would bring back bug 1640.
+In the last step of a repair, a call with a repeated revocation now stores its new facts, and then does that step itself: it checks the store against the second copy, and fills the copy. So it waits for as long as it used to fail. The test is `a_revocation_that_is_repeated_in_the_last_step_of_a_repair_…` in `only_copies.rs`.

@@ -1,6 +1,6 @@
 # Bug 2101: a device answered without a sector that could be read again
 
-**Found by** [an independent check of the home](../home-check.md). **Partly fixed.**
+**Found by** [an independent check of the home](../home-check.md). **Fixed.**
 
 ## How it showed
 
@@ -14,7 +14,8 @@ While any sector is aside, each answer first tries to read it. If it is back, th
 
 Failed reads before answers, on such a device only. After a try that took some time, answers skip it for ten times as long, so a slow sector that comes back can be missed for that long.
 
-## What is left
+## While it stays unreadable
 
-While the sector stays unreadable, a device that has caught up answers without it, as after any other loss. Refusing until a person gives the sector up was not built: one dead sector would stop a phone for good, which `one_under_an_invalid_pending_fact_stops_answers_only_until_the_repair` forbids.
-The marked test is `no_answer_lacks_the_facts_of_one_that_is_still_aside`.
+A device that had caught up answered from an older roster. It now [awaits the rosters that lay there](bug-371-an-answer-before-the-remnants.md#a-lost-roster-is-awaited), with no end in time while a sector is aside. Only their teams are refused, so a dead sector does not stop the phone. A roster that no index names is the rest of bug 371.
+
+`no_answer_lacks_the_facts_of_one_that_is_still_aside` is unmarked, and `however_long_it_stays_aside_until_a_later_roster_comes` is new. A key whose only enrollment lay there is still denied, as on every other device.

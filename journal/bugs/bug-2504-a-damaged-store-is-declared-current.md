@@ -1,6 +1,6 @@
 # Bug 2504: `declare-current` makes a witness of a store that has noticed a loss
 
-**Found by** an independent review of the known bugs. **Open.**
+**Found by** an independent review of the known bugs. **Fixed.**
 
 ## How it showed
 
@@ -10,10 +10,16 @@ The end of a log is lost, and the store is repaired. `declare-current` then conf
 
 The manifest has one state, "not caught up", for a loss and for a folder that was only moved.
 
-## Why it is open
+## Fix
 
-No fix was built. The mark of [bug 2503](bug-2503-a-widened-store-is-declared-current.md) could record a loss too. But the operator's word is the only cure where no confirmed device is left, so one bad sector on a lone founder would then end its network. The refusal needs another cure first.
+The manifest notes a loss: one that a repair has found, a lost manifest, or a revocation that only the second copy or the home had. `declare_current` refuses until the store has caught up. It is an optional last field, which 0.2.0 skips.
+
+A lone founder has nobody to catch up from. Its operator first declares that what was lost has been handed in again, which is the word that already exists for a known loss.
 
 ## Test
 
-`test_not_after_a_loss_that_the_store_has_noticed` in `test_lacking_facts.py` is expected to fail.
+`test_not_after_a_loss_that_the_store_has_noticed` in `test_lacking_facts.py` is unmarked. Beside it are the lone founder's cure, and a flipped bit that needs none. Two tests of `frozen/conversion.rs` declared a damaged store current on their way, and now give both words.
+
+## What it cost
+
+One more command for such an operator. A loss that 0.2.0 noticed has no mark.

@@ -58,3 +58,25 @@ The home changes nothing here, since it holds only revocations. Storing each ros
 
 **The rule that needs no remnant's word was built and measured:** refuse everything while any remnant waits. In the marked test's store, with one lost enrollment, it ends the wrong `allowed`. But it refuses about all 24 teams, where today none is refused, and still does after further meetings with a root and after the absent key is revoked.
 So one wrong answer about one team would become a device that answers nothing for as long as that enrollment stays away. The forged remnants above are argued, and were not staged.
+
+## A lost roster is awaited
+
+**Partly fixed.** One rule now covers this, [2101](bug-2101-answers-without-a-sector-that-is-back.md) and [775](bug-775-a-disk-that-shows-room-and-takes-nothing.md): no answer comes from below a roster that the device has verified and its disk lacks. Such a roster joins the list of awaited facts by its signer, team, version and three bytes of its members' hash. Only that team is refused, as `fact_awaited`.
+
+All the attempts above looked at the damaged log, where a thief's bytes can lie. We had overlooked that the old index lists every roster with its position, and that the repair deleted it unread.
+
+- The repair now reads from it which rosters lay in the lost places, or below an admin whose enrollment did (`store/recovery/lost_rosters.rs`). It takes 4,096 at a time.
+- A device flushes its index after signing a roster, since that is the only copy.
+- Remnants are believed only if the index was lost with the log, which the manifest notes. Otherwise every card was put back, and only a thief can have written one. A forged one so needs two faults, one of them in the thief's own fact, and stops the teams that it names for one period after each search.
+
+The wait ends when the roster is back or its signer is revoked. It stops nothing once a later version is in force, and the device numbers its own next roster above the lost one. That signing needs `--even-if-stale`, so that its admin learns of the loss and does not edit the older list unawares.
+
+**Tests:** `no_older_roster_allows_a_member_while_a_remnant_waits` is unmarked, and `library/store/faults/lost_rosters.rs` is new. `the_first_answer_after_the_enrollment_has_the_roster` asserted the wrong yes on its way, and now asserts the refusal.
+The simulator's and the history checker's judges allow `fact_awaited` after damage, if the device lacks a roster of that signer.
+
+**Cost:** one flush after each signed roster, in maintenance. A repair that loses records scans the index's rosters once for each 8 MB of log with a loss. A first witness that has the rosters costs no refusal.
+
+**Left, and forced:**
+
+- *No table lists the lost roster, and no remnant of it is left.* A stopped device loses a sector of its unflushed log. In one history a peer's removal lay there, and in another a subkey's enrollment that nobody else has. The files are the same, and no witness brings either. To be right in the first it must refuse about every team, which in the second stops an honest device for good. The marked test is `and_one_that_no_table_lists_after_a_restart`.
+- *The only copy is destroyed, and nobody signs another.* One period after catching up the device gives it up, and answers from the older roster, as every other device has all along. Without that end, a harmless roster whose admin has left would stop its team here for good. The hint of three bytes cannot tell that from a removal.

@@ -10,7 +10,7 @@ Where the doubted keys lie is looked up once, and kept as a bounded set of subtr
 
 ## Fix
 Once the set has been widened, it is made anew whenever half of what it stands for has been revoked. To do that at each revocation would let a thief have half a million names looked up again and again.
-If the keys are cut off by a revocation between them and the widened subtree, it still lasts until the scrub.
+Keys that are cut off count too, by a tally for each sponsor above them. At first they did not, and the doubt then lasted until the scrub. **Fixed.**
 
 ## Test
-`a_device_vouches_for_a_team_again_once_its_doubted_keys_are_revoked`
+`a_device_vouches_for_a_team_again_once_its_doubted_keys_are_revoked`, and `and_once_they_are_cut_off` after it.
