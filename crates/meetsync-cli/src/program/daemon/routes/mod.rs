@@ -210,8 +210,9 @@ fn is_whole_after_repair(device: &Device) -> Result<bool, Error> {
 async fn declare_current(State(node): Shared) -> Reply {
     answer(node, |node| match node.device.declare_current() {
         Err(Error::Stale(_)) => Err(ErrorCode::BadRequest.because(
-            "this store is new or empty, or was widened by scopes in which it has nothing to vouch for; let it meet a \
-             confirmed device that keeps as much, or provision it",
+            "this store is new or empty, has lost facts, or was widened by scopes in which it has nothing to vouch for; let \
+             it meet a confirmed device that keeps as much, or provision it. If it has lost facts and no such device is \
+             left, give it those, and first declare that they were handed in again",
         )),
         declared => Ok(declared.map(|()| serde_json::Map::new())?),
     })
