@@ -35,7 +35,7 @@ With the note never read, `and_in_many_short_ones`, the test of limited reads an
 
 Three more syncs for each flush of these jobs. A store has more tables after them, until maintenance has merged those.
 
-**Left:** a few rare steps still begin again, so each must fit in one run: crossing one unbroken stretch of damage, moving segments that overlap, and rewriting a log whose head and manifest are both lost. So does a compaction.
+**Left:** a few rare steps still begin again, so each must fit in one run: crossing one unbroken stretch of damage, moving segments that overlap, and rewriting a log whose head and manifest are both lost. So does a compaction. The marked test is `no_run_has_to_cross_a_whole_stretch_of_damage`.
 
 ## The independent check
 

@@ -22,7 +22,7 @@ That is a new rule whose failure is a wrong yes, for a state that needs a flood 
 | the alarm | no | 0 | 0 |
 | names for the top keys | yes | 0 | **4** |
 
-So it passes the marked test, and trusts four revoked keys. Naming every key below was not built.
+So it passes the marked test, and trusts four revoked keys. Naming every key below was not built. By reading it fails too: a full disk may have declined the enrollment with the revocation, and that key would then be trusted under another sponsor.
 
 ## Test
 

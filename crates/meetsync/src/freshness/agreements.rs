@@ -216,6 +216,7 @@ mod tests {
             witness_keep: None,
             skipped: Vec::new(),
             only_unvouched: Vec::new(),
+            full_at_witness: Vec::new(),
             has_orphans: false,
         }
     }

@@ -75,6 +75,11 @@ impl Conclusions {
                 log_end: host.view().map_or(Position::MAX, |view| view.end()),
                 is_exhaustive: progress.is_exhaustive() && has_swapped_orphans,
                 has_orphans,
+                full_at_witness: if host.ledger.store().is_caught_up() {
+                    Vec::new()
+                } else {
+                    exchange.full_at_peer()
+                },
                 witness_keep: exchange.peers_keep().cloned(),
                 skipped: exchange.full_only_at_peer(host),
                 only_unvouched: if has_swapped_orphans { progress.only_unvouched() } else { Vec::new() },

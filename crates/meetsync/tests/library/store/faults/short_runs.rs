@@ -95,6 +95,29 @@ fn a_kill_or_a_power_loss_at_any_step_changes_nothing_in_the_end() {
     }
 }
 
+/// Whether five runs of 100 reads each mend a log that ends in so many zeros.
+fn crosses(zeros: usize) -> bool {
+    let net = Network::new();
+    let mut tablet = Tablet::empty(&net, &net.teams[20][4], Settings::default());
+    tablet.store.corrupt(LOG, |bytes| drop(bytes.splice(bytes.len() - 10.., vec![0; zeros])));
+    for _ in 0..5 {
+        tablet = tablet.restart();
+        tablet.store.time_out(100, usize::MAX);
+        if tablet.device.ledger().store().maintain().is_ok() {
+            return true;
+        }
+        tablet.store.stop_failing();
+    }
+    false
+}
+
+#[test]
+#[should_panic(expected = "it starts over")] // Known issue: bug 55.
+fn no_run_has_to_cross_a_whole_stretch_of_damage() {
+    assert!(crosses(10));
+    assert!(crosses(12 << 20), "it starts over");
+}
+
 /// Restoring writes nothing to a sound log, but reads all of it.
 #[test]
 fn no_run_has_to_read_the_whole_log() {

@@ -6,16 +6,25 @@ use meetsync_testkit::link::meet;
 use meetsync_testkit::network::give;
 use meetsync_testkit::{Member, Network};
 
-use super::stage::{DEVICE_BYTES, REGION_BYTES, TEAM_BYTES, junk, raise};
+use super::stage::{DEVICE_BYTES, Node, REGION_BYTES, TEAM_BYTES, junk, raise};
 use crate::same_facts::partial_devices::keeping;
 
 /// Whether a device that keeps their region refuses about the team of each of `admins`, once it has `facts`.
 fn lacks_room<const N: usize>(net: &Network, facts: &[Fact], admins: [&Member; N]) -> [bool; N] {
+    lacks_room_keeping("r0", net, facts, admins)
+}
+
+fn lacks_room_keeping<const N: usize>(
+    kept: &str,
+    net: &Network,
+    facts: &[Fact],
+    admins: [&Member; N],
+) -> [bool; N] {
     let [device_bytes, team_bytes, region_bytes] =
         [DEVICE_BYTES, TEAM_BYTES, REGION_BYTES].map(|it| it as u64);
     let settings =
-        Settings { allowances: Allowances { device_bytes, team_bytes, region_bytes }, ..keeping(&["r0"]) };
-    let gate = Device::join(net.platform(), net.teams[6][4].identity(), settings).unwrap();
+        Settings { allowances: Allowances { device_bytes, team_bytes, region_bytes }, ..keeping(&[kept]) };
+    let gate = Device::join(net.platform(), net.teams[0][4].identity(), settings).unwrap();
     let depot = net.device(&net.root, &[]);
     meet(&gate, &depot);
     give(&depot, facts);
@@ -34,6 +43,29 @@ fn it_refuses_about_a_team_that_is_full_on_whole_devices_until_that_is_raised() 
     assert_eq!(lacks_room(&net, &facts, admins), [true, false]);
     facts.push(raise(&net.coordinators[0], admin));
     assert_eq!(lacks_room(&net, &facts, admins), [false, false]);
+}
+
+#[test]
+#[should_panic(expected = "it answers")] // Known issue: bug 3000.
+fn and_so_does_one_that_keeps_only_a_team_of_a_full_region() {
+    let net = Network::new();
+    let facts = [3, 6, 9].map(|team| junk(&net, &net.teams[team][0], REGION_BYTES / 3)).concat();
+    assert_eq!(lacks_room(&net, &facts, [&net.teams[0][0]]), [true]);
+    assert_eq!(lacks_room_keeping("r0/t0", &net, &facts, [&net.teams[0][0]]), [true], "it answers");
+}
+
+#[test]
+fn a_briefed_device_refuses_about_its_team_if_its_sponsor_has_declined_a_fact_there() {
+    let net = Network::new();
+    let team = &net.teams[21];
+    for (full, answers) in [(&team[0], false), (&team[3], true), (&net.teams[1][0], true)] {
+        let sponsor = Node::of(&net, &team[0], &junk(&net, &net.root, 2_000_000));
+        sponsor.hear(&junk(&net, full, TEAM_BYTES));
+        let new = Device::join(net.platform(), team[2].identity(), keeping(&[])).unwrap();
+        net.meet(&sponsor, &new, 2.0);
+        assert!(!new.status().unwrap().caught_up && new.is_trusted(&team[1].key()).unwrap());
+        assert_eq!(new.roster(&team[0].scope).is_ok(), answers);
+    }
 }
 
 #[test]
