@@ -131,7 +131,7 @@ class DeclaredCurrentForAnotherReason(Waiting):
         self.repair_and_meet()
         self.assertEqual(self.yeses(self.keys[-3:]), [])
 
-        self.assertEqual(self.tablet.run("declare-current", "--yes").returncode == YES, not has_alarm)
+        self.tablet.ok("declare-current", "--yes")
         self.assertEqual(self.yeses(self.keys[-3:]), [])
 
         for start in range(0, len(revocations), 4400):

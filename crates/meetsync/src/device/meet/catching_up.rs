@@ -27,8 +27,10 @@ impl Device {
         let is_empty = || {
             view.revoked_keys(0..view.end(), usize::MAX).map(|keys| view.len() <= (chain + keys.len()) as u64)
         };
+        // Under the alarm it is no witness anyway, until the loss is declared to be handed in again.
+        let has_loss = self.store().has_unmended_loss() && self.0.ledger.alarm().is_none();
         let is_unseen = self.store().is_made_with(&self.key()) || self.store().has_unseen_scopes();
-        if !self.store().is_caught_up() && (is_unseen || self.store().has_unmended_loss() || is_empty()?) {
+        if !self.store().is_caught_up() && (is_unseen || has_loss || is_empty()?) {
             return Err(Error::Stale(Staleness::NotCaughtUp));
         }
         self.0.ledger.release_overdue()?;
