@@ -30,7 +30,7 @@ The simulator's check is now [as strict as the rule](../contract-judge.md#the-ol
 
 **Fixed.** A tablet declined removals from 100 teams, was mended, met a witness that lacked them too, and allowed the member again. With ten teams it did not.
 
-Rosters that the disk declines are now [awaited like lost ones](bug-371-an-answer-before-the-remnants.md#a-lost-roster-is-awaited). No thief can cause that, so they have 4,096 places of their own. Beyond those a signer's lower versions go first, and then what exceeds a subtree's fair share. For up to eight such signers, one roster then stands for all their teams.
+Rosters that the disk declines are now [awaited like lost ones](bug-371-an-answer-before-the-remnants.md#a-lost-roster-is-awaited). No thief can cause that, so they have 4,096 places of their own. A signer has two for each team: at first it had any number, and a thief's 150 versions grew the list into the disk's reserve. Beyond those each subtree keeps its fair share. For up to eight such signers, one roster then stands for all their teams.
 To keep 64 places and widen to the common subtree was rejected. A backlog has one roster of each of many admins, so it would widen to the root, and a thief could withhold the one that stands for all.
 
 `test_declined_removals.py` is unmarked, and `lost_rosters.rs` has the overflow. A full list takes about 600 KB in each folder. Rosters that a peer never sent remain limit A.
