@@ -135,7 +135,7 @@ class Clients:
                 another = self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0]
                 assert another["key"] == consent["key"]
                 if another != consent:  # A sponsor refuses the consent that it has just enrolled.
-                    second.api().post("enrollments", consent=another, role=role, even_if_known=True)
+                    second.api().post("enrollments", consent=another, role=role, even_if_known=True, even_if_revoked=True)
 
     def remember(self, key, sponsor, guardians):
         self.keys.append(key)
