@@ -102,3 +102,5 @@ Three demands cannot all hold: a tablet adds a bounded number of bytes (promise 
 Let a device keep b bits about a full tablet, and be shown n new subkeys. To deny none of them, and yet all but a share e of the strangers, takes about n log2(1/e) bits, whatever the filter. The thief chooses n. A filter would only move the bound, and would not help with the subkeys that a peer holds back.
 So either some such subkey is denied, or a tablet can have nearly every unknown key refused. The first was kept: it lets nobody in, and touches only the keys of a tablet that is beyond its allowance. `nor_is_one_of_more_subkeys_…` itself demands both the refusal and the stranger's denial.
 An independent check agrees with this argument, by reading. It forces some bound, and not one as low as eight.
+
+**Refusing instead was built and rejected** (`bug-16-refuse-unknown-keys.patch`). It refuses every unknown key while any device's subtree is full. One stolen tablet with 8 MB of junk then stops that answer on every device that its junk reaches, until it is revoked. `a_stolen_tablet_stops_no_answer_outside_…` fails with it, and so do four tests of `denials.rs`, the marked one among them.
