@@ -4,6 +4,7 @@
 //! change is wrong. A new version of a format gets a file of its own beside it, from
 //! `cargo test -p meetsync --test library -- --ignored freeze_facts`. The protocol is in `wire`.
 
+mod awaited;
 mod conversion;
 mod migration;
 mod obsolete;
