@@ -57,10 +57,16 @@ pub fn read(bytes: &[u8]) -> Result<String> {
     let unreadable = |error| Failure::Usage(format!("the image cannot be read ({error}); copy it again"));
     let image = image::load_from_memory(bytes).map_err(unreadable)?.into_luma_alpha8();
     // The dark squares may be what is transparent.
-    let without_alpha = || image.pixels().any(|pixel| pixel[1] == 0).then(|| imageops::grayscale(&image));
+    let on_black = || {
+        image.pixels().any(|pixel| pixel[1] == 0).then(|| {
+            let mut laid = on_white(&image, true);
+            imageops::invert(&mut laid);
+            laid
+        })
+    };
     let shades = || {
         let laid = [false, true].into_iter().map(|is_inverted| on_white(&image, is_inverted));
-        laid.chain(std::iter::once_with(without_alpha).flatten())
+        laid.chain(std::iter::once_with(on_black).flatten())
     };
     let codes = shades().flat_map(search).next().ok_or_else(|| {
         Failure::usage(
@@ -73,11 +79,11 @@ pub fn read(bytes: &[u8]) -> Result<String> {
     if !codes.iter().all_equal() || std::panic::catch_unwind(has_another).unwrap_or(false) {
         return Err(Failure::usage("the image has several QR codes; crop it to one"));
     }
-    Ok(codes[0].clone())
+    Ok(codes.into_iter().flatten().next().unwrap_or_default())
 }
 
 /// The codes at each size at which any can be read.
-fn search(image: GrayImage) -> impl Iterator<Item = Vec<String>> {
+fn search(image: GrayImage) -> impl Iterator<Item = Vec<Option<String>>> {
     let (width, height) = image.dimensions();
     let times = ENLARGED_PIXELS / width.max(height).max(1);
     let enlarged =
@@ -103,7 +109,7 @@ fn on_white(image: &GrayAlphaImage, is_inverted: bool) -> GrayImage {
 }
 
 /// It shrinks the image only when asked for the next size: for a large photo, that takes more memory than is allowed.
-fn codes_at_each_size(mut image: GrayImage) -> impl Iterator<Item = Vec<String>> {
+fn codes_at_each_size(mut image: GrayImage) -> impl Iterator<Item = Vec<Option<String>>> {
     std::iter::once(codes_in(&image)).chain(std::iter::from_fn(move || {
         let (width, height) = (shrunk(image.width()), shrunk(image.height()));
         (width.min(height) >= MIN_PIXELS).then(|| {
@@ -118,11 +124,29 @@ fn shrunk(pixels: u32) -> u32 {
     pixels - pixels / 6
 }
 
-fn codes_in(image: &GrayImage) -> Vec<String> {
+/// If any can be read, each other that lies apart from those is `None`.
+fn codes_in(image: &GrayImage) -> Vec<Option<String>> {
     let grey = |x, y| image.get_pixel(x as u32, y as u32)[0];
     let mut prepared =
         rqrr::PreparedImage::prepare_from_greyscale(image.width() as usize, image.height() as usize, grey);
-    prepared.detect_grids().iter().filter_map(|grid| grid.decode().ok()).map(|(_, text)| text).collect()
+    let grids = prepared.detect_grids();
+    let (read, unread): (Vec<_>, Vec<_>) = grids
+        .iter()
+        .map(|grid| grid.decode().map(|(_, text)| (grid.bounds, text)).or(Err(grid.bounds)))
+        .partition_result();
+    // The squares within a dense code can look like the corners of another.
+    let is_apart = |corners: &&_| !read.is_empty() && read.iter().all(|(other, _)| !overlap(corners, other));
+    let apart = unread.iter().filter(is_apart).map(|_| None);
+    read.iter().map(|(_, text)| Some(text.clone())).chain(apart).collect()
+}
+
+/// Whether the upright rectangles around two codes do.
+fn overlap(one: &[rqrr::Point; 4], other: &[rqrr::Point; 4]) -> bool {
+    let along = |axis: fn(&rqrr::Point) -> i32| {
+        one.iter().map(axis).min() <= other.iter().map(axis).max()
+            && other.iter().map(axis).min() <= one.iter().map(axis).max()
+    };
+    along(|point| point.x) && along(|point| point.y)
 }
 
 #[cfg(test)]

@@ -48,10 +48,14 @@ pub fn find(message: &str) -> Result<Option<String>, TicketError> {
     let (body, end) = body_at(body_start);
     let end = end.unwrap_or(body.len());
     // A ticket that has lost its prefix is known by its version and its checksum.
-    let beside = (0..start).chain(body_start + end..letters.len()).filter(|at| has_version(&letters[*at..]));
-    let mut tries = beside.take(MAX_LETTERS_TRIED / letters.len()).chain([body_start + end]);
+    let mut beside =
+        (0..start).chain(body_start + end..letters.len()).filter(|at| has_version(&letters[*at..]));
+    let mut tries = beside.by_ref().take(MAX_LETTERS_TRIED / letters.len()).chain([body_start + end]);
     if tries.any(|at| body_at(at).1.is_some()) {
         return Err(TicketError::Several);
+    }
+    if beside.next().is_some() {
+        return Err(TicketError::TooMuchBeside);
     }
     Ok(Some([&lower[start..body_start], &body[..end]].concat()))
 }

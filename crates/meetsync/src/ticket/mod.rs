@@ -49,6 +49,9 @@ pub enum TicketError {
     /// To take only one of them might drop a revocation.
     #[error("this holds more than one `{PREFIX}KIND:` text; give each by itself")]
     Several,
+    /// The message has too much other text to be searched for a second ticket.
+    #[error("it has so much other text that it may hold more than one ticket; give just the ticket")]
+    TooMuchBeside,
     /// The ticket of this kind was copied wrongly.
     #[error("the {0} is damaged or cut short; copy it again")]
     Damaged(&'static str),

@@ -52,7 +52,6 @@ class TwoRevocations(ProcessTest):
         (self.home / "message").write_text(f"{keys}{first}\nAfter that, ASK AT THE DEPOT.")
         self.depot.ok("import", self.home / "message")
 
-    @known_issue(2723, "'more than one' not found")
     def test_nor_behind_much_other_base64(self):
         first, second = (self.root.ok("export", "--urgent", "--key", key)["bundle"] for key in self.keys)
         (self.home / "message").write_text("AwAA\n" * 20_000 + f"{first}\nand\n{second.split(':')[1]}")
@@ -64,7 +63,6 @@ class TwoRevocations(ProcessTest):
         (self.home / "message").write_text(f"{tags}{first}\nand\n{second.split(':')[1]}")
         return self.depot.run("import", self.home / "message")
 
-    @known_issue(2460, "'more than one' not found")
     def test_nor_behind_a_list_of_asset_tags(self):
         self.assertIn("more than one", self.import_two_behind_asset_tags(2000).stderr)
 
@@ -96,7 +94,6 @@ class TwoRevocations(ProcessTest):
         width = max(map(len, rows))
         return self.scan([row + [CLEAR_WHITE] * (width - len(row)) for row in rows])
 
-    @known_issue(2462, "several QR codes")
     def test_an_erased_code_does_not_count(self):
         done = self.scan_beside_erased(CLEAR_BLACK)
         self.assertEqual(done.returncode, YES, done.stderr)
@@ -121,7 +118,6 @@ class TwoRevocations(ProcessTest):
                 width = max(map(len, rows))
                 self.assertIn("several QR codes", self.scan([row + [WHITE] * (width - len(row)) for row in rows]).stderr)
 
-    @known_issue(2715, "'several QR codes' not found")
     def test_nor_if_the_second_cannot_be_read(self):
         first, second = (self.code(key, 6) for key in self.keys)
         second[90:-90] = [[WHITE] * len(row) for row in second[90:-90]]
@@ -169,7 +165,6 @@ class Admins(ProcessTest):
         self.root.run("enroll-all", self.home / "requests", self.home / "sheet", "--new-teams", "--even-if-stale", "--yes")
         return self.root.standing(device.key)
 
-    @known_issue(2461, "it is enrolled")
     def test_nor_if_the_words_are_joined(self):
         self.assertEqual(self.standing_after_a_sheet_with("TeamName"), "unknown", "it is enrolled")
 

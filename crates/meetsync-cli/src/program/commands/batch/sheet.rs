@@ -58,7 +58,7 @@ pub fn read(path: &Path) -> Result<Sheet> {
     if let Some(twice) = heads.iter().duplicates().find(|head| COLUMNS.contains(&head.as_str())) {
         return Err(bad(&format!("row {} names the column `{twice}` twice", header.number)));
     }
-    if let Some((head, column)) = misspelt(&heads) {
+    if let Some((head, column)) = misspelt(&header.cells) {
         return Err(Failure::Usage(format!(
             "nothing was signed, since the column `{head}` may be meant as `{column}`; correct it, or give it a name \
              that is less alike"
@@ -97,12 +97,17 @@ pub fn read(path: &Path) -> Result<Sheet> {
     Ok(Sheet { rows, has_title, other_columns: others.collect() })
 }
 
-/// A heading that is one slip away from a column that the sheet lacks, or has it as a word, and that column.
-fn misspelt(heads: &[String]) -> Option<(&String, &'static str)> {
-    let lacking = COLUMNS.into_iter().filter(|column| !heads.iter().any(|head| head == column));
-    heads.iter().cartesian_product(lacking).find(|(head, column)| {
-        let mut words = head.split(|letter: char| !letter.is_alphabetic());
-        strsim::osa_distance(head, column) == 1 || words.any(|word| word.trim_end_matches('s') == *column)
+/// A heading that is one slip away from a column that the sheet lacks, or contains it, and that column. `key` is part of
+/// too many words, so it counts only where no small letter but an `s` follows.
+fn misspelt(heads: &[String]) -> Option<(String, &'static str)> {
+    let lacking =
+        COLUMNS.into_iter().filter(|column| !heads.iter().any(|head| head.to_lowercase() == *column));
+    heads.iter().cartesian_product(lacking).find_map(|(head, column)| {
+        let lower = head.to_ascii_lowercase();
+        let ends_a_word =
+            |at: usize| !head[at + column.len()..].trim_start_matches('s').starts_with(char::is_lowercase);
+        let contains = lower.match_indices(column).any(|(at, _)| column != "key" || ends_a_word(at));
+        (contains || strsim::osa_distance(&lower, column) == 1).then_some((lower, column))
     })
 }
 
