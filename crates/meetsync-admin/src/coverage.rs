@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Conflict, DeviceExt, KeySummary};
 
 const TEAMS_LISTED: usize = 24;
-const CONFLICTS_IN_TEAM: usize = 4;
+const SETTLED_CONFLICTS: usize = 4;
 
 /// The oldest agreement that an answer rests on. The answer says nothing of what has been signed since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,8 +74,11 @@ pub struct TeamView {
     pub roster: Option<InForce>,
     /// One for each member of the roster.
     pub members: Vec<KeySummary>,
-    /// The first few, highest version first.
+    /// Highest version first: those above the roster in force, or else the first few.
     pub conflicts: Vec<Conflict>,
+    /// More lists may be in conflict above the roster than are given, so any member may have been dropped unseen.
+    #[serde(default)]
+    pub has_more_lists: bool,
     /// Names the roster and the conflicts above it. Give it back with an edit.
     pub basis: Basis,
 }
@@ -108,8 +111,16 @@ pub fn team_view(device: &Device, team: Scope) -> Result<TeamView, Error> {
     let inspector = device.inspect()?;
     let RosterToEdit { in_force: roster, basis, .. } = inspector.roster_to_edit(&team)?;
     let members = inspector.summaries(roster.as_ref().map_or(&[], |roster| &roster.members))?;
-    let conflicts = inspector.conflicts(&team, CONFLICTS_IN_TEAM)?;
-    Ok(TeamView { team, stale, member_stale, agreed, roster, members, conflicts, basis })
+    let is_open = |one: &Conflict| Some(one.version) > roster.as_ref().map(|roster| roster.version);
+    let mut conflicts = inspector.conflicts(&team, SETTLED_CONFLICTS)?;
+    if conflicts.len() == SETTLED_CONFLICTS && conflicts.iter().all(is_open) {
+        conflicts = inspector.conflicts(&team, RosterToEdit::MAX_VERSIONS + 1)?;
+        conflicts.retain(is_open);
+    }
+    let has_more_lists = conflicts.len() > RosterToEdit::MAX_VERSIONS
+        || conflicts.iter().any(|one| is_open(one) && one.documents.len() == Conflict::MAX_DOCUMENTS);
+    conflicts.truncate(RosterToEdit::MAX_VERSIONS);
+    Ok(TeamView { team, stale, member_stale, agreed, roster, members, conflicts, has_more_lists, basis })
 }
 
 fn team_coverage(device: &Device, team: Scope) -> Result<TeamCoverage, Error> {

@@ -101,3 +101,22 @@ test("a removal is told from an addition when no version is in force", async () 
   assert.equal(await noteOn(root, xavi.key), "One admin took it off");
   assert.equal(await noteOn(root, yan.key), "One admin added it");
 });
+
+for (const [versions, advice] of [
+  [5, "Those on every list"],
+  [65, "too many lists"],
+])
+  test(`a member who was removed in the lowest of ${versions} versions in conflict is not ticked`, async () => {
+    const { root, alma, tablets, gather, edit } = await team(false);
+    edit(alma, "remove", tablets[0]);
+    for (let version = 2; version < 2 + versions; version++)
+      for (const other of [root, alma]) root.signRoster(TEAM, version, [...tablets, other]);
+    gather();
+
+    const page = await visit(browser, root.run("console").url);
+    await tap(page, "Settle it…");
+    await sees(page.getByRole("dialog"), advice);
+    const isTicked = (name) => page.getByRole("checkbox", { name }).isChecked();
+    assert.deepEqual([await isTicked("Tablet 1"), await isTicked("Tablet 2")], [false, versions === 5]);
+    await page.finish();
+  });

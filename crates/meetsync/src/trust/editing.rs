@@ -9,8 +9,6 @@ use super::{InForce, Trust};
 use crate::fact::{Basis, Key, Roster, Scope};
 use crate::store::{Result, RosterScan, Subtree};
 
-/// No admin is shown more versions in conflict than this.
-const MAX_VERSIONS: usize = 8;
 /// Only a thief gives a team more signers than this, and they stay in the store once it is revoked.
 const MAX_SIGNERS: usize = 4096;
 
@@ -26,6 +24,12 @@ pub struct RosterToEdit {
     pub basis: Basis,
 }
 
+impl RosterToEdit {
+    /// No admin is shown more versions in conflict than this, and the basis covers as many.
+    #[doc(hidden)]
+    pub const MAX_VERSIONS: usize = 64;
+}
+
 impl Trust<'_> {
     /// The basis covers versions and members, but not who signed them: a handover's copy changes nothing.
     pub fn roster_to_edit(&self, team: &Scope) -> Result<RosterToEdit> {
@@ -33,7 +37,9 @@ impl Trust<'_> {
         let version = in_force.as_ref().map(|roster| roster.version);
         let members = in_force.iter().flat_map(|roster| &roster.members).collect_vec();
         let mut in_conflict = Vec::new();
-        for (higher, listings) in self.window(self.view.rosters(team)?, u64::MAX, MAX_VERSIONS)? {
+        for (higher, listings) in
+            self.window(self.view.rosters(team)?, u64::MAX, RosterToEdit::MAX_VERSIONS)?
+        {
             if Some(higher) > version {
                 let lists = listings.iter().map(|listing| listing.members.to_vec()).sorted();
                 in_conflict.push((higher, lists.collect_vec()));

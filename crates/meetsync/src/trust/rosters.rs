@@ -70,6 +70,8 @@ pub struct ConflictCursor {
 }
 
 impl Conflict {
+    pub const MAX_DOCUMENTS: usize = super::window::MAX_DOCUMENTS;
+
     pub fn cursor(&self) -> ConflictCursor {
         ConflictCursor { team: self.team.clone(), version: self.version }
     }

@@ -10,7 +10,7 @@ use crate::store::{Listing, Result, RosterScan};
 /// The most versions that are held in memory at once.
 pub const MAX_WINDOW: usize = 16 * 1024;
 /// A window keeps no more lists of one version than this.
-const MAX_DOCUMENTS: usize = 8;
+pub const MAX_DOCUMENTS: usize = 8;
 
 /// Some of a team's live versions, each with its distinct lists of members.
 pub type VersionWindow = BTreeMap<u64, Vec<Listing>>;

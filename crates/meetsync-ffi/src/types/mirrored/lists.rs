@@ -123,6 +123,8 @@ struct TeamView {
     pub members: Vec<KeySummary>,
     /// The first few, highest version first.
     pub conflicts: Vec<Conflict>,
+    /// More lists may be in conflict above the roster than are given, so any member may have been dropped unseen.
+    pub has_more_lists: bool,
     /// Names the roster and the conflicts above it. Give it back with an edit.
     pub basis: Basis,
 }

@@ -52,14 +52,14 @@ export const editRoster = (team, earlier) =>
     const enrolled = (await devicesOf(team)).filter(({ standing }) => standing === "trusted").map(({ key }) => key);
     const [open] = (await get("conflicts", { team, unsettled: true, limit: 1 })).conflicts;
     const [boxes, flagged] = [new Map(), undoneKeys(open)];
-    const disputed = lists.flat().filter((key) => !lists.every((list) => list.includes(key)));
+    const disputed = lists.flat().filter((key) => view.has_more_lists || !lists.every((list) => list.includes(key)));
     const toDecide = [...new Set([...flagged, ...disputed])];
     const removed = await takenOff(view, toDecide);
     const line = ({ key, standing }) => {
       // Whoever one of the admins left out stays out, unless this one decides otherwise.
       const isAgreed = !toDecide.includes(key) && (lists[0] ?? inForce).includes(key);
-      const note =
-        toDecide.includes(key) && el("small", removed.has(key) ? "One admin took it off" : "One admin added it");
+      const why = removed.has(key) ? "One admin took it off" : "One admin added it";
+      const note = toDecide.includes(key) && !view.has_more_lists && el("small", why);
       const box = checkbox([who(key), note], { checked: earlier?.members.includes(key) ?? isAgreed });
       boxes.set(key, box.control);
       return el("li", box, standing !== "trusted" && standingBadge(standing));
@@ -76,10 +76,13 @@ export const editRoster = (team, earlier) =>
         [...boxes].filter(([, box]) => box.checked).map(([key]) => key),
         open && toDecide,
       );
+    const advice = view.has_more_lists
+      ? "There are too many lists to read, so nobody is ticked. Decide about everyone."
+      : "Those on every list are ticked. Decide about the others.";
     return [
       open && !lists.length && overridden(open),
       lists.length > 0
-        ? banner("warn", "Two admins changed it at once", "Those on every list are ticked. Decide about the others.")
+        ? banner("warn", "Two admins changed it at once", advice)
         : el("p", "Tick everyone who may act for this team."),
       list,
       finder(add),
