@@ -167,7 +167,8 @@ fn accept(context: &Context, args: &HandoverAccept, occasion: Occasion) -> Resul
             names.label(&leaver),
         )
     };
-    let Some(plan) = handover_plan::agreed(context, &args.plan, Copies::Anothers, plan, question)? else {
+    let Some(plan) = handover_plan::agreed(context, &args.plan, Copies::Leavers(leaver), plan, question)?
+    else {
         return Ok(Exit::Yes);
     };
     let done = client.take_over(leaver, plan.keys, plan.basis)?;

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use meetsync::fact::{Key, Roster};
-use meetsync::{DisputedMember, HandedEnrollment, Takeover};
+use meetsync::{DisputedMember, HandedEnrollment, Standing, Takeover};
 
 use super::describe::{self, MAX_SHOWN};
 use super::{Context, KeyNames};
@@ -17,7 +17,7 @@ const LOOK_FIRST: &str =
 /// Whose facts a plan copies.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Copies {
-    Anothers,
+    Leavers(Key),
     OwnCutOff,
 }
 
@@ -30,7 +30,18 @@ pub fn agreed(
     question: impl FnOnce(&str) -> String,
 ) -> Result<Option<Takeover>> {
     let names = context.names();
-    plan.leave_out(&context.keys(&args.except)?);
+    let (except, planned) = (context.keys(&args.except)?, plan.keys.clone());
+    plan.leave_out(&except);
+    for key in &except {
+        if !stays_behind(context, *key, &except, &planned, copies)? {
+            return Err(Failure::Usage(format!(
+                "nothing was signed, since --except cannot leave out {}: it is below a key that is not left out, or \
+                 has been handed over already, or is no part of this plan. Revoke it, or leave out its sponsor, or run \
+                 this without that --except",
+                names.label(key)
+            )));
+        }
+    }
     let listing = listing(&names, &plan);
     if args.dry_run {
         let except = if args.except.is_empty() { "" } else { "the same --except and " };
@@ -50,6 +61,38 @@ pub fn agreed(
         context.output.confirm(&question(&listing))?;
     }
     Ok(Some(plan))
+}
+
+/// A key that is handed over signs its own enrollments again by itself, whatever the plan has left out.
+fn stays_behind(
+    context: &Context,
+    key: Key,
+    except: &[Key],
+    planned: &[Key],
+    copies: Copies,
+) -> Result<bool> {
+    let mut client = context.client()?;
+    let (own, explained) = (client.status()?.device.key, client.explain(key, None)?);
+    if explained.standing == Standing::Revoked {
+        return Ok(true);
+    }
+    let author = if let Copies::Leavers(leaver) = copies { leaver } else { own };
+    let mut is_below = false;
+    for chain in &explained.chains {
+        let keys = chain.links.iter().map(|link| link.key).collect_vec();
+        let is_handed_over = chain.live && keys.contains(&own) && (own == author || !keys.contains(&author));
+        // A key that was taken over before is in the plan for its new terms, and those can be left out.
+        if is_handed_over && !planned.contains(&key) {
+            return Ok(false);
+        }
+        if let Some((_, child)) = keys.iter().tuple_windows().find(|(sponsor, _)| **sponsor == author) {
+            if !except.contains(child) {
+                return Ok(false);
+            }
+            is_below = true;
+        }
+    }
+    Ok(is_below)
 }
 
 pub fn how_to_decide(names: &KeyNames, DisputedMember { team, key }: &DisputedMember) -> String {

@@ -222,21 +222,14 @@ fn shown_again(mut last: WholeRequest, args: &Join) -> WholeRequest {
     last
 }
 
-/// Shows what will end. Only the key of a request that has come to nothing goes without a question.
-fn agree(
-    context: &Context,
-    args: &Join,
-    MovePlan { standing, used_as, subkeys, risks }: &MovePlan,
-) -> Result<()> {
+/// Shows what will end. Even a key that was never enrolled may have been named as a guardian.
+fn agree(context: &Context, args: &Join, MovePlan { standing, subkeys, risks, .. }: &MovePlan) -> Result<()> {
     if let Some((hash, ticked)) = &args.shown
         && (*hash != Join::hash_of(subkeys) || risks.iter().any(|risk| !ticked.contains(risk)))
     {
         return Err(Failure::usage(
             "this device's subkeys or risks have changed meanwhile, so nothing was done; scan the invitation again",
         ));
-    }
-    if *used_as == KeyUse::Unused && risks.is_empty() {
-        return Ok(());
     }
     let mut lines = vec![format!(
         "As far as this device knows, its key is {}. Its secret will be ERASED NOW, also if the request is refused. \

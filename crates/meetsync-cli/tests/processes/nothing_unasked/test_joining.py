@@ -17,7 +17,7 @@ class SecondJoin(ProcessTest):
         tablet.ok("join", (other if first_invitation_is_wrong else admin).ok("invite")["invitation"])
         # Its service runs. Any command that opens the store does as well.
         tablet.serve()
-        request = tablet.ok("join", admin.ok("invite")["invitation"])["request"]
+        request = tablet.ok("join", admin.ok("invite")["invitation"], "--yes")["request"]
         tablet.address = tablet.ok("status")["listen"]
         admin.ok("enroll", request, "--yes", "--team", "north/t", "--new-team")
         mate = admin.sponsor("mate", "--team", "north/t").serve()

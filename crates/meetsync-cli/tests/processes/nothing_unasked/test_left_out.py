@@ -1,0 +1,30 @@
+"""A key that a person leaves out of a handover stays behind, and no secret is erased without a question."""
+
+import unittest
+
+from test_handover_limits import TEAM, Region
+
+
+class LeftOut(Region):
+    def test_except_is_refused_for_a_key_that_its_sponsor_would_bring_along(self):
+        ivo = self.admin(self.dana, "ivo", TEAM)
+        odd, waiting = ivo.sponsor("odd").key, self.dana.sponsor("waiting").key
+        self.gather(ivo)
+        self.consent(ivo)
+        accept = "handover", "accept", self.dana.key, "--yes"
+        self.assertIn("cannot leave out", self.omar.run(*accept, "--except", odd).stderr)
+        self.assertEqual(self.omar.ok(*accept, "--except", odd, "--except", ivo.key)["keys"], [])
+        self.assertEqual(self.omar.ok(*accept, "--except", waiting)["keys"], [ivo.key])
+        for too_late in odd, ivo.key:
+            self.assertIn("cannot leave out", self.omar.run(*accept, "--except", too_late).stderr)
+
+    def test_a_second_join_asks_since_the_key_may_be_a_guardians(self):
+        ana, _ = self.dana.request("ana")
+        named, join = ana.key, ("join", self.omar.ok("invite")["invitation"])
+        self.assertIn("guardian", ana.run(*join).stderr)
+        self.assertEqual(ana.key, named)
+        self.assertNotEqual(ana.ok(*join, "--yes")["key"], named)
+
+
+if __name__ == "__main__":
+    unittest.main()
