@@ -29,3 +29,11 @@ A trial made a root's `status` look for a word below every admin and device, as 
 | below every device too | 364,200 | 1,351 | 1.1 s |
 
 The last is the remedy's cost once every team has had a move, since the search skips teams with no word. The publishing itself was not built.
+
+## How it ended
+
+**Fixed.** A running device now publishes its trail itself (`Device::pass_on_earlier_keys`), if an earlier key is trusted and no live sponsor has named it. It is the same kind of fact as a sponsor's word, so release 0.2.0 forwards it. An admin's `status` finds it through the index of who has signed such kinds, and so reads no device that has said nothing. Only a device's first word on itself counts there, so a stolen tablet cannot crowd out others.
+
+It costs one small fact, only where the word was missing. The further reads of `status` were not measured. A partial device no longer calls a list of earlier keys complete unless it keeps that device's scope.
+
+A device with no daemon publishes nothing, and an app must call `pass_on_earlier_keys`, since only it has the request.

@@ -20,4 +20,10 @@ That request repeats the trail, and the second sponsor passes it on as any spons
 
 ## On the real program
 
-Still open where the second sponsor gets only a consent, as through `POST /v1/consents`. The marked test is in `test_taken_on_trust.py`.
+Still open where the second sponsor gets only a consent, as through `POST /v1/consents`. The test is in `test_taken_on_trust.py`.
+
+## How it ended
+
+**Fixed.** The device [publishes the trail itself](bug-1015-a-request-without-its-trail.md#how-it-ended) once it has heard that the first sponsor has fallen.
+
+The test now lets the tablet meet the root. Until a meeting, the admins hold a bare consent and nothing else, just as they would for a device that never had another key, so none can name one.

@@ -24,4 +24,8 @@ A request carries only 1 KB of those revocations, and the guide could be read as
 
 `/v1/move-plan` and `plan_move` refuse those moves. An app that does not pass its `device` still gets no guard, since only the store knows any of this.
 
-That is open, and `test_nor_if_the_app_leaves_its_device_out` is its marked test.
+`test_nor_if_the_app_leaves_its_device_out` showed that.
+
+## Since then
+
+Without its `device`, an app must now give the old key's `last_request`. That shows that the key is no root, and which network it is in. Only the store knows of a fallen sponsor, so that guard still needs the device. An app that gave neither is refused until it gives one. The test has lost its mark, and two others now pass their device.

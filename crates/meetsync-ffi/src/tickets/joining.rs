@@ -110,7 +110,7 @@ impl Signer {
     /// move or a rescue, show `Device.plan_move` first. Then give the `old` key, the `last_request` that this made, and
     /// the `device` itself, still open, whose subkeys this revokes. Save the new key with its request, and erase the old.
     /// Then open the same folder with `Device.open_invited`: only that holds all those revocations.
-    /// Without the device, the old key counts as an admin's, and so needs a revocation of its own.
+    /// Without the device it needs `last_request`, and the old key counts as an admin's, which needs a revocation of its own.
     // `give_up_key`: off by default, since an erased secret is gone for good. It goes on despite the plan's risks (no
     // gain to measure): use it once the user has seen them. See journal/one-secret.md.
     #[uniffi::method(default(
@@ -135,6 +135,15 @@ impl Signer {
             let last = last_request.as_deref().map(WholeRequest::read).transpose()?;
             if device.as_ref().is_some_and(|device| device.key() != old.key()) {
                 return Err(MeetsyncError::invalid("the device must be open with the old key"));
+            }
+            if device.is_none() {
+                // A root has made no request, and any other key's names its network.
+                let own = last.as_ref().filter(|last| last.request.consent.key == old.key()).ok_or_else(|| {
+                    MeetsyncError::invalid("give the `device`, or the `last_request` of the old key, so that it is not erased for nothing")
+                })?;
+                if invitation.ticket.sponsor_in(own.request.network)? == old.key() {
+                    return Err(meetsync::Error::from(meetsync::CallerError::UnfitSponsor(sponsor)).into());
+                }
             }
             let plan = |device: &Device| device.agreed_move(&invitation, last.as_ref(), give_up_key);
             let used_as = device.as_deref().map(plan).transpose()?.map_or(KeyUse::Admin, |plan| plan.used_as);
@@ -206,6 +215,12 @@ impl Device {
             return Err(Error::from(meetsync::CallerError::ScopeNeeded).into());
         }
         Ok(self.inner()?.enroll_request(&whole, terms, when_stale(even_if_stale))?.into())
+    }
+
+    /// Tells the admins of this device's trusted earlier keys, if no sponsor has. After a move or a rescue, call it at each
+    /// start and after meetings, with the request that its key has made. It says whether it has signed.
+    pub fn pass_on_earlier_keys(&self, last_request: String) -> Result<bool> {
+        Ok(self.inner()?.pass_on_earlier_keys(&WholeRequest::read(&last_request)?)?)
     }
 
     /// What would end if this device took a new key for that invitation. `last_request` is the one that its key has made.

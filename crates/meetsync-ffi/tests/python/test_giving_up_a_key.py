@@ -2,7 +2,6 @@
 
 import shutil
 
-from known_issues import known_issue
 from meetsync import (
     AppError,
     Device,
@@ -75,7 +74,6 @@ class GivingUp(NetworkTest):
         foreign = self.keep(Device.found(self.folder("foreign"), new_signer()))
         self.assert_refused(*self.member(self.root), foreign, "another network")
 
-    @known_issue(2024, "MeetsyncError not raised")
     def test_nor_if_the_app_leaves_its_device_out(self):
         foreign = self.keep(Device.found(self.folder("foreign"), new_signer()))
         _, old = self.member(self.root)

@@ -132,7 +132,8 @@ class FoundedByTheProgram(NetworkTest):
 
     def test_an_app_gives_a_rescued_admin_no_scope_unasked(self):
         admin, _, _ = self.app("admin", "--role", "admin")
-        request = new_signer().request(Invitation.read(admin.invite()), old=self.app("phone")[1])
+        phone, old, _ = self.app("phone")
+        request = new_signer().request(Invitation.read(admin.invite()), old=old, device=phone)
         with self.assertRaises(MeetsyncError):
             admin.enroll_request(request, Role.ADMIN, even_if_stale=True)
         admin.enroll_request(request, Role.ADMIN, "north", even_if_stale=True)
@@ -140,9 +141,10 @@ class FoundedByTheProgram(NetworkTest):
     def test_an_app_is_rescued_and_keeps_its_folder(self):
         (phone, old, _), new = self.app("phone"), new_signer()
         self.hq("revoke", "phone", "--yes")
-        phone.shut_down()
         invitation = Invitation.read(self.invitation)
-        rescue = "enroll", new.request(invitation, old=old), "--even-if-stale", "--yes"
+        request = new.request(invitation, old=old, device=phone)
+        phone.shut_down()
+        rescue = "enroll", request, "--even-if-stale", "--yes"
         self.assertIn("its thief", self.hq(*rescue, status=2)["error"]["message"])
         self.hq(*rescue, "--even-if-revoked")
         phone = self.keep(Device.open_invited(self.folder("phone"), new, invitation))

@@ -119,7 +119,7 @@ impl Word {
 }
 
 impl Trust<'_> {
-    /// The proved earlier keys of the device with `key`, the latest first. Only a key's own sponsors can speak of it, and
+    /// The proved earlier keys of the device with `key`, the latest first. Only a key and its own sponsors can speak of it, and
     /// their word stands when they are cut off.
     pub(crate) fn earlier_keys(&self, held: &Holdings, key: &Key) -> Result<Findings<EarlierKey>> {
         let (mut found, mut searched) = (vec![EarlierKey { key: *key, was_admin: false }], 0);
@@ -142,8 +142,11 @@ impl Trust<'_> {
             } else {
                 others.and(self.words_on(held, &later)?)
             };
-            for sponsor in in_fair_order(sponsors, 1, |chain| (chain, 1)).iter().take(MAX_SPONSORS) {
-                let words = Word::positions(&self.view, sponsor)?;
+            let mut signers = in_fair_order(sponsors, 1, |chain| (chain, 1));
+            signers.truncate(MAX_SPONSORS);
+            signers.extend(signers.iter().map(|sponsor| sponsor.child(later)).collect_vec());
+            for signer in &signers {
+                let words = Word::positions(&self.view, signer)?;
                 if words.len() >= MAX_READ_EACH {
                     others = Err(Gap::TooMuchToRead);
                 }
@@ -159,12 +162,13 @@ impl Trust<'_> {
         Ok(Findings { found: found.split_off(1), others })
     }
 
-    /// Whether the words of all the sponsors of `key` are held. An unknown key may be a subkey in any scope.
+    /// Whether the words of `key` and of all its sponsors are held. An unknown key may be a subkey in any scope.
     fn words_on(&self, held: &Holdings, key: &Key) -> Result<Absence> {
         let mut absence = held.within(&Scope::ALL);
         if absence == Err(Gap::NotKept) {
-            for sponsor in self.grants(key)?.iter().map(|grant| &grant.chain).unique() {
-                for signer in self.grants(sponsor.last().unwrap_or(key))? {
+            let own = self.grants(key)?;
+            for speaker in own.iter().filter_map(|grant| grant.chain.last()).chain([key]).unique() {
+                for signer in self.grants(speaker)? {
                     absence = held.statements_of(&signer);
                     if absence.is_err() {
                         return Ok(absence);
@@ -176,7 +180,7 @@ impl Trust<'_> {
     }
 
     /// The first of each kind to have come, whatever the sponsor's thief has added.
-    fn first_word(&self, words: Vec<Position>, new: Key) -> Result<Vec<Step>> {
+    pub(crate) fn first_word(&self, words: Vec<Position>, new: Key) -> Result<Vec<Step>> {
         let (mut steps, mut kinds) = (Vec::new(), Vec::new());
         for at in words {
             if let Some(word) = Word::read(self.view.read(at)?.fact.body())

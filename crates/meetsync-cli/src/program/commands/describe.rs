@@ -17,8 +17,7 @@ use crate::failure::Failure;
 /// As many as a person takes in at a glance.
 pub const MAX_SHOWN: usize = 8;
 /// Of an unknown key that [is not new](meetsync::RequestReview::is_new).
-pub const NOT_NEW: &str =
-    "is not known here, but its request or a roster shows that it is not new, so it may have been cut off";
+pub const NOT_NEW: &str = "is not known here, but its request, a roster or its device's later key shows that it is not new, so it may have been cut off";
 
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })

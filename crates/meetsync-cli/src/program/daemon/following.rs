@@ -1,4 +1,4 @@
-//! Signs what a device signs unasked: its bulletins, and after a handover above it, its enrollments and rosters again.
+//! Signs what a device signs unasked: its bulletins, its earlier keys, and after a handover above it, its enrollments and rosters again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +24,28 @@ pub async fn run(node: Arc<Node>) {
         let used = threads::run(move || with_core_time(|| sign_what_is_due(&device)).1).await;
         node.worked.notify_one();
         sleep(LEAST_REST.max(used.unwrap_or_default() * REST_PER_WORK)).await;
+    }
+}
+
+/// The daemon starts again whenever it gets another key, so the request is read once.
+pub async fn pass_on_earlier_keys(node: Arc<Node>) {
+    let Some(last) = node.folder.last_request().ok().flatten().filter(|last| !last.earlier_keys().is_empty())
+    else {
+        return std::future::pending().await;
+    };
+    let (last, mut changes) = (Arc::new(last), node.changes());
+    loop {
+        let (device, last) = (node.device.clone(), last.clone());
+        let pass_on = move || match device.pass_on_earlier_keys(&last) {
+            Ok(false) => {}
+            Ok(true) => tracing::info!("named its earlier keys, since no sponsor has"),
+            Err(error) => tracing::debug!(%error, "could not name its earlier keys, and will try again"),
+        };
+        let used = threads::run(move || with_core_time(pass_on).1).await;
+        sleep(used.unwrap_or_default() * REST_PER_WORK).await;
+        if changes.changed().await.is_err() {
+            return;
+        }
     }
 }
 

@@ -149,6 +149,7 @@ async fn run(
     tasks.spawn(kiss::run(node.clone()));
     tasks.spawn(maintenance::run(node.clone()));
     tasks.spawn(following::run(node.clone()));
+    tasks.spawn(following::pass_on_earlier_keys(node.clone()));
     tasks.spawn(memory::release_when_idle(node.clone()));
     let answering = tasks.spawn(meetings::meet_callers(node.clone()));
     let accepting = tasks.spawn(meetings::accept(node.clone(), peers));

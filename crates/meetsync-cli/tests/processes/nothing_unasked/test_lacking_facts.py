@@ -81,7 +81,6 @@ class OtherKeys(TwoRegions):
         preview = self.root.run("--json", "revoke", self.old, "--preview")
         self.assertIn(self.new, preview.stderr)
 
-    @known_issue(2555, "it says that there is none")
     def test_a_list_is_not_complete_if_a_compaction_dropped_the_new_key(self):
         self.move_south(None)
         self.root.ok("revoke", "sam", "--yes")

@@ -4,7 +4,6 @@ import base64
 import unittest
 import zlib
 
-from known_issues import known_issue
 from one_secret import put_aside, replaced, secrets
 from support import ERROR, YES, comes_to_hold
 from test_handover_limits import TEAM, Region, brought_back, running, sign_as_shown
@@ -212,7 +211,6 @@ class RequestWithoutItsTrail(Region):
         self.gather()
         self.assertEqual(replaced(self.root), {self.old})
 
-    @known_issue(1015, "replaced(self.root)")
     def test_an_admin_is_told_although_the_trail_was_cut_off(self):
         self.assertEqual(replaced(self.root), {self.old})
 

@@ -5,7 +5,7 @@ import unittest
 
 from known_issues import known_issue
 from one_secret import ask, replaced
-from support import ProcessTest
+from support import ProcessTest, comes_to_hold
 from test_handover_limits import Region, running
 from test_passing_on import post
 
@@ -28,7 +28,6 @@ class UnseenKeys(Region):
     def test_a_handover_with_yes(self):
         self.assert_no_puppet_outlasts_the_leaver(gives_the_code=False)
 
-    @known_issue(1018, "no admin is shown the old key")
     def test_a_second_sponsor_is_given_only_a_consent(self):
         tablet = running(self.omar, "tablet")
         self.gather(tablet)
@@ -39,10 +38,10 @@ class UnseenKeys(Region):
         consent = post(tablet, "consents", invitation=self.sam.ok("invite")["invitation"], owner_agrees=True, even_if_stale=True)
         post(self.sam, "enrollments", consent=consent, role="device", even_if_known=True)
         self.sam.meet(self.root)
+        comes_to_hold(lambda: (tablet.meet(self.root), replaced(self.root))[1])
         self.assertEqual([self.root.standing(key) for key in (old, tablet.key)], ["trusted"] * 2)
         self.assertEqual(replaced(self.root), {old}, "no admin is shown the old key")
 
-    @known_issue(2651, "its secret is gone")
     def test_a_request_that_a_later_one_has_made_void(self):
         tablet, void = self.dana.request("tablet")
         given_up = tablet.key

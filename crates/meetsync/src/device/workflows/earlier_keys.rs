@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::{Device, Error, RevocationPlan};
 use crate::fact::{Body, Fact, Key};
+use crate::ticket::WholeRequest;
 pub use crate::trust::earlier_keys::EarlierKey;
 use crate::trust::earlier_keys::Word;
 use crate::trust::{Findings, Holdings, Trust};
@@ -53,6 +54,44 @@ impl Device {
             self.revoke(&plan, Vec::new())?;
         }
         self.unrevoked_earlier_keys(key)
+    }
+
+    /// Tells the admins of a trusted earlier key that `last`, the request of this device's key, names, unless a live fact
+    /// does so already. Its sponsor may have got the request without those keys, or have fallen. Call it after the store
+    /// has changed. It says whether it has signed.
+    pub fn pass_on_earlier_keys(&self, last: &WholeRequest) -> Result<bool, Error> {
+        let (trust, own) = (self.trust()?, self.key());
+        let Some(word) =
+            last.word().filter(|word| word.new_key() == own && last.request.network == self.network())
+        else {
+            return Ok(false);
+        };
+        let mut unnamed = Vec::new();
+        for step in word.steps() {
+            unnamed.extend(trust.looks_trusted(&step.proof.old)?.then_some(step.proof.old));
+        }
+        if unnamed.is_empty() {
+            return Ok(false);
+        }
+        let grants = trust.live_grants(&own)?;
+        for grant in &grants {
+            let said_by = |signer| trust.first_word(Word::positions(trust.view(), &signer)?, own);
+            let named = said_by(grant.chain.clone())?;
+            unnamed.retain(|old| named.iter().all(|step| step.proof.old != *old));
+            if unnamed.is_empty() {
+                return Ok(false);
+            }
+            // Only its first word counts, so a second would be for nothing.
+            for at in Word::positions(trust.view(), &grant.subtree())? {
+                if new_key_in(trust.view().read(at)?.fact.body()) == Some(own) {
+                    return Ok(false);
+                }
+            }
+        }
+        let Some(grant) = grants.iter().find(|grant| self.keeps(grant)) else { return Ok(false) };
+        let body = word.into_body(&trust)?;
+        drop(trust);
+        self.keep_all(&[self.sign(grant.id, body)?]).map(|()| true)
     }
 
     /// Fails unless a store that was converted from format 12 or 13 has noted that its own chain needs a second word.

@@ -9,6 +9,7 @@ use std::rc::Rc;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::earlier_keys::new_key_in;
 use crate::device::{Device, Error};
 use crate::fact::{Key, KeyUse, Role, Scope};
 use crate::store::address::Tier;
@@ -94,7 +95,11 @@ impl Device {
                 continue;
             }
             for (signer, word) in words {
-                if !trust.grants(&word.new_key())?.iter().any(|new| new.chain.last() == Some(&signer)) {
+                if !trust
+                    .grants(&word.new_key())?
+                    .iter()
+                    .any(|new| new.key == signer || new.chain.last() == Some(&signer))
+                {
                     continue;
                 }
                 if verified == MAX_VERIFIED {
@@ -113,10 +118,28 @@ impl Device {
         Ok(ReplacedKeys { keys, is_complete: others.is_ok() })
     }
 
+    /// Those of `keys` that have signed for a later one, as far as this device has heard.
+    pub(super) fn given_up(&self, keys: &[Key]) -> Result<HashSet<Key>, Error> {
+        let (held, trust) = (Holdings::of(self.store()), self.trust()?);
+        let Some(own) = trust.member_grant(&self.key())?.filter(|_| !keys.is_empty()) else {
+            return Ok(HashSet::new());
+        };
+        let Search { said, .. } = Search::run(&held, trust.view(), Reach::AdminsAnd(&own))?;
+        let is_proved = |key: &&Key| {
+            let mut words = said.get(*key).into_iter().flatten().take(MAX_FALSE_EACH);
+            words.any(|(_, word)| word.proved(self.network()).iter().any(|step| step.proof.old == **key))
+        };
+        Ok(keys.iter().filter(is_proved).copied().collect())
+    }
+
     fn keys_after(&self, mut found: Vec<Key>) -> Result<Findings<Key>, Error> {
         let held = Holdings::of(self.store());
         let trust = self.trust()?;
         let Search { said, mut others, .. } = Search::run(&held, trust.view(), Reach::Everyone)?;
+        // A compaction drops a fallen sponsor's word, and a handover can still bring back the key that it named.
+        if trust.view().was_rebuilt() && trust.view().has_revoked_admin()? {
+            others = Err(Gap::CutOff);
+        }
         let (given, mut searched, mut verified) = (found.len(), 0, 0);
         let mut false_by = HashMap::<Key, usize>::new();
         while let Some(&old) = found.get(searched) {
@@ -144,15 +167,18 @@ enum Unread {
         at: Position,
     },
     Facts(Vec<Position>),
+    /// Of such a one, only the first word on its own earlier keys counts.
+    Member(Subtree),
+    OwnWord(std::vec::IntoIter<Position>),
     /// They take turns, so that a thief's flood gets no more reads than its siblings do, until those are done.
     InTurn(VecDeque<Unread>),
 }
 
-/// Whose words are read. Devices outnumber admins, and speak only of subkeys.
+/// Whose words are read. Devices outnumber admins, and few have said anything.
 #[derive(Clone, Copy)]
 enum Reach<'a> {
     Everyone,
-    /// Only an admin has members below it, so a device reads just its own.
+    /// Leaves out other devices' words on subkeys. Only an admin has members below it, so a device reads just its own.
     AdminsAnd(&'a Grant),
 }
 
@@ -193,7 +219,8 @@ impl<'a> Search<'a> {
         if self.opened.insert(sponsor.clone()) {
             let facts = Word::positions(self.view, &sponsor)?;
             // Few devices have said anything, so most teams need not be gone through.
-            let is_worth_it = self.view.has_kinds_below(&sponsor)?;
+            let speakers = self.view.children_with_kinds(&sponsor, MAX_READ_EACH)?;
+            let is_worth_it = !speakers.is_empty();
             let enrolled = |role, most| match is_worth_it {
                 true => self.view.positions_ever_in(&Tier::Members.slots(&sponsor, role), most),
                 false => Ok(Vec::new()),
@@ -203,7 +230,8 @@ impl<'a> Search<'a> {
                 Reach::Everyone => enrolled(Role::Device, MAX_READ)?,
                 Reach::AdminsAnd(_) => Vec::new(),
             };
-            if facts.len().max(admins.len()) >= MAX_READ_EACH || devices.len() >= MAX_READ {
+            if facts.len().max(admins.len()).max(speakers.len()) >= MAX_READ_EACH || devices.len() >= MAX_READ
+            {
                 self.others = Err(Gap::TooMuchToRead);
             }
             // The oldest is read first, which is from before any theft.
@@ -211,7 +239,12 @@ impl<'a> Search<'a> {
             let unread = |at| Unread::Enrollment { sponsor: sponsor.clone(), at };
             parts.extend(admins.into_iter().sorted().map(unread));
             // All of them get one turn, lest they crowd out the admins.
-            parts.push_back(Unread::InTurn(devices.into_iter().sorted().map(unread).collect()));
+            parts.push_back(Unread::InTurn(match self.reach {
+                Reach::Everyone => devices.into_iter().sorted().map(unread).collect(),
+                Reach::AdminsAnd(_) => {
+                    speakers.into_iter().map(|key| Unread::Member(sponsor.child(key))).collect()
+                }
+            }));
         }
         Ok(Unread::InTurn(parts))
     }
@@ -222,6 +255,21 @@ impl<'a> Search<'a> {
             Unread::Enrollment { sponsor, at } => {
                 let Some(key) = self.view.read(*at)?.fact.subject() else { return Ok(false) };
                 *unread = self.open(sponsor.child(key))?;
+                Ok(true)
+            }
+            Unread::Member(member) => {
+                let Some(&key) = member.last() else { return Ok(false) };
+                let is_needed = !self.opened.contains(member) && !self.view.is_revoked(&key)?;
+                let words = if is_needed { Word::positions(self.view, member)? } else { Vec::new() };
+                *unread = Unread::OwnWord(words.into_iter());
+                Ok(true)
+            }
+            Unread::OwnWord(positions) => {
+                let Some(at) = positions.next() else { return Ok(false) };
+                let fact = self.view.read(at)?.fact;
+                if new_key_in(fact.body()) == Some(fact.author()) {
+                    *unread = Unread::Facts(vec![at]);
+                }
                 Ok(true)
             }
             Unread::Facts(positions) => {

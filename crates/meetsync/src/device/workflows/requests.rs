@@ -18,6 +18,9 @@ pub struct RequestReview {
     pub standing: Standing,
     /// The request says that this key is not a new one.
     pub keeps_key: bool,
+    /// The key has signed for a later one, so only a backup may still have its secret.
+    #[serde(default)]
+    pub is_given_up: bool,
     /// The teams whose rosters in force list the key. If it is unknown, a compaction may have dropped its enrollment.
     pub listed_in: Vec<Scope>,
     /// In a move or a rescue, the key by which the device was last known.
@@ -36,6 +39,7 @@ impl RequestReview {
     pub fn is_new(&self, team: Option<&Scope>) -> bool {
         self.standing == Standing::Unknown
             && !self.keeps_key
+            && !self.is_given_up
             && self.listed_in.iter().all(|one| Some(one) == team)
     }
 
@@ -58,7 +62,8 @@ impl Device {
     /// so give it many at once.
     pub fn review_requests(&self, requests: &[WholeRequest]) -> Result<Vec<RequestReview>, Error> {
         let trust = self.trust()?;
-        let listings = listings(&trust, requests.iter().map(|whole| whole.request.consent.key).collect())?;
+        let keys = Vec::from_iter(requests.iter().map(|whole| whole.request.consent.key));
+        let (given_up, listings) = (self.given_up(&keys)?, listings(&trust, HashSet::from_iter(keys))?);
         let review = |whole: &WholeRequest| {
             let key = whole.request.consent.key;
             let (old, inherits, since) = last_known_as(&trust, whole)?;
@@ -72,6 +77,7 @@ impl Device {
             Ok(RequestReview {
                 standing: trust.standing(&key)?,
                 keeps_key: whole.keeps_key,
+                is_given_up: given_up.contains(&key),
                 listed_in: listings.get(&key).cloned().unwrap_or_default(),
                 earlier: whole.earlier_keys(),
                 old,

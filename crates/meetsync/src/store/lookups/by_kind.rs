@@ -2,10 +2,11 @@
 
 use crate::fact::{Body, Change, Fact, Key, Notice, Role, RosterEdit, Scope};
 use crate::store::error::{Result, damaged};
+use crate::store::index::entry::successor;
 use crate::store::index::key::{IndexKey, SHORT_BYTES};
 use crate::store::index::schema;
 use crate::store::log::Position;
-use crate::store::subtree::Subtree;
+use crate::store::subtree::{Subtree, own_chain};
 use crate::store::view::View;
 
 /// What the index says of one key in one [`RosterEdit`].
@@ -79,12 +80,22 @@ impl View {
         Ok(self.positions_of_kind(signer, kind)?.map(|at| at.and_then(|at| Ok((at, self.read(at)?.fact)))))
     }
 
-    /// Whether any key below the last of `sponsor` has signed such a fact, of whatever kind.
-    pub(crate) fn has_kinds_below(&self, sponsor: &Subtree) -> Result<bool> {
-        let mut scan = self.index.scan(&schema::kinds().within(sponsor))?;
+    /// The first `most` keys directly below the last of `sponsor` in whose subtrees there is such a fact, of whatever kind.
+    pub(crate) fn children_with_kinds(&self, sponsor: &Subtree, most: usize) -> Result<Vec<Key>> {
+        let (mut scan, mut children) = (self.index.scan(&schema::kinds().within(sponsor))?, Vec::new());
         // The sponsor's own sort first.
-        scan.skip_to(&crate::store::index::entry::successor(&schema::kinds().with(sponsor)))?;
-        Ok(scan.entry().is_some())
+        scan.skip_to(&successor(&schema::kinds().with(sponsor)))?;
+        while let Some(entry) = scan.entry().filter(|_| children.len() < most) {
+            let child = entry
+                .get(schema::kinds().len()..)
+                .and_then(own_chain)
+                .and_then(|(chain, _)| chain.get(sponsor.len()).copied());
+            let child =
+                self.context.health.watch(child.ok_or_else(|| damaged("an index entry is malformed")))?;
+            scan.skip_to(&successor(&schema::kinds().within(&sponsor.child(child))))?;
+            children.push(child);
+        }
+        Ok(children)
     }
 
     /// What the admins of `team` have said in their edits, cut off or not: by key, and then highest version first. With

@@ -36,6 +36,15 @@ impl View {
         }))
     }
 
+    /// Whether a root is revoked, or a key that is enrolled as an admin.
+    pub(crate) fn has_revoked_admin(&self) -> Result<bool> {
+        let mut is_found = self.index.scan(&schema::revoked_admins())?.entry().is_some();
+        for root in self.roots() {
+            is_found |= self.is_revoked(root)?;
+        }
+        Ok(is_found)
+    }
+
     /// Visits the subtrees of the admins whose scope is exactly `scope`, live or not. No root is among them.
     pub fn visit_admins(
         &self,
