@@ -20,7 +20,7 @@ fn each_request_has_a_fresh_key_and_one_that_was_lost_is_shown_again() {
             phone.ok(&["status"]);
         }
         assert_eq!(phone.ok(&["join", &first]), request);
-        let other = phone.ok(&["join", &second]);
+        let other = phone.ok(&["join", &second, "--yes"]);
         assert_ne!(other["key"], request["key"]);
         assert_eq!(other["key"], phone.key());
     }

@@ -358,7 +358,7 @@ def under_another_root(hears_thief):
         for name in "thief", "third":
             fleet.ok(name, "accept", welcome)
         fleet.shell("mkdir -m 700 consent && cp tablet/secret.key consent && touch consent/fresh")
-        request = fleet.ok("consent", "join", fleet.ok("thief", "invite")["invitation"])["request"]
+        request = fleet.ok("consent", "join", fleet.ok("thief", "invite")["invitation"], "--yes")["request"]
         fleet.ok("thief", "enroll", request, "--even-if-stale", "--yes")
         fleet.meet("thief", "root")
         fleet.stop("root")
