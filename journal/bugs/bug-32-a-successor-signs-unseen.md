@@ -42,3 +42,7 @@ What is left: `--yes` cannot tell a thief's own new keys from honest ones, or it
 ## On the real program
 
 Still open for keys. A key that consented after the `--dry-run` was taken over by `--yes`, and outlasted the leaver. With `--seen` it did not. The marked test is in `test_taken_on_trust.py`.
+
+## Why it stays open
+
+A puppet that the leaver's thief has enrolled and had consent leaves just the facts of a tablet that the leaver has. Nothing records an earlier `--dry-run`. So `--yes` signs both or neither, and neither means that it signs nothing, which would break each script that follows the manual of 0.2.0. That was not built. `--seen` signs only what was shown.

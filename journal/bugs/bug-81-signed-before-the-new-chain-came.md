@@ -40,3 +40,5 @@ Only the device's own facts are copied, so no thief's comes back. The replaced t
 ## On the real program
 
 Still open. After `compact --yes`, `handover recover` has nothing to copy, and the tablet stays cut off. The marked test is in `test_before_recovering.py`. A wipe was not tried.
+
+Keeping just the device's own facts in a compaction is no fix: its recovery would then miss the leaver's cut-off removals, which is bug 118. To refuse `compact` while there is a late copy should work, and was not tried.

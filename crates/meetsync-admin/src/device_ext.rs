@@ -2,6 +2,7 @@ use std::borrow::Borrow;
 
 use meetsync::fact::{Fact, Key, Scope};
 use meetsync::ingest::CheckedFacts;
+use meetsync::trust::{Gap, Holdings};
 use meetsync::{Device, Error, Intake};
 
 use crate::bundle::{BundleStart, ContentsHash, StoreCheckpoint, vouching};
@@ -16,6 +17,13 @@ pub trait DeviceExt: Borrow<Device> {
     /// The verdicts and lists as they stand.
     fn inspect(&self) -> Result<Inspector<'_>, Error> {
         Inspector::of(self.borrow())
+    }
+
+    /// Why the lists and views of `scope` may lack what another device would show. Ask before reading them, since the
+    /// device may catch up meanwhile.
+    fn gap(&self, scope: &Scope) -> Result<Option<Gap>, Error> {
+        let absence = Holdings::of(self.borrow().ledger().store()).within(scope);
+        Ok(absence.err().or(self.borrow().trust()?.view().was_rebuilt().then_some(Gap::CutOff)))
     }
 
     /// The slow half of [`Device::add_facts`]. It changes nothing, so it can run while earlier facts are being added.

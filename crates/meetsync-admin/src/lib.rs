@@ -49,7 +49,7 @@ pub use listing::{Arrivals, ConflictPage};
 pub use meetsync::fact::file as fact_file;
 #[doc(inline)]
 pub use meetsync::ingest::CheckedFacts;
-pub use meetsync::trust::{Conflict, ConflictCursor, Document};
+pub use meetsync::trust::{Conflict, ConflictCursor, Document, Gap};
 pub use preview::{Falling, HandoverProgress, Preview, RosterChange};
 pub use reach::{Reach, Reached};
 pub use rescue::SuccessorRoster;

@@ -1,10 +1,21 @@
 //! Whole lists, for people and their spreadsheets. None is refused when stale, so none is for deciding.
 
 use meetsync::fact::{Key, Scope};
+use meetsync_admin::Gap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::KeySummary;
+
+/// What the facts that this device holds show.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Held<T> {
+    #[serde(flatten)]
+    pub shown: T,
+    /// Set if another device may show more. What is missing here, or unknown, may then exist all the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gap: Option<Gap>,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

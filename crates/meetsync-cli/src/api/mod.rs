@@ -31,7 +31,7 @@ pub use earlier_keys::{EndEarlierKeys, ReviewRequest, Reviews};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use facts::{Added, Arrivals, ArrivalsQuery, ExportQuery, FactList, FactResult, FactView, Fate};
 pub use fleet::{BatchEnrolled, BatchRequest, LateCopyRequest, SuccessorConsentRequest, TakeoverRequest};
-pub use listing::{KeySummaries, ListQuery, SummariesRequest};
+pub use listing::{Held, KeySummaries, ListQuery, SummariesRequest};
 pub use meetsync::EarlierKeys;
 pub use meetsync_admin::{
     Agreed, Coverage, DeviceList, Found, KeySummary, ListedRevocation, ListedTeam,

@@ -26,15 +26,15 @@ impl Client {
         Ok(dropped)
     }
 
-    pub fn devices(&mut self, query: &api::ListQuery) -> Result<api::DeviceList> {
+    pub fn devices(&mut self, query: &api::ListQuery) -> Result<api::Held<api::DeviceList>> {
         self.get("/v1/devices", query)
     }
 
-    pub fn teams(&mut self, query: &api::ListQuery) -> Result<api::TeamList> {
+    pub fn teams(&mut self, query: &api::ListQuery) -> Result<api::Held<api::TeamList>> {
         self.get("/v1/teams", query)
     }
 
-    pub fn revocations(&mut self, query: &api::ListQuery) -> Result<api::RevocationList> {
+    pub fn revocations(&mut self, query: &api::ListQuery) -> Result<api::Held<api::RevocationList>> {
         self.get("/v1/revocations", query)
     }
 }

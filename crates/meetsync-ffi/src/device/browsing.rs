@@ -4,15 +4,29 @@ use std::collections::HashMap;
 
 use meetsync::fact::{Key, Scope};
 use meetsync_admin::{
-    Coverage, DeviceExt, DeviceList, Found, KeySummary, Page, Preview, Reach, RevocationList,
+    Coverage, DeviceExt, DeviceList, Found, Gap, KeySummary, Page, Preview, Reach, RevocationList,
     SuccessorRoster, TeamList, TeamView,
 };
 
 use super::Device;
 use crate::error::Result;
 
+#[uniffi::remote(Enum)]
+enum Gap {
+    NotKept,
+    NotCaughtUp,
+    CutOff,
+    TooMuchToRead,
+}
+
 #[uniffi::export]
 impl Device {
+    /// Why the lists and views of `scope` may lack what another device would show. Ask before reading them.
+    #[uniffi::method(default(scope = None))]
+    pub fn gap(&self, scope: Option<Scope>) -> Result<Option<Gap>> {
+        Ok(self.inner()?.gap(&scope.unwrap_or_default())?)
+    }
+
     /// The roots, admins and devices, trusted or not, that lie in `scope` and have `text` in their labels.
     /// `start` is the `next` of the page before.
     #[uniffi::method(default(scope = None, text = None, start = None, limit = 1000))]

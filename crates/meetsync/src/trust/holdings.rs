@@ -3,6 +3,8 @@
 //! The verdicts have `freshness` for that. This is for the tools, which also work when the device is stale. A search
 //! whose emptiness decides something gives an [`Absence`], and only [`Holdings`] can say that it is [`Covered`].
 
+use serde::{Deserialize, Serialize};
+
 use super::Grant;
 use crate::fact::{Role, Scope};
 use crate::store::{Keep, Store};
@@ -12,12 +14,17 @@ use crate::store::{Keep, Store};
 pub struct Covered(());
 
 /// Why a search may have missed something that other devices hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
 pub enum Gap {
+    /// The device keeps only other scopes.
     NotKept,
+    /// It is new, or has lost facts.
     NotCaughtUp,
-    /// Such facts do not travel, and a compaction drops them.
+    /// Cut-off facts do not travel, and a compaction drops them.
     CutOff,
+    /// The search has stopped at a bound.
     TooMuchToRead,
 }
 

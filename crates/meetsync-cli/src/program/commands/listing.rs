@@ -3,7 +3,8 @@
 use itertools::Itertools;
 use meetsync::Standing;
 use meetsync::fact::{Key, Role};
-use meetsync_cli::api::{DeviceList, KeySummary, ListQuery, ListedRevocation, ListedTeam, TeamList};
+use meetsync_admin::Gap;
+use meetsync_cli::api::{DeviceList, Held, KeySummary, ListQuery, ListedRevocation, ListedTeam, TeamList};
 use meetsync_cli::labels;
 use serde::Serialize;
 
@@ -29,21 +30,28 @@ pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
                 context,
                 args,
                 &list,
-                &devices(&list, &teams, digits),
-                list.complete && teams.complete,
-                &list.next,
+                &devices(&list.shown, &teams.shown, digits),
+                list.shown.complete && teams.shown.complete,
+                &list.shown.next,
             )
         }
         Listed::Teams => {
             let list = client.teams(&query)?;
             let signers =
-                list.teams.iter().filter_map(|team| Some(team.roster.as_ref()?.signer)).collect_vec();
-            let table = teams(&list, client.summaries(&signers)?, digits);
-            show(context, args, &list, &table, list.complete, &list.next)
+                list.shown.teams.iter().filter_map(|team| Some(team.roster.as_ref()?.signer)).collect_vec();
+            let table = teams(&list.shown, client.summaries(&signers)?, digits);
+            show(context, args, &list, &table, list.shown.complete, &list.shown.next)
         }
         Listed::Revocations => {
             let list = client.revocations(&query)?;
-            show(context, args, &list, &revocations(&list.revocations, digits), list.complete, &list.next)
+            show(
+                context,
+                args,
+                &list,
+                &revocations(&list.shown.revocations, digits),
+                list.shown.complete,
+                &list.shown.next,
+            )
         }
     }
 }
@@ -51,7 +59,7 @@ pub fn list(context: &Context, args: &ListArgs) -> Result<Exit> {
 fn show(
     context: &Context,
     args: &ListArgs,
-    list: &impl Serialize,
+    list: &Held<impl Serialize>,
     table: &Table,
     complete: bool,
     next: &Option<String>,
@@ -62,6 +70,14 @@ fn show(
         context.output.advise(&format!("THE LIST IS NOT COMPLETE: for the next page, add `--from {next}`."));
     } else if !complete {
         context.output.advise("THE LIST IS NOT COMPLETE: there is too much to read. Narrow it with --scope.");
+    }
+    if let Some(gap) = list.gap {
+        let why = match gap {
+            Gap::NotKept => "does not keep all of that scope",
+            Gap::CutOff => "has been compacted or repaired, and may lack what is cut off",
+            Gap::NotCaughtUp | Gap::TooMuchToRead => "has not caught up",
+        };
+        context.output.advise(&format!("Another device may list more, since this one {why}."));
     }
     Ok(Exit::of(complete))
 }

@@ -37,7 +37,8 @@ impl Context {
     fn no_such_name(&self, text: &str) -> Failure {
         let query = ListQuery { text: Some(text.into()), ..ListQuery::default() };
         let is_joined = self.folder.store().exists();
-        let found = is_joined.then(|| self.client().ok()?.devices(&query).ok()).flatten();
+        let found =
+            is_joined.then(|| self.client().ok()?.devices(&query).ok().map(|held| held.shown)).flatten();
         let found = found.map(|list| list.devices).unwrap_or_default();
         let line = |one: &KeySummary| {
             let caption = one.caption.as_deref().unwrap_or_default();

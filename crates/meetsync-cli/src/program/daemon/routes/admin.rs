@@ -9,29 +9,29 @@ use meetsync_admin::{
     DeviceExt, ExportFile, ExportPart, SuccessorRoster, UrgentChoice, UrgentExport, fact_file,
 };
 use meetsync_cli::api::{
-    BundleEnd, CaughtUp, CheckpointQuery, ErrorCode, ExportQuery, FactList, KeyList, KeysRequest,
+    BundleEnd, CaughtUp, CheckpointQuery, ErrorCode, ExportQuery, FactList, Held, KeyList, KeysRequest,
     PrefixQuery, SuccessorQuery, Vouched, VoucherBytes,
 };
 
 use super::Shared;
-use super::plumbing::{Json, Query, Reply, answer, blocking, respond};
+use super::plumbing::{Json, Query, Reply, answer, blocking, respond, show};
 use crate::daemon::Node;
 
 const KEYS_IN_LIST: usize = 20;
 
 /// The known keys that begin with some hex digits.
-#[utoipa::path(get, path = "/v1/keys", params(PrefixQuery), responses((status = OK, body = KeyList)))]
+#[utoipa::path(get, path = "/v1/keys", params(PrefixQuery), responses((status = OK, body = Held<KeyList>)))]
 pub async fn keys(State(node): Shared, Query(PrefixQuery { prefix }): Query<PrefixQuery>) -> Reply {
-    answer(node, move |node| {
+    show(node, None, move |node| {
         Ok(KeyList { keys: node.device.inspect()?.keys_beginning(&prefix, KEYS_IN_LIST)? })
     })
     .await
 }
 
 /// Those of some keys that are no roots, and of which no valid enrollment is held.
-#[utoipa::path(post, path = "/v1/unenrolled", request_body = KeysRequest, responses((status = OK, body = KeyList)))]
+#[utoipa::path(post, path = "/v1/unenrolled", request_body = KeysRequest, responses((status = OK, body = Held<KeyList>)))]
 pub async fn unenrolled(State(node): Shared, Json(KeysRequest { keys }): Json<KeysRequest>) -> Reply {
-    answer(node, move |node| {
+    show(node, None, move |node| {
         let (inspector, mut unenrolled) = (node.device.inspect()?, Vec::new());
         for key in keys {
             if inspector.placement(&key)?.is_none() {
@@ -46,10 +46,13 @@ pub async fn unenrolled(State(node): Shared, Json(KeysRequest { keys }): Json<Ke
 /// Proposes the roster that gives a rescued device's new key the place of its old one.
 #[utoipa::path(
     get, path = "/v1/successor-roster", params(SuccessorQuery),
-    responses((status = OK, body = SuccessorRoster))
+    responses((status = OK, body = Held<SuccessorRoster>))
 )]
 pub async fn successor_roster(State(node): Shared, Query(query): Query<SuccessorQuery>) -> Reply {
-    answer(node, move |node| Ok(node.device.successor_roster(query.team, query.old, query.new)?)).await
+    show(node, Some(query.team.clone()), move |node| {
+        Ok(node.device.successor_roster(query.team, query.old, query.new)?)
+    })
+    .await
 }
 
 /// One part of a bundle of all facts.

@@ -6,17 +6,18 @@ use axum::extract::State;
 use meetsync::platform::{Clock, SystemClock};
 use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{
-    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Nicknames, SearchQuery, TeamQuery, TeamView,
+    ApiError, ConsoleLink, ConsoleRequest, ErrorCode, Found, Held, Nicknames, SearchQuery, TeamQuery,
+    TeamView,
 };
 
 use super::Shared;
-use super::plumbing::{Json, Query, Reply, answer, respond};
+use super::plumbing::{Json, Query, Reply, answer, respond, show};
 use crate::daemon::Node;
 
 /// The keys that begin with some text, and the keys and teams that have it in their labels or names.
-#[utoipa::path(get, path = "/v1/search", params(SearchQuery), responses((status = OK, body = Found)))]
+#[utoipa::path(get, path = "/v1/search", params(SearchQuery), responses((status = OK, body = Held<Found>)))]
 pub async fn search(State(node): Shared, Query(SearchQuery { text }): Query<SearchQuery>) -> Reply {
-    answer(node, move |node| {
+    show(node, None, move |node| {
         let nicknames = nicknames(node).into_iter().flat_map(|all| all.names);
         Ok(node.device.inspect()?.search(&text, nicknames)?)
     })
@@ -36,9 +37,9 @@ fn nicknames(node: &Node) -> Result<Nicknames, ApiError> {
 }
 
 /// A team's roster with the standing of each member. It answers when stale, so never decide by it.
-#[utoipa::path(get, path = "/v1/team", params(TeamQuery), responses((status = OK, body = TeamView)))]
+#[utoipa::path(get, path = "/v1/team", params(TeamQuery), responses((status = OK, body = Held<TeamView>)))]
 pub async fn team(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
-    answer(node, move |node| Ok(node.device.team_view(team)?)).await
+    show(node, Some(team.clone()), move |node| Ok(node.device.team_view(team)?)).await
 }
 
 /// Opens the console for a time, for this machine or for a phone, or closes it for both.

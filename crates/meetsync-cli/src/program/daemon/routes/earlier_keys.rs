@@ -5,11 +5,11 @@ use itertools::Itertools;
 use meetsync::ticket::WholeRequest;
 use meetsync::{Device, EarlierKeys, LaterKeys, MovePlan, ReplacedKeys};
 use meetsync_cli::api::{
-    ApiError, EndEarlierKeys, EnrollRequest, ErrorCode, KeyQuery, MAX_FACTS, ReviewRequest, Reviews,
+    ApiError, EndEarlierKeys, EnrollRequest, ErrorCode, Held, KeyQuery, MAX_FACTS, ReviewRequest, Reviews,
 };
 
 use super::Shared;
-use super::plumbing::{Json, Query, Reply, answer, bad_request, too_large};
+use super::plumbing::{Json, Query, Reply, answer, bad_request, show, too_large};
 
 /// The keys that the device with `key` had before, and that are not revoked.
 #[utoipa::path(get, path = "/v1/earlier-keys", params(KeyQuery), responses((status = OK, body = EarlierKeys)))]
@@ -54,7 +54,7 @@ pub async fn plan_move(State(node): Shared, Query(KeyQuery { key }): Query<KeyQu
 /// What this sponsor must know of some requests before it enrolls them. It signs nothing.
 #[utoipa::path(
     post, path = "/v1/request-reviews", request_body = ReviewRequest,
-    responses((status = OK, body = Reviews))
+    responses((status = OK, body = Held<Reviews>))
 )]
 pub async fn review_requests(
     State(node): Shared,
@@ -63,7 +63,7 @@ pub async fn review_requests(
     if requests.len() > MAX_FACTS {
         return Err(too_large().into());
     }
-    answer(node, move |node| {
+    show(node, None, move |node| {
         let requests: Vec<_> = requests.iter().map(|text| checked(&node.device, text)).try_collect()?;
         Ok(Reviews { reviews: node.device.review_requests(&requests)? })
     })

@@ -6,12 +6,12 @@ use meetsync::fact::Fact;
 use meetsync::ticket::{Invitation, Ticket};
 use meetsync_admin::{DeviceExt, HandoverNeeds, HandoverProgress};
 use meetsync_cli::api::{
-    BatchEnrolled, BatchRequest, FactView, KeyQuery, LateCopyRequest, MAX_FACTS, SuccessorConsentRequest,
-    TakeoverRequest,
+    BatchEnrolled, BatchRequest, FactView, Held, KeyQuery, LateCopyRequest, MAX_FACTS,
+    SuccessorConsentRequest, TakeoverRequest,
 };
 
 use super::Shared;
-use super::plumbing::{Json, Query, Reply, answer, bad_request, too_large};
+use super::plumbing::{Json, Query, Reply, answer, bad_request, show, too_large};
 use super::signing::when_stale;
 
 /// Signs many enrollments in one commit. After an error some of them may be in force.
@@ -80,10 +80,10 @@ pub async fn take_over(
 /// What revoking the leaver `key` would still cost, and who has yet to act.
 #[utoipa::path(
     get, path = "/v1/handover/progress", params(KeyQuery),
-    responses((status = OK, body = HandoverProgress))
+    responses((status = OK, body = Held<HandoverProgress>))
 )]
 pub async fn handover_progress(State(node): Shared, Query(KeyQuery { key }): Query<KeyQuery>) -> Reply {
-    answer(node, move |node| Ok(node.device.handover_progress(&key)?)).await
+    show(node, None, move |node| Ok(node.device.handover_progress(&key)?)).await
 }
 
 /// What this device had signed under a leaver who was revoked before it had followed the handover. Refused when stale.
@@ -105,7 +105,7 @@ pub async fn copy_late(
 }
 
 /// Which coordinators have no standing deputy, and whether this device has a late copy to make.
-#[utoipa::path(get, path = "/v1/handover/needs", responses((status = OK, body = HandoverNeeds)))]
+#[utoipa::path(get, path = "/v1/handover/needs", responses((status = OK, body = Held<HandoverNeeds>)))]
 pub async fn handover_needs(State(node): Shared) -> Reply {
-    answer(node, |node| Ok(node.device.handover_needs()?)).await
+    show(node, None, |node| Ok(node.device.handover_needs()?)).await
 }

@@ -2,13 +2,13 @@
 
 use axum::extract::State;
 use meetsync_admin::DeviceExt;
-use meetsync_cli::api::{KeySummaries, MAX_FACTS, SummariesRequest};
+use meetsync_cli::api::{Held, KeySummaries, MAX_FACTS, SummariesRequest};
 
 use super::Shared;
-use super::plumbing::{Json, Reply, answer, too_large};
+use super::plumbing::{Json, Reply, show, too_large};
 
 /// The standing, scope and label of each of some keys.
-#[utoipa::path(post, path = "/v1/summaries", request_body = SummariesRequest, responses((status = OK, body = KeySummaries)))]
+#[utoipa::path(post, path = "/v1/summaries", request_body = SummariesRequest, responses((status = OK, body = Held<KeySummaries>)))]
 pub async fn summaries(
     State(node): Shared,
     Json(SummariesRequest { keys, team }): Json<SummariesRequest>,
@@ -16,7 +16,7 @@ pub async fn summaries(
     if keys.len() > MAX_FACTS {
         return Err(too_large().into());
     }
-    answer(node, move |node| {
+    show(node, None, move |node| {
         let summaries = node.device.inspect()?.summaries(&keys)?;
         let dropped_from_team = match team {
             Some(team) => node.device.inspect()?.dropped_from(&team, &keys, &node.device.key())?,

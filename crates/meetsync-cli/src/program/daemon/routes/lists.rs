@@ -4,30 +4,30 @@ use std::str::FromStr;
 
 use axum::extract::State;
 use meetsync_admin::{DeviceExt, Page};
-use meetsync_cli::api::{ApiError, DeviceList, ListQuery, RevocationList, TeamList};
+use meetsync_cli::api::{ApiError, DeviceList, Held, ListQuery, RevocationList, TeamList};
 
 use super::Shared;
-use super::plumbing::{Query, Reply, answer, bad_request};
+use super::plumbing::{Query, Reply, bad_request, show};
 
 /// The roots, admins and devices, trusted or not.
-#[utoipa::path(get, path = "/v1/devices", params(ListQuery), responses((status = OK, body = DeviceList)))]
+#[utoipa::path(get, path = "/v1/devices", params(ListQuery), responses((status = OK, body = Held<DeviceList>)))]
 pub async fn devices(State(node): Shared, Query(query): Query<ListQuery>) -> Reply {
-    let page = page(query)?;
-    answer(node, move |node| Ok(node.device.inspect()?.list_devices(page)?)).await
+    let (scope, page) = (query.scope.clone(), page(query)?);
+    show(node, scope, move |node| Ok(node.device.inspect()?.list_devices(page)?)).await
 }
 
 /// The teams that have ever had a roster, each with the one in force.
-#[utoipa::path(get, path = "/v1/teams", params(ListQuery), responses((status = OK, body = TeamList)))]
+#[utoipa::path(get, path = "/v1/teams", params(ListQuery), responses((status = OK, body = Held<TeamList>)))]
 pub async fn teams(State(node): Shared, Query(query): Query<ListQuery>) -> Reply {
-    let page = page(query)?;
-    answer(node, move |node| Ok(node.device.inspect()?.list_teams(page)?)).await
+    let (scope, page) = (query.scope.clone(), page(query)?);
+    show(node, scope, move |node| Ok(node.device.inspect()?.list_teams(page)?)).await
 }
 
 /// The revocations of roots, admins and devices.
-#[utoipa::path(get, path = "/v1/revocations", params(ListQuery), responses((status = OK, body = RevocationList)))]
+#[utoipa::path(get, path = "/v1/revocations", params(ListQuery), responses((status = OK, body = Held<RevocationList>)))]
 pub async fn revocations(State(node): Shared, Query(query): Query<ListQuery>) -> Reply {
-    let page = page(query)?;
-    answer(node, move |node| Ok(node.device.inspect()?.list_revocations(page)?)).await
+    let (scope, page) = (query.scope.clone(), page(query)?);
+    show(node, scope, move |node| Ok(node.device.inspect()?.list_revocations(page)?)).await
 }
 
 fn page<Cursor: FromStr>(

@@ -6,11 +6,11 @@ use meetsync::fact::Scope;
 use meetsync_admin::{ConflictCursor, ConflictPage, DeviceExt, Explanation};
 use meetsync_cli::api::{
     self, Activity, Agreed, AllowedQuery, Answer, ApiError, Conflicts, ConflictsQuery, ExplainQuery,
-    FactList, KeyQuery, RosterAnswer, Status, TeamQuery, TrustedQuery, Verdict,
+    FactList, Held, KeyQuery, RosterAnswer, Status, TeamQuery, TrustedQuery, Verdict,
 };
 
 use super::Shared;
-use super::plumbing::{Query, Reply, answer, answer_about, bad_request, respond};
+use super::plumbing::{Query, Reply, answer, answer_about, bad_request, respond, show};
 use crate::daemon::maintenance;
 
 const CONFLICTS_IN_STATUS: usize = 10;
@@ -82,9 +82,10 @@ pub async fn activity(State(node): Shared) -> Reply {
 }
 
 /// Why a key is trusted or not. It answers when stale, so never decide by it.
-#[utoipa::path(get, path = "/v1/explain", params(ExplainQuery), responses((status = OK, body = Explanation)))]
+#[utoipa::path(get, path = "/v1/explain", params(ExplainQuery), responses((status = OK, body = Held<Explanation>)))]
 pub async fn explain(State(node): Shared, Query(query): Query<ExplainQuery>) -> Reply {
-    answer(node, move |node| Ok(node.device.explain(&query.key, query.team.as_ref())?)).await
+    show(node, query.team.clone(), move |node| Ok(node.device.explain(&query.key, query.team.as_ref())?))
+        .await
 }
 
 /// The charter, then the enrollments from a root down to a key.
@@ -99,13 +100,14 @@ pub async fn credentials(State(node): Shared, Query(KeyQuery { key }): Query<Key
 /// A page of roster conflicts.
 #[utoipa::path(
     get, path = "/v1/conflicts", params(ConflictsQuery),
-    responses((status = OK, body = Conflicts))
+    responses((status = OK, body = Held<Conflicts>))
 )]
 pub async fn conflicts(State(node): Shared, Query(query): Query<ConflictsQuery>) -> Reply {
     let from = query.from.as_deref().map(parse_cursor).transpose()?;
     let limit = query.limit.unwrap_or(CONFLICTS_IN_PAGE).clamp(1, api::MAX_CONFLICTS);
     let page = if query.unsettled { unsettled_page } else { page };
-    answer(node, move |node| page(&node.device, query.team.as_ref(), from.as_ref(), limit)).await
+    show(node, query.team.clone(), move |node| page(&node.device, query.team.as_ref(), from.as_ref(), limit))
+        .await
 }
 
 fn page(

@@ -2,10 +2,10 @@
 
 use axum::extract::State;
 use meetsync_admin::DeviceExt;
-use meetsync_cli::api::{Coverage, CutOff, ReachQuery, Reaches, TeamQuery};
+use meetsync_cli::api::{Coverage, CutOff, Held, ReachQuery, Reaches, TeamQuery};
 
 use super::Shared;
-use super::plumbing::{Query, Reply, answer};
+use super::plumbing::{Query, Reply, answer, show};
 
 /// Whom revocations have reached, as far as this device's meetings prove.
 #[utoipa::path(get, path = "/v1/reach", params(ReachQuery), responses((status = OK, body = Reaches)))]
@@ -14,9 +14,9 @@ pub async fn reach(State(node): Shared, Query(ReachQuery { key }): Query<ReachQu
 }
 
 /// The cut-off admins and devices of a team that have no trusted new key in it.
-#[utoipa::path(get, path = "/v1/cut-off", params(TeamQuery), responses((status = OK, body = CutOff)))]
+#[utoipa::path(get, path = "/v1/cut-off", params(TeamQuery), responses((status = OK, body = Held<CutOff>)))]
 pub async fn cut_off(State(node): Shared, Query(TeamQuery { team }): Query<TeamQuery>) -> Reply {
-    answer(node, move |node| Ok(CutOff { keys: node.device.cut_off(&team)? })).await
+    show(node, Some(team.clone()), move |node| Ok(CutOff { keys: node.device.cut_off(&team)? })).await
 }
 
 /// Which teams the device can answer for, and how old that knowledge is.

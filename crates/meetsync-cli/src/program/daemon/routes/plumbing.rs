@@ -8,6 +8,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, request::Parts};
 use axum::response::{IntoResponse, Response};
 use meetsync::fact::{Key, Scope};
+use meetsync_admin::DeviceExt;
 use meetsync_cli::api::{self, ApiError, ErrorBody, ErrorCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -62,6 +63,18 @@ pub async fn answer<T: Serialize>(
     work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
 ) -> Reply {
     blocking(node, |node| Ok(respond(&work(node)?))).await?
+}
+
+/// As [`answer`], for a list or a view of `scope`, which is given even if the device lacks facts. It then says so.
+pub async fn show<T: Serialize>(
+    node: Arc<Node>,
+    scope: Option<Scope>,
+    work: impl FnOnce(&Node) -> Result<T, ApiError> + Send + 'static,
+) -> Reply {
+    answer(node, |node| {
+        Ok(api::Held { gap: node.device.gap(&scope.unwrap_or_default())?, shown: work(node)? })
+    })
+    .await
 }
 
 /// As [`answer`], for the verdict on `key`. Passing one that is at hand to another thread costs several times as much

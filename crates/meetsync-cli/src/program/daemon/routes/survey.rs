@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use axum::extract::State;
 use meetsync_admin::{Fleet, FleetSurvey};
-use meetsync_cli::api::FleetQuery;
+use meetsync_cli::api::{FleetQuery, Held};
 use parking_lot::Mutex;
 
 use super::Shared;
-use super::plumbing::{Query, Reply, answer};
+use super::plumbing::{Query, Reply, show};
 use crate::daemon::Node;
 
 const USUAL_PERIOD: Duration = Duration::from_secs(7 * 24 * 60 * 60);
@@ -17,10 +17,10 @@ const USUAL_PERIOD: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const KEPT_FOR: Duration = Duration::from_secs(300);
 
 /// Each region's latest bulletins, each team's latest fact, the silent teams, and the subtrees that grow fastest.
-#[utoipa::path(get, path = "/v1/fleet", params(FleetQuery), responses((status = OK, body = Fleet)))]
+#[utoipa::path(get, path = "/v1/fleet", params(FleetQuery), responses((status = OK, body = Held<Fleet>)))]
 pub async fn fleet(State(node): Shared, Query(FleetQuery { within }): Query<FleetQuery>) -> Reply {
     let survey = survey_of(&node, within.unwrap_or(USUAL_PERIOD));
-    answer(node, move |node| Ok(survey.lock().look(&node.device)?)).await
+    show(node, None, move |node| Ok(survey.lock().look(&node.device)?)).await
 }
 
 /// The usual one is shared for a while, so that an open page of the console reads only the facts that are new.
