@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, YES, ProcessTest, comes_to_hold
 
 
