@@ -11,7 +11,7 @@ use super::parameters::Parameters;
 use super::progress::MeetingProgress;
 use super::{Failure, Host, Result, Side};
 use crate::fact::Scope;
-use crate::store::Keep;
+use crate::store::{EnrollmentFilter, Item, Keep, address};
 
 #[derive(Default)]
 pub struct Keeps {
@@ -27,6 +27,27 @@ impl Keeps {
         let own = host.ledger.store().keep().map(|keep| keep.scopes().to_vec());
         let is_expected = parameters.is_peer_partial && parameters.side == Side::Listener;
         own.or(is_expected.then(Vec::new)).map(|scopes| Message::Keeps(List(scopes)))
+    }
+
+    /// The notices that this device has signed outside the spans that it keeps. No sum shows whether a whole peer has
+    /// them, so they are sent unasked.
+    pub fn unkept_notices(host: &Host, parameters: &Parameters) -> Result<Vec<Item>> {
+        let Some(keep) = host.ledger.store().keep().filter(|_| !parameters.is_peer_partial) else {
+            return Ok(Vec::new());
+        };
+        let (trust, mut notices) = (host.ledger.trust()?, Vec::new());
+        let (view, caps) = (trust.view(), host.caps());
+        for own in
+            view.live_enrollments(&host.link_key.owner(), EnrollmentFilter::ANY, caps.further_enrollments)?
+        {
+            let span = address::notices_and_unknown(&own.subtree());
+            if !keep.holds(&own.enrollment().scope) && !trust.kept_spans(keep)?.contains(&span.start) {
+                for item in view.items(&span, caps.queued_facts)? {
+                    notices.extend(view.read(item.at)?.fact.revoked_key().map(|_| item));
+                }
+            }
+        }
+        Ok(notices)
     }
 
     pub fn peers(&self) -> Option<&Keep> {

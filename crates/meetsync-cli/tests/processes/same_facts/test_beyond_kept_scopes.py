@@ -3,7 +3,6 @@
 import shutil
 import unittest
 
-from known_issues import known_issue
 from support import ERROR, NO, STALE, YES, ProcessTest, comes_to_hold
 
 # With more keys than this in a kept scope, their sponsor's whole subtree is kept.
@@ -198,7 +197,6 @@ class BeyondKeptScopes(ProcessTest):
         for said in met, refusal:
             self.assertIn("every scope that this one does", " ".join((said.stdout + said.stderr).split()))
 
-    @known_issue(1721, "the notice stays behind")
     def test_it_passes_on_a_notice_that_it_signs_outside_its_scopes(self):
         admin = self.enroll(self.root, "admin", "--role", "admin", "--scope", "south")[0]
         thief = self.enroll(admin, "thief")[0]

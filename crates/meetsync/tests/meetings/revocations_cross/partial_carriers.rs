@@ -3,7 +3,7 @@
 use meetsync::fact::{Fact, Role};
 use meetsync::{Caps, Device, Outcome, Settings};
 use meetsync_testkit::link::both_ways;
-use meetsync_testkit::network::{count_held, give, is_revoked, settings};
+use meetsync_testkit::network::{count_held, give, held, is_revoked, settings};
 use meetsync_testkit::{Member, Network};
 
 use crate::same_facts::partial_devices::{caught_up, keeping, reconcile};
@@ -243,4 +243,20 @@ fn the_revoked_subkeys_of_several_regions_are_named_only_once() {
 #[test]
 fn control_those_of_one_region_are() {
     assert!(idle_bytes_among(1) < 20_000);
+}
+
+#[test]
+fn a_notice_from_outside_its_scopes_crosses_also_when_nothing_else_differs() {
+    both_ways(|order| {
+        let net = Network::new();
+        let (admin, depot) = (&net.teams[1][0], net.device(&net.root, &[]));
+        let phone = caught_up(&net, admin, &["r0"], &depot);
+        let plan = phone.plan_revocation(net.teams[1][4].key()).unwrap();
+        let before = held(&phone);
+        give(&depot, &[phone.revoke(&plan, Vec::new()).unwrap()]);
+        let signed = &held(&phone) - &before;
+        assert!(!signed.is_subset(&held(&depot)));
+        (0..2).for_each(|_| reconcile(order([&phone, &depot])));
+        assert!(signed.is_subset(&held(&depot)));
+    });
 }
