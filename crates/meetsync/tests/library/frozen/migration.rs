@@ -118,14 +118,14 @@ fn all_that_waited_whole_is_in_force_and_outlasts_a_wipe() {
 }
 
 #[test]
-fn what_was_not_offered_is_not_offered_now() {
+fn what_was_shelved_is_not_offered_now() {
     let net = Network::new();
     let (old, peer) = (Old::of(&net, "full"), net.device(&net.root, &[]));
     let device = old.start();
     meet(&device, &peer);
     assert!(device.status().unwrap().confirmed);
-    // The puppets that had room, and all that was in the spare.
-    assert_eq!(old.count_revoked(&peer), 59 + 10);
+    // The puppets that had room, all that was in the spare, and what a full subtree had left unpaid.
+    assert_eq!(old.count_revoked(&peer), 59 + 10 + 30);
 }
 
 #[test]
