@@ -4,7 +4,7 @@
 
 The card was not mounted at one start, which began a new copy under the mount point. A revocation went there. With the card back and the store restored, the thief vouched for itself. A restored store also started without the card that had the revocation.
 
-Only a changed setting made a start look for the former folder. Now the bar also names the mount point of the copy's volume, if that is not the device's own. While nothing is mounted there, the start is refused before it makes any folder.
+Only a changed setting made a start look for the former folder. Now the bar [and the pointer](bug-3300-a-restored-folder-starts-without-its-card.md) also name the mount point of the copy's volume, if that is not the device's own. While nothing is mounted there, the start is refused before it makes any folder.
 
 To refuse whenever the folder is empty would be simpler, but the loss of that one folder would then need a person, and would stop an app for good.
 

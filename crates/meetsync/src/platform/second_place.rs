@@ -2,7 +2,7 @@
 //!
 //! Unless it lies beside the store, a **pointer** says where it is. A file, the **bar**, then has the name of the folder
 //! beside the store, so that a release that knows no pointer cannot begin an empty second copy there. Restores leave that
-//! name alone, so the bar repeats the pointer, with the folder's volume and a checksum.
+//! name alone, so the bar repeats the pointer, with a checksum.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -19,6 +19,7 @@ use super::second_folder::beside;
 #[derive(PartialEq)]
 pub(crate) struct FormerPlace {
     pub folder: PathBuf,
+    pub volume: Option<Volume>,
     /// False if the device's folder has been copied or renamed since, perhaps to a machine that never had that folder.
     pub is_expected: bool,
 }
@@ -42,6 +43,13 @@ pub(crate) fn resolved(path: &Path) -> PathBuf {
 pub(crate) struct Volume(PathBuf);
 
 impl Volume {
+    /// That of a [marked](Pointer::marked) path.
+    pub fn marked_in(path: &Path) -> Option<Self> {
+        let bytes = path.as_os_str().as_bytes();
+        let end = bytes.windows(3).position(|it| it == b"/./")?;
+        Some(Self(OsStr::from_bytes(&bytes[..=end]).into()))
+    }
+
     pub fn is_mounted(&self) -> bool {
         device_of(&self.0).is_some_and(|own| self.0.parent().and_then(device_of) != Some(own))
     }
@@ -63,17 +71,16 @@ impl Pointer {
     }
 
     /// A damaged bar names nothing.
-    pub fn read_bar(&self) -> io::Result<(Option<FormerPlace>, Option<Volume>)> {
+    pub fn read_bar(&self) -> io::Result<Option<FormerPlace>> {
         let bytes = if self.default.is_dir() { None } else { read_if_there(&self.default)? };
         let parts = bytes.as_deref().and_then(<[u8]>::split_last_chunk);
-        let Some((text, _)) = parts.filter(|(text, sum)| checksum(text) == **sum) else {
-            return Ok((None, None));
-        };
-        let mut fields = text.split(|byte| *byte == 0);
-        Ok((
-            fields.next().map(|text| self.parse(text)),
-            fields.next().map(|at| Volume(OsStr::from_bytes(at).into())),
-        ))
+        Ok(parts.filter(|(text, sum)| checksum(text) == **sum).map(|(text, _)| self.parse(text)))
+    }
+
+    /// The same path, with a `.` behind the mount point of its volume. To release 0.2.0 that makes no difference.
+    pub fn marked(&self, place: &Path) -> PathBuf {
+        let mark = |Volume(at)| Some(at.join(".").join(place.strip_prefix(&at).ok()?));
+        self.volume_of(place).and_then(mark).unwrap_or_else(|| place.into())
     }
 
     pub fn volume_of(&self, place: &Path) -> Option<Volume> {
@@ -86,14 +93,18 @@ impl Pointer {
     fn parse(&self, bytes: &[u8]) -> FormerPlace {
         let path = |bytes| Path::new(OsStr::from_bytes(bytes));
         let own = bytes.strip_prefix(&*self.text(Path::new("")));
-        let folder = own.map(|place| path(place).into()).unwrap_or_else(|| {
-            let mut lines = bytes.splitn(2, |byte| *byte == b'\n');
-            let [written_as, place] = [(); 2].map(|()| path(lines.next().unwrap_or_default()));
-            // One that lay in the device's folder has come along.
-            let within = written_as.parent().and_then(|device| place.strip_prefix(device).ok());
-            within.map_or_else(|| place.into(), |within| self.path.with_file_name("").join(within))
-        });
-        FormerPlace { folder: resolved(&folder), is_expected: own.is_some() }
+        let mut lines = bytes.splitn(2, |byte| *byte == b'\n');
+        let [written_as, rest] = [(); 2].map(|()| path(lines.next().unwrap_or_default()));
+        let place = own.map_or(rest, path);
+        // One that lay in the device's folder has come along.
+        let within =
+            written_as.parent().filter(|_| own.is_none()).and_then(|device| place.strip_prefix(device).ok());
+        let folder = within.map_or_else(|| place.into(), |within| self.path.with_file_name("").join(within));
+        FormerPlace {
+            folder: resolved(&folder),
+            volume: Volume::marked_in(place),
+            is_expected: own.is_some(),
+        }
     }
 
     fn text(&self, place: &Path) -> Vec<u8> {
@@ -111,7 +122,7 @@ impl Pointer {
     }
 
     pub fn write(&self, place: &Path) -> io::Result<()> {
-        self.replace(&self.path, &self.text(place))
+        self.replace(&self.path, &self.text(&self.marked(place)))
     }
 
     pub fn remove(&self) -> io::Result<()> {
@@ -129,10 +140,7 @@ impl Pointer {
             fs::File::create_new(&self.default)?;
             self.sync_names()?;
         }
-        let mut text = self.text(place);
-        if let Some(Volume(at)) = self.volume_of(place) {
-            text.extend([b"\0", at.as_os_str().as_bytes()].concat());
-        }
+        let text = self.text(&self.marked(place));
         self.replace(&self.default, &[&text[..], &checksum(&text)].concat())
     }
 

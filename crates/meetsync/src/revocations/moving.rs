@@ -13,7 +13,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::{CopyFile, HomeFile};
-use crate::platform::{Disk, Folder, FormerPlace, Platform, Pointer, SEAL, SecondFolder, resolved};
+use crate::platform::{Disk, Folder, FormerPlace, Platform, Pointer, SEAL, SecondFolder, Volume, resolved};
 use crate::store::{Result, files, remove_if_there};
 
 /// How the names of the files with revocations begin. The host may keep files of its own in the same folder.
@@ -57,17 +57,10 @@ fn follow(
     place: &Path,
     lock: impl FnOnce(&Path) -> io::Result<SecondFolder>,
 ) -> io::Result<Arc<dyn Disk>> {
-    let ((barred, volume), pointed) = (pointer.read_bar()?, pointer.read()?);
-    // A copy that is begun under its mount point would be hidden when the volume is back.
-    if let Some(FormerPlace { folder, .. }) = &barred
-        && volume.as_ref().is_some_and(|volume| !volume.is_mounted())
-        && (*folder == resolved(place) || last_path(place)?.as_ref() != Some(folder))
-    {
-        return Err(io::Error::other(format!(
-            "the second copy was in {}: {}",
-            folder.display(),
-            not_there(pointer)
-        )));
+    let (barred, pointed) = (pointer.read_bar()?, pointer.read()?);
+    // A device's folder that is restored from nothing has only the pointer.
+    if let Some(former) = barred.as_ref().or(pointed.as_ref()) {
+        require_volume(former, pointer, place)?;
     }
     // Either may be the later one: a restore puts the pointer back, and release 0.2.0 moves nothing else.
     let take_both = |second: &Arc<dyn Disk>, place: &Path| -> io::Result<bool> {
@@ -82,7 +75,8 @@ fn follow(
     let second: Arc<dyn Disk> = Arc::new(lock(place)?);
     let (place, default) = (resolved(place), resolved(&pointer.default));
     let mut has_taken = take_both(&second, &place)?;
-    let here = Some(FormerPlace { folder: place.clone(), is_expected: true });
+    let here =
+        Some(FormerPlace { folder: place.clone(), volume: pointer.volume_of(&place), is_expected: true });
     let noted = if place == default {
         if pointed.is_some() { pointer.remove() } else { Ok(()) }
     } else {
@@ -91,13 +85,11 @@ fn follow(
         let take_default = || take_files(&default, &files_in(&default)?, has_moved, &second, &place);
         has_taken |= take_default().map_err(|error| refusal(&default, &place, pointer, &error))? && has_moved;
         let noted = if pointed == here { Ok(()) } else { pointer.write(&place) };
-        noted.and_then(|()| {
-            if barred.is_none() || (barred == here && volume == pointer.volume_of(&place)) {
-                Ok(())
-            } else {
-                pointer.write_bar(&place)
-            }
-        })
+        noted.and_then(
+            |()| {
+                if barred.is_none() || barred == here { Ok(()) } else { pointer.write_bar(&place) }
+            },
+        )
     };
     if let Err(error) = noted {
         let why = format!("could not note in {} where the second copy is: {error}", pointer.path.display());
@@ -109,8 +101,9 @@ fn follow(
     } else if place != default {
         // All has arrived, so this may be left to a later start.
         let tidy = || -> Result<()> {
-            if last_path(&place).ok().flatten().as_ref() != Some(&place) {
-                files::replace(&*second, LAST_PATH, place.as_os_str().as_bytes())?;
+            let marked = pointer.marked(&place).into_os_string();
+            if last_path(&place).ok().flatten().is_none_or(|last| last.as_os_str() != marked) {
+                files::replace(&*second, LAST_PATH, marked.as_bytes())?;
             }
             if barred.is_some() && pointer.returning().is_dir() {
                 empty(&pointer.returning()).and_then(|()| fs::remove_dir(pointer.returning()))?;
@@ -126,6 +119,18 @@ fn follow(
         tracing::warn!(%error, folder = %default.display(), "could not remove the former folder of the second copy");
     }
     Ok(second)
+}
+
+/// A copy that is begun under the mount point of a missing volume would be hidden when that is back.
+fn require_volume(former: &FormerPlace, pointer: &Pointer, place: &Path) -> io::Result<()> {
+    let FormerPlace { folder, volume, .. } = former;
+    let has_left_it = |last: PathBuf| {
+        Volume::marked_in(&last) == *volume && [resolved(&last), resolved(place)].contains(folder)
+    };
+    if volume.as_ref().is_none_or(Volume::is_mounted) || last_path(place)?.is_some_and(has_left_it) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!("the second copy was in {}: {}", folder.display(), not_there(pointer))))
 }
 
 /// Lifts the bar, if `place` needs its name, but not before a folder with all the revocations is ready to take that name.
@@ -192,7 +197,8 @@ fn take_named(
     // A copy in the new folder may be that of an earlier stay. But the pointer alone may be old or damaged.
     if names.is_empty()
         && former.is_expected
-        && (files_in(place)?.is_empty() || (is_barred && last_path(place)?.as_ref() != Some(&former.folder)))
+        && (files_in(place)?.is_empty()
+            || (is_barred && last_path(place)?.is_none_or(|last| resolved(&last) != former.folder)))
     {
         return Err(not_there(pointer).into());
     }
@@ -207,7 +213,7 @@ fn not_there(pointer: &Pointer) -> io::Error {
 fn last_path(folder: &Path) -> io::Result<Option<PathBuf>> {
     match fs::read(folder.join(LAST_PATH)) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-        bytes => Ok(Some(resolved(Path::new(OsStr::from_bytes(&bytes?))))),
+        bytes => Ok(Some(OsStr::from_bytes(&bytes?).into())),
     }
 }
 

@@ -75,6 +75,16 @@ class MovedSecondCopy(ProcessTest):
         self.keep_it_in(root, "")
         self.assertIn("it was revoked", root.run("explain", thief.key).stdout)
 
+    @known_issue(3302, "it is not there")
+    def test_release_0_2_0_has_moved_it_and_the_former_folder_is_deleted(self):
+        root, _, pointer = self.root_with_a_place()
+        later = (self.home / "first").rename(self.home / "later")
+        (later / "last-path").unlink()
+        pointer.write_text(f"{pointer}\n{later}")
+        self.keep_it_in(root, "../later")
+        started = root.run("list", "teams")
+        self.assertNotEqual(started.returncode, ERROR, started.stderr)
+
     def root_with_a_place(self):
         root = self.founder()
         self.keep_it_in(root, "../first")

@@ -29,6 +29,21 @@ class UnmountedCopy(ProcessTest):
     def test_so_it_does_with_a_renamed_folder_and_another_place(self):
         self.assert_prints("umount mnt; mv root new; folder=new; : > new/config.toml; start", "refuses")
 
+    def test_so_does_a_folder_that_is_restored_from_nothing(self):
+        restore = "cp -a root backup; rm -r backup/store.revocations root; cp -a backup root"
+        self.assert_prints(f"{restore}; umount mnt; start; ls mnt; mount --bind card mnt; start", "refuses starts")
+
+    def test_a_copy_from_before_the_card_does_not_stand_in_for_it(self):
+        without = "umount mnt; rm -r card/meetsync root/store.revocations*; start"
+        self.assert_prints(f"{without}; cp -a mnt/meetsync card; mount --bind card mnt; start; umount mnt; start", "starts starts refuses")
+
+    def test_the_folder_leaves_the_card_and_keeps_its_path(self):
+        self.assert_prints("umount mnt; mv card/meetsync mnt; start; start", "starts starts")
+
+    def test_the_card_is_renamed_with_the_devices_folder(self):
+        inside = "mkdir root/in; mount -t tmpfs none root/in; sed -i s,../mnt,in, root/config.toml; start"
+        self.assert_prints(f"{inside}; mv root new; folder=new; start; umount new/in; start", "starts starts refuses")
+
     def test_a_card_can_be_given_up(self):
         self.assert_prints("umount mnt; start; rm root/store.revocations-at root/store.revocations; start", "refuses starts")
 

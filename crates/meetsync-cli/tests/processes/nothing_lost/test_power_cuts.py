@@ -49,6 +49,19 @@ class AfterTheAcknowledgement(PowerCuts):
         shutil.rmtree(self.root.dir / "store")
         return "it was revoked" in self.root.run("explain", self.thief).stdout
 
+    def finds_a_moved_second_copy(self, **how):
+        self.configure("../first")
+        self.kill_after(self.root, lambda: self.root.ok("revoke", self.thief, "--yes"), **how)
+        shutil.rmtree(self.root.dir / "store")
+        self.configure("../second")
+        return "it was revoked" in self.root.run("explain", self.thief).stdout
+
+    def test_the_place_of_the_second_copy(self):
+        self.assertTrue(self.finds_a_moved_second_copy())
+
+    def test_control_it_is_lost_without_the_syncs_of_the_pointer_and_the_bar(self):
+        self.assertFalse(self.finds_a_moved_second_copy(IGNORED="/store.revocations-at"))
+
     def test_a_roster(self):
         self.assertTrue(self.keeps_a_roster())
 

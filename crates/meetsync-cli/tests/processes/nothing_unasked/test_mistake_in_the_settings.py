@@ -2,6 +2,7 @@
 
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, ProcessTest
 
 
@@ -23,6 +24,12 @@ class MistakeSinceTheStart(ProcessTest):
         status, reply = self.tablet.api("POST", "/v1/restart")
         self.assertEqual(status, 400)
         self.assertIn("config.toml", reply["error"]["message"])
+        self.assert_it_runs_as_before()
+
+    @known_issue(3305, "200 != 400")
+    def test_so_is_one_into_a_folder_that_cannot_be_used(self):
+        (self.tablet.dir / "config.toml").write_text('find_peers = false\nnever_restored = "store/inside"\n')
+        self.assertEqual(self.tablet.api("POST", "/v1/restart")[0], 400)
         self.assert_it_runs_as_before()
 
     def test_a_move_is_refused_before_it_erases_the_key(self):

@@ -117,11 +117,22 @@ fn a_new_home_does_not_bring_the_disk_into_its_reserve() {
 
 #[test]
 fn nor_does_it_keep_a_disk_there_that_was_in_its_reserve_for_a_moment() {
+    assert_that_a_dip_ends(2);
+}
+
+#[test]
+#[should_panic(expected = "the home has kept the room")] // Known issue: bug 3303.
+fn nor_does_it_keep_one_there_that_had_little_to_spare() {
+    assert_that_a_dip_ends(7);
+}
+
+/// Above its reserve, the disk has room for one of so many `parts` of the home.
+fn assert_that_a_dip_ends(parts: u64) {
     let scene = Tablet::new();
     drop(scene.set_up(&[]));
     let (whole, reserve) = (scene.read_home(0).len(), scene.settings().disk_reserve_bytes);
     scene.remove_home(0);
-    scene.store.leave_free(reserve + whole as u64 / 2);
+    scene.store.leave_free(reserve + whole as u64 / parts);
     let tablet = scene.start();
     maintain(&tablet);
     scene.store.create("another program's").unwrap().write_at(&vec![1; whole / 2], 0).unwrap();
