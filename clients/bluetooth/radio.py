@@ -8,9 +8,10 @@ from collections.abc import AsyncIterator
 
 from bumble import hci
 from bumble.core import UUID, AdvertisingData, BaseBumbleError
-from bumble.device import AdvertisingEventProperties, AdvertisingParameters, Peer
+from bumble.device import AdvertisingEventProperties, AdvertisingParameters, Connection, Peer
 from bumble.gatt import Characteristic, CharacteristicValue, Service
 from bumble.l2cap import LeCreditBasedChannelSpec
+from bumble.utils import EventWatcher
 
 SERVICE, PSM, TO_LISTENER, TO_DIALER = (UUID(f"1e19335{n}-0fab-421b-9012-aecdd70b9241") for n in range(4))
 WINDOW_BYTES, UNIT_BYTES, DUE_AT_BYTES = 8192, 64, 2048
@@ -80,7 +81,7 @@ class Radio:
             connection = None
             try:
                 try:
-                    connection = await self.device.connect(hci.Address(address), timeout=CONNECT_SECONDS)
+                    connection = await self._connect(address)
                     opening = connection.cancel_on_disconnection(self._open(connection, psm))
                     stream = await asyncio.wait_for(opening, CONNECT_SECONDS)
                 except (BaseBumbleError, asyncio.CancelledError, IndexError, TimeoutError) as error:
@@ -115,6 +116,31 @@ class Radio:
             yield
         finally:
             holding.cancel()
+
+    async def _connect(self, address: str) -> Connection:
+        """Bumble's `connect` also returns when somebody calls, and the controller then goes on trying for ever."""
+        loop = asyncio.get_running_loop()
+        attempt: asyncio.Future[Connection | None] = loop.create_future()
+        give_up_at = loop.time() + CONNECT_SECONDS
+
+        def end(connection: Connection | None) -> None:
+            if not attempt.done() and (connection is None or connection.role == hci.Role.CENTRAL):
+                attempt.set_result(connection)
+
+        with contextlib.closing(EventWatcher()) as watcher:
+            watcher.on(self.device, "connection", end)
+            watcher.on(self.device, "connection_failure", lambda _: end(None))
+            await self.device.connect(hci.Address(address), timeout=CONNECT_SECONDS)
+            # Bumble has cleared this, and needs it if the attempt still succeeds.
+            self.device.connect_own_address_type = hci.OwnAddressType.RANDOM
+            await asyncio.wait([attempt], timeout=give_up_at - loop.time())
+            if not attempt.done():
+                # The controller refuses if it has just connected.
+                with contextlib.suppress(hci.HCI_Error):
+                    await self.device.send_sync_command(hci.HCI_LE_Create_Connection_Cancel_Command())
+            if connection := await asyncio.wait_for(attempt, TURN_SECONDS - CONNECT_SECONDS):
+                return connection
+        raise TimeoutError
 
     async def _advertise_on(self):
         """A call ends the advertisement."""
