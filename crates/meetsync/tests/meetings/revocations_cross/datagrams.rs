@@ -366,3 +366,72 @@ fn a_radio_too_small_for_the_whole_revocation_even_in_pieces_sends_the_short_for
     (0..100).filter_map(|_| radio.next_turn().unwrap()).for_each(|it| _ = hearing.hear(&it).unwrap());
     assert!(is_revoked(&hearer, stolen));
 }
+
+/// Each of 200 teams has lost two tablets. Then one more team enrolls six: returns those, and their revocations.
+fn an_old_network(net: &Network) -> (Vec<Fact>, Vec<Member>, Vec<Fact>) {
+    let mut history = Vec::new();
+    for _ in 0..200 {
+        let admin = net.enroll(&net.coordinators[0], Role::Admin);
+        history.push(admin.enrollment());
+        for lost in [(); 2].map(|()| net.enroll(&admin, Role::Device)) {
+            history.extend([lost.enrollment(), net.revoke(&admin, &lost)]);
+        }
+    }
+    let stolen = (0..6).map(|_| net.enroll(&net.teams[0][0], Role::Device)).collect_vec();
+    let news = stolen.iter().map(|tablet| net.revoke(&net.teams[0][0], tablet)).collect();
+    (history, stolen, news)
+}
+
+fn revoked_within(turns: usize, radio: &mut Broadcast, hearer: &Device, stolen: &[Member]) -> usize {
+    let mut hearing = hearer.broadcast(IPHONE_BYTES).unwrap();
+    for datagram in (0..turns).filter_map(|_| radio.next_turn().unwrap()) {
+        hearing.hear(&datagram).unwrap();
+    }
+    stolen.iter().filter(|tablet| is_revoked(hearer, tablet)).count()
+}
+
+#[test]
+fn in_an_old_network_a_teams_news_outlasts_a_restart() {
+    let net = Network::new();
+    let (history, stolen, news) = an_old_network(&net);
+    let (sender, hearer) = net.pair(&stolen.iter().map(Member::enrollment).collect_vec());
+    give(&sender, &history);
+    give(&sender, &news);
+    let mut radio = sender.broadcast(IPHONE_BYTES).unwrap();
+    assert_eq!(revoked_within(1000, &mut radio, &hearer, &stolen), stolen.len());
+}
+
+#[test]
+fn a_backlog_of_old_revocations_pushes_out_no_news_whichever_comes_first() {
+    let net = Network::new();
+    let (history, stolen, news) = an_old_network(&net);
+    for arrivals in [[&history, &news], [&news, &history]] {
+        let (sender, hearer) = net.pair(&stolen.iter().map(Member::enrollment).collect_vec());
+        let mut radio = sender.broadcast(IPHONE_BYTES).unwrap();
+        for facts in arrivals {
+            give(&sender, facts);
+        }
+        assert_eq!(revoked_within(1500, &mut radio, &hearer, &stolen), stolen.len());
+    }
+}
+
+#[test]
+fn a_radio_sends_a_revocation_whose_enrollment_only_the_hearer_holds() {
+    let net = Network::new();
+    let (admin, new_admin) = (&net.teams[0][0], net.enroll(&net.coordinators[0], Role::Admin));
+    let mut stolen = [admin, admin, &new_admin].map(|sponsor| net.enroll(sponsor, Role::Device)).to_vec();
+    // The sender knows this one only under a sponsor who has fallen.
+    stolen.push(net.enroll_again(admin, &net.teams[2][4], Role::Device));
+    let signers = [admin, &stolen[1], &new_admin, admin];
+    let news = signers.iter().zip(&stolen).map(|(signer, key)| net.revoke(signer, key)).collect_vec();
+    for restarts in [false, true] {
+        let (sender, hearer) = net.pair(&[net.depose(2)]);
+        give(&hearer, &stolen.iter().chain([&new_admin]).map(Member::enrollment).collect_vec());
+        let mut radio = sender.broadcast(IPHONE_BYTES).unwrap();
+        give(&sender, &news);
+        if restarts {
+            radio = sender.broadcast(IPHONE_BYTES).unwrap();
+        }
+        assert_eq!(revoked_within(200, &mut radio, &hearer, &stolen), stolen.len());
+    }
+}

@@ -317,3 +317,40 @@ fn a_datagram_names_a_live_enrollment_rather_than_an_older_one_that_is_cut_off()
         assert_eq!(newer.hear_datagram(&passed_on).unwrap(), Heard::Revoked { key: old.key() });
     }
 }
+
+#[test]
+fn revocations_of_made_up_keys_get_one_turn_in_eight_and_hold_back_no_others() {
+    let net = Network::new();
+    let (admin, thief) = (&net.teams[0][0], &net.teams[1][0]);
+    let (tablet, newcomer) = (&net.teams[0][4], net.enroll(admin, Role::Device));
+    let (relay, neighbour) = net.pair(&[]);
+    give(&neighbour, &[newcomer.enrollment()]);
+    let mut radio = relay.broadcast(256).unwrap();
+    give(&relay, &[net.revoke(admin, &newcomer)]);
+    let minted = (0..600).map(|_| net.enroll(thief, Role::Device)).tuples();
+    let junk = minted.flat_map(|(one, other)| [net.revoke(thief, &one), net.revoke(&other, &other)]);
+    give(&relay, &junk.collect_vec());
+    let mut send = |turns| {
+        sent_in(&mut radio, turns).iter().map(|it| neighbour.hear_datagram(it).unwrap()).collect_vec()
+    };
+    let heard = send(80);
+    assert!(heard.len() <= 10 && heard.contains(&Heard::Revoked { key: newcomer.key() }), "{heard:?}");
+    give(&relay, &[net.revoke(admin, tablet)]);
+    assert!(send(2).contains(&Heard::Revoked { key: tablet.key() }));
+}
+
+#[test]
+fn a_tablets_made_up_subkeys_are_never_sent_and_an_admins_keys_not_after_her_fall() {
+    let net = Network::new();
+    let relay = net.device(&net.teams[20][4], &[]);
+    let mut radio = relay.broadcast(1300).unwrap();
+    let junk = |thief, role| (0..20).map(|_| net.revoke(thief, &net.enroll(thief, role))).collect_vec();
+    give(&relay, &junk(&net.teams[0][4], Role::Subkey));
+    assert_eq!(sent_in(&mut radio, 20).len(), 0);
+    give(&relay, &junk(&net.teams[1][0], Role::Device));
+    sent_in(&mut radio, 20);
+    give(&relay, &[net.depose(1)]);
+    let heard =
+        sent_in(&mut radio, 200).iter().map(|it| relay.hear_datagram(it).unwrap()).dedup().collect_vec();
+    assert_eq!(heard, [Heard::AlreadyRevoked { key: net.teams[1][0].key() }]);
+}

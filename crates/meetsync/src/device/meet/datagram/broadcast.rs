@@ -2,17 +2,19 @@
 //! and those that are due share the radio fairly down the tree. Time is counted in turns, whose length the
 //! app chooses to suit its radio.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use itertools::Itertools;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
+use super::news::{News, Sending, place_of_orphan};
 use super::pieces::{self, Unfinished};
 use super::{Heard, packing, sealing};
 use crate::device::{Device, Error};
 use crate::fact::Key;
 use crate::store::{Subtree, View, in_fair_order};
+use crate::trust::Trust;
 
 /// A timer's interval begins at one turn and doubles so many times. Then it stops, about 3,000 turns after the news
 /// came, and leaves the rest to meetings.
@@ -21,10 +23,11 @@ const DOUBLINGS: u32 = 11;
 const WHOLE_AFTER_DOUBLINGS: [u32; 2] = [4, 8];
 /// A repeat is left out if others have sent that revocation so often since the last one.
 const ENOUGH_OVERHEARD: u32 = 2;
-/// The timers that may run for news, besides those of the store's list.
-const MAX_NEWS: usize = 256;
-/// If more revocations than this come within one turn, the earlier ones have only their places in the store's list.
-const MAX_READ: usize = 1024;
+/// The timers for news that are shared down the tree, besides those of the store's list.
+const SHARED_NEWS: usize = 256;
+const SHARED_ORPHANS: usize = 64;
+/// Anyone can make up orphans, so together they get one turn in so many at most.
+const TURNS_PER_ORPHAN: u64 = 8;
 
 /// The revocations of roots, admins and devices that a device passes on over one radio.
 ///
@@ -34,15 +37,17 @@ pub struct Broadcast {
     device: Device,
     max_bytes: usize,
     turn: u64,
-    /// One for each of the [recently revoked](View::recently_revoked) keys, and of the `news`. A key joins those lists
-    /// only once, so no replay starts a timer, and no thief can push out another's. Also one for each
+    /// One for each of the [recently revoked](View::recently_revoked) keys, the `news` and the `orphans`. A key joins those
+    /// lists only once, so no replay starts a timer, and no thief can push out another's. Also one for each
     /// key whose revocation the store could not take.
     timers: HashMap<Key, Timer>,
-    /// The first subtrees of the keys that were revoked since this began, while their timers run. The store's list
-    /// never ages, so in an old network it has room for only a few of one team's.
-    news: Vec<Subtree>,
-    /// The key whose revocation had come last at the previous turn.
-    latest: Option<Key>,
+    /// The keys that were revoked last, while their timers run. The store's list never ages, so in an old network it
+    /// has room for only a few of one team's.
+    news: News,
+    /// The same for keys that have no live enrollment here.
+    orphans: News,
+    /// The first turn that may go to one of those.
+    turn_of_orphans: u64,
     /// The last turn that went to each subtree with a timer in it.
     served: HashMap<Subtree, u64>,
     /// While the store cannot be read: how often each of the home's revocations has been sent, and its next turn.
@@ -55,11 +60,12 @@ pub struct Broadcast {
 
 struct Timer {
     first_subtree: Subtree,
+    is_orphan: bool,
     substitute: Option<Vec<u8>>,
     doublings: u32,
     /// `None` once it has stopped.
     due: Option<u64>,
-    /// It has stopped because its key has no live enrollment, so that no hearer would take the datagram.
+    /// It has stopped because its key has no live enrollment, and no place among the orphans.
     awaits_enrollment: bool,
     /// `None` until it has been sent, so that a replay cannot keep a device from passing it on.
     overheard: Option<u32>,
@@ -78,8 +84,9 @@ impl Device {
             max_bytes,
             turn: 0,
             timers: HashMap::new(),
-            news: Vec::new(),
-            latest: None,
+            news: News::new(SHARED_NEWS),
+            orphans: News::new(SHARED_ORPHANS),
+            turn_of_orphans: 0,
             served: HashMap::new(),
             unjudged: HashMap::new(),
             unsent: VecDeque::new(),
@@ -123,9 +130,14 @@ impl Broadcast {
     }
 
     fn next_from_store(&mut self) -> Result<Option<Vec<u8>>, Error> {
-        let view = self.device.trust()?.view().clone();
-        self.read_news(&view)?;
-        let news = self.news.iter().filter_map(|first_subtree| first_subtree.last().copied());
+        let device = self.device.clone();
+        let trust = device.trust()?;
+        let view = trust.view().clone();
+        self.read_news(&trust, &[])?;
+        for news in [&mut self.news, &mut self.orphans] {
+            news.trim(|key| self.timers.get(key).map_or(Sending::NotYet, Timer::sending));
+        }
+        let news = self.news.keys().chain(self.orphans.keys());
         let unstored = self.device.unapplied_members(&view);
         let recent = view.recently_revoked()?.into_iter().chain(news).chain(unstored).unique().collect_vec();
         self.follow(&view, &recent, false)?;
@@ -141,11 +153,14 @@ impl Broadcast {
         {
             if timer.overheard >= Some(timer.enough_overheard) && timer.unsent.is_empty() {
                 timer.back_off(self.turn, &mut self.random);
-            } else if !view.is_enrolled(&key)? {
+            } else if !timer.is_orphan && !view.is_enrolled(&key)? {
                 (timer.due, timer.awaits_enrollment) = (None, true);
             } else if let Some(bytes) = timer.next_piece(&self.device, &view, &key, self.max_bytes)? {
                 if timer.unsent.is_empty() {
                     timer.back_off(self.turn, &mut self.random);
+                }
+                if timer.is_orphan {
+                    self.turn_of_orphans = self.turn + TURNS_PER_ORPHAN;
                 }
                 self.served.extend(
                     (1..=timer.first_subtree.len())
@@ -172,9 +187,14 @@ impl Broadcast {
 
     /// Now, and not at the first turn: a modem may come much later, and what is revoked until then is news.
     fn take_over_old_news(&mut self) -> Result<(), Error> {
-        let view = self.device.trust()?.view().clone();
+        let device = self.device.clone();
+        let trust = device.trust()?;
+        let view = trust.view();
         let recent = view.recently_revoked()?;
-        self.latest = latest_revoked(&view)?.next().transpose()?;
+        self.read_news(&trust, &recent)?;
+        // Most of these were sent long ago.
+        self.news.trim(|_| Sending::Repeating);
+        self.orphans.trim(|_| Sending::Repeating);
         let mut placed = Vec::new();
         for key in &recent {
             placed.push((*key, view.first_subtree(key)?.unwrap_or_default()));
@@ -182,45 +202,44 @@ impl Broadcast {
         // They fall due one by one, so this order must be as fair as `next_due` is.
         placed.sort_by_key(|(key, chain)| chain.iter().any(|above| above != key && recent.contains(above)));
         let in_turn = in_fair_order(placed, 1, |(_, chain)| (chain, 1));
-        self.follow(&view, &in_turn.into_iter().map(|(key, _)| key).collect_vec(), true)
+        let others = self.news.keys().interleave(self.orphans.keys());
+        let all = in_turn.into_iter().map(|(key, _)| key).interleave(others).unique().collect_vec();
+        self.follow(view, &all, true)
     }
 
-    fn read_news(&mut self, view: &View) -> Result<(), Error> {
-        let is_news =
-            |key: &Result<Key, Error>| key.as_ref().ok().is_none_or(|key| Some(*key) != self.latest);
-        let keys: Vec<Key> = latest_revoked(view)?.take_while(is_news).take(MAX_READ).try_collect()?;
-        let mut news = Vec::new();
-        for key in &keys {
-            news.push(view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key])));
-        }
-        let has_stopped = |key: &Key| self.timers.get(key).is_some_and(|timer| timer.due.is_none());
-        news.extend(
-            self.news.drain(..).filter(|first_subtree| !first_subtree.last().is_some_and(has_stopped)),
-        );
-        if news.len() > MAX_NEWS {
-            news = in_fair_order(news, 1, |first_subtree| (first_subtree, 1));
-            news.truncate(MAX_NEWS);
-        }
-        (self.news, self.latest) = (news, keys.first().copied().or(self.latest));
-        Ok(())
+    /// The keys that are `listed` need no place in the news.
+    fn read_news(&mut self, trust: &Trust, listed: &[Key]) -> Result<(), Error> {
+        let view = trust.view();
+        let place = |key: &Key| if listed.contains(key) { Ok(None) } else { view.first_subtree(key) };
+        self.news.read(view.latest_member_revocations()?, place)?;
+        // A key may have been enrolled since, or its signer may have fallen.
+        let place = |key: &Key| place_of_orphan(trust, key);
+        self.orphans.places = self.orphans.keys().map(|key| place(&key)).flatten_ok().try_collect()?;
+        Ok(self.orphans.read(view.latest_revocations()?, place)?)
     }
 
-    /// Starts a timer for each key that is new in `recent`, or has a new substitute, and drops those that have left.
+    /// Starts a timer for each key that is new in `recent`, has a new substitute or is an orphan no more, and drops those
+    /// that have left.
     fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
-            if self.timers.get(key).is_some_and(|timer| timer.substitute == substitute) {
+            let of_orphan = self.orphans.places.iter().find(|place| place.last() == Some(key)).cloned();
+            let is_orphan = of_orphan.is_some();
+            if self.timers.get(key).is_some_and(|it| it.substitute == substitute && it.is_orphan == is_orphan)
+            {
                 continue;
             }
             // Nothing records which were sent before a restart. So each is sent once, and the later
             // ones then go on with longer intervals.
             let place = if is_old { place } else { 0 };
             let (doublings, due) = (DOUBLINGS.min(place), self.turn + 1 + u64::from(place));
-            let first_subtree = view.first_subtree(key)?.unwrap_or_else(|| Subtree::from_iter([*key]));
+            let first_subtree =
+                of_orphan.or(view.first_subtree(key)?).unwrap_or_else(|| Subtree::from_iter([*key]));
             self.timers.insert(
                 *key,
                 Timer {
                     first_subtree,
+                    is_orphan,
                     substitute,
                     doublings,
                     due: Some(due),
@@ -233,9 +252,11 @@ impl Broadcast {
             );
         }
         if self.timers.len() > recent.len() {
+            let recent: HashSet<_> = recent.iter().collect();
             self.timers.retain(|key, _| recent.contains(key));
-            self.served
-                .retain(|subtree, _| self.timers.values().any(|timer| subtree.holds(&timer.first_subtree)));
+            let places = self.timers.values().map(|timer| &timer.first_subtree);
+            let in_use: HashSet<_> = places.flat_map(|it| (1..=it.len()).map(|depth| &it[..depth])).collect();
+            self.served.retain(|subtree, _| in_use.contains(&subtree[..]));
         }
         Ok(())
     }
@@ -248,6 +269,7 @@ impl Broadcast {
             .iter()
             .filter_map(|key| self.timers.get(key))
             .filter(is_due)
+            .filter(|timer| !timer.is_orphan || self.turn_of_orphans <= self.turn)
             .map(|timer| &timer.first_subtree)
             .collect_vec();
         for depth in 1.. {
@@ -263,6 +285,14 @@ impl Broadcast {
 }
 
 impl Timer {
+    fn sending(&self) -> Sending {
+        match (self.due, self.overheard) {
+            (None, _) => Sending::Over,
+            (_, None) => Sending::NotYet,
+            _ => Sending::Repeating,
+        }
+    }
+
     fn next_piece(
         &mut self,
         device: &Device,
@@ -281,9 +311,9 @@ impl Timer {
         Ok(self.unsent.pop_front())
     }
 
-    /// A key that is known to have several enrollments goes whole the first time, which is never left out.
+    /// An orphan, or a key that is known to have several enrollments, goes whole the first time, which is never left out.
     fn goes_whole(&self, view: &View, key: &Key) -> Result<bool, Error> {
-        Ok(if view.has_more_enrollments_than(key, 1)? {
+        Ok(if self.is_orphan || view.has_more_enrollments_than(key, 1)? {
             self.times == 0 || self.times % 2 == 1
         } else {
             WHOLE_AFTER_DOUBLINGS.contains(&self.doublings)
@@ -295,14 +325,6 @@ impl Timer {
         self.due = (self.doublings <= DOUBLINGS).then(|| turn + wait(self.doublings, random));
         self.overheard = Some(0);
     }
-}
-
-/// The revoked roots, admins and devices, the last to arrive first.
-fn latest_revoked(view: &View) -> Result<impl Iterator<Item = Result<Key, Error>>, Error> {
-    Ok(view
-        .latest_member_revocations()?
-        .filter_map_ok(|record| record.fact.revoked_key())
-        .map(|key| Ok(key?)))
 }
 
 /// A number of turns in the second half of the interval.

@@ -5,6 +5,7 @@
 //! not a meeting, and makes no agreement.
 
 mod broadcast;
+mod news;
 mod packing;
 mod pieces;
 mod sealing;
