@@ -4,9 +4,9 @@ use itertools::Itertools;
 use meetsync::fact::{Fact, Role};
 use meetsync::transport::{Next, Schedule};
 use meetsync::{Device, Outcome, Report};
-use meetsync_testkit::Network;
 use meetsync_testkit::link::{Meeting, both_ways};
 use meetsync_testkit::network::{count_held, give};
+use meetsync_testkit::{Member, Network, scope};
 
 /// The enrollments and the revocations of new devices of a team.
 fn lost_devices(net: &Network, team: usize, count: usize) -> (Vec<Fact>, Vec<Fact>) {
@@ -103,4 +103,35 @@ fn an_admins_latest_enrollments_overtake_her_earlier_ones() {
     give(&depot, &[&backlog[..], &latest].concat());
     net.meet(&depot, &phone, 2.0);
     assert_eq!(count_held(&phone, &latest), latest.len(), "they wait behind the backlog");
+}
+
+/// A coordinator has signed so many `versions` for each of 100 teams, and then drops a member of another.
+fn assert_the_latest_roster_crosses(versions: u64) {
+    let net = Network::new();
+    let coordinator = &net.coordinators[1];
+    let for_team =
+        |team| Member { scope: scope(&format!("{}/x{team}", coordinator.scope)), ..coordinator.clone() };
+    let (members, teams) = (&net.teams[10], (0..100).map(for_team).collect_vec());
+    let earlier = teams.iter().cartesian_product(1..=versions);
+    let backlog = earlier.map(|(team, version)| net.roster(team, version, members)).collect_vec();
+    // Some team is bound to be served first.
+    for team in (100..104).map(for_team) {
+        let (depot, phone) = net.pair(&[net.roster(&team, 1, members)]);
+        let removal = [net.roster(&team, 2, &members[..5])];
+        give(&depot, &backlog);
+        give(&depot, &removal);
+        net.meet(&depot, &phone, 1.0);
+        assert_eq!(count_held(&phone, &removal), 1, "it waits behind the backlog");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it waits behind the backlog")] // Known issue: bug 3273.
+fn the_latest_roster_overtakes_a_backlog_of_many_teams() {
+    assert_the_latest_roster_crosses(50);
+}
+
+#[test]
+fn control_the_latest_roster_crosses_if_there_is_no_backlog() {
+    assert_the_latest_roster_crosses(0);
 }
