@@ -194,6 +194,9 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | entry | its subject |
 | --- | --- |
 | [fixing-0.2.0](fixing-0.2.0.md) | Fixing the bugs of 0.2.0: the count and the cost |
+| [every-cure](every-cure.md) | Every refusal's cure is tried |
+| [gaps-check](gaps-check.md) | An independent check of the fixes for lost rosters and full subtrees |
+| [second-copy-fixes-checked](second-copy-fixes-checked.md) | The fixes of the second copy, checked |
 | [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
 | [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
 | [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
@@ -230,7 +233,6 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | bug | what is left |
 | --- | --- |
 | | **A revoked key can be trusted** |
-| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md#what-it-cost) | A quiet revocation reaches only a peer that asks about its key or sends the enrollment. No bundle or datagram has it |
 | [292](bugs/bug-292-a-decoy-hides-the-earlier-key.md) | Enough decoys can still hide a device's earlier key from `revoke`. Only a backup has its secret |
 | | **Work can be lost or undone** |
 | [8](bugs/bug-08-planted-records.md) | In a log of an earlier format, a planned bit flip may hide records behind a thief's signed ones |
@@ -246,7 +248,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3](bugs/bug-03-tight-disks-and-crowds.md) | A tight disk passed over a revocation, and a crowd got a thief a meeting | fixed by the home up to a bound, which is limit D |
 | [4](bugs/bug-04-collateral-damage.md) | Damage to one enrollment destroyed facts whose own bytes were sound | fixed |
 | [5](bugs/bug-05-one-copy-after-a-repair.md) | A repair left an enrollment with one copy | fixed |
-| [6](bugs/bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | fixed |
+| [6](bugs/bug-06-one-flipped-bit.md) | One flipped bit destroyed the only copy of a fact | partly fixed |
 | [7](bugs/bug-07-revocations-during-a-repair.md) | Revocations that came during a repair were forgotten | fixed up to a bound: 224 revocations a call, and those of bugs 660 and 771 |
 | [8](bugs/bug-08-planted-records.md) | A thief's fact passed for records of the log | fixed |
 | [9](bugs/bug-09-a-notice-that-waits.md) | A notice that waits for its chain revoked nothing | fixed |
@@ -391,7 +393,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [178](bugs/bug-178-an-orphan-made-midway.md) | A revocation that became an orphan while it crossed was left behind by a complete meeting | fixed |
 | [179](bugs/bug-179-a-subkeys-chain-as-its-own.md) | A device took a subkey's chain for its own | fixed |
 | [180](bugs/bug-180-the-awaited-list-was-one-file.md) | One flipped bit let a device answer from a roster that it knew to be old | fixed |
-| [181](bugs/bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | fixed if the files keep their times; a fix of the rest was tried and undone |
+| [181](bugs/bug-181-a-backup-from-before-the-upgrade.md) | A backup from before the upgrade takes the word of its own stolen admin | fixed |
 | [182](bugs/bug-182-a-compacted-key-counts-as-new.md) | After a compaction, `enroll` takes a cut-off key for a new one | fixed |
 | [183](bugs/bug-183-enrolled-while-revoked.md) | `enroll` reported success though its signer was revoked meanwhile | fixed |
 | [184](bugs/bug-184-a-failed-compaction-lost-the-past.md) | A compaction on a failing disk cost the store its caught-up state | fixed |
@@ -441,7 +443,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [281](bugs/bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
 | [282](bugs/bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
 | [283](bugs/bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed; for a snapshot a fix was tried and undone, since an honest fleet has the same folders |
+| [284](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | fixed |
 | [285](bugs/bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
 | [290](bugs/bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
 | [291](bugs/bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
@@ -532,7 +534,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [537](bugs/bug-537-not-one-line-of-json.md) | `--json` printed no line for an RSA key, and two for a revocation without its picture | fixed |
 | [538](bugs/bug-538-no-event-for-room.md) | No event said that a full disk had room again | fixed |
 | [550](bugs/bug-550-a-newcomers-first-key-is-not-named.md) | A newcomer's first key is neither ended nor named | fixed |
-| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | partly fixed; **open** if nothing names that key: the only fix was tried for bug 284, and undone |
+| [551](bugs/bug-551-a-wiped-store-whose-earlier-key-is-gone.md) | A wiped store is not recognised at the upgrade if its earlier key is not in the folder | fixed |
 | [552](bugs/bug-552-a-restore-before-the-first-start.md) | A restore before the first start after an upgrade ends the key in use | fixed |
 | [553](bugs/bug-553-a-forgotten-key-passes-for-a-void-one.md) | A key whose enrollment is forgotten passes for that of a void request | fixed |
 | [554](bugs/bug-554-an-old-secret-that-nothing-dates.md) | An old secret from a backup is kept if its sponsor has said nothing of it | ended by [one secret](one-secret.md) |
@@ -625,13 +627,13 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [763](bugs/bug-763-an-import-turns-the-latest-into-the-oldest.md) | After an `import`, the urgent QR code has the oldest revocations | fixed |
 | [764](bugs/bug-764-a-signed-snapshot-that-nobody-can-use.md) | One flipped bit made a snapshot useless, and it was signed all the same | fixed |
 | [770](bugs/bug-770-a-failing-disk-ends-every-meeting.md) | A failing disk ends every meeting before the revocations have crossed | fixed by the home |
-| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | fixed up to a carrier's latest 480; older ones come after the repair (limit A) |
-| [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | fixed by the home, up to its room |
+| [771](bugs/bug-771-no-subkey-for-a-device-under-repair.md) | A device under repair is handed no revocation of a subkey, and no orphan | partly fixed |
+| [772](bugs/bug-772-an-enrollment-crosses-alone.md) | An enrollment crosses without the revocation that waits in the spare | partly fixed |
 | [773](bugs/bug-773-complete-with-a-revocation-in-the-spare.md) | A meeting is complete although the carrier has not stored a revocation that it sent | fixed by the home |
 | [774](bugs/bug-774-a-refused-chains-revocation-is-forgotten.md) | A device refuses a carrier for its admin's revocation, and then forgets that | fixed |
 | [775](bugs/bug-775-a-disk-that-shows-room-and-takes-nothing.md) | A disk that refuses writes but shows room goes on allowing a removed member | fixed |
 | [776](bugs/bug-776-a-compaction-is-called-damage.md) | A meeting that a compaction cuts is reported as damage | fixed |
-| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed; for a tight disk that dials it is limit D |
+| [785](bugs/bug-785-an-unpaid-revocation-is-never-passed-on.md) | A revocation that a full subtree has set aside never reached a peer that trusts its key | fixed |
 | [786](bugs/bug-786-the-spare-travels-only-in-meetings.md) | A revocation in the spare was not exported, sent by radio or dialed out | fixed |
 | [787](bugs/bug-787-a-rescue-beside-the-spare.md) | A tablet whose revocation waits in the spare is rescued without a warning | fixed |
 | [800](bugs/bug-800-late-facts-overtake-the-empty-account.md) | Late facts overtake the empty account, and a full peer then waits for a period | fixed |
@@ -657,46 +659,59 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [877](bugs/bug-877-a-caller-has-the-home-checked-again.md) | Every caller has all unstored revocations checked again | fixed |
 | [878](bugs/bug-878-a-failed-provisioning-leaves-a-revocation-uncopied.md) | A failed provisioning leaves a revocation out of the second copy, and a wipe takes it | fixed |
 | [890](bugs/bug-890-roots-share-one-via.md) | A revoked root hid another root's undone edit | fixed |
-| [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
-| [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |
-| [1012](bugs/bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
-| [1013](bugs/bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
-| [1014](bugs/bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
-| [1015](bugs/bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | open |
-| [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
-| [1017](bugs/bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
-| [1018](bugs/bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | in part |
-| [1019](bugs/bug-1019-a-handover-in-another-scope.md) | A handover waits for a key that has nothing to follow | fixed |
-| [1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md) | A repeated addition is undone with no flag | fixed |
 | [930](bugs/bug-930-a-log-that-nobody-reads.md) | A log that nobody reads stops revocations | fixed |
 | [931](bugs/bug-931-a-restart-dies-of-a-broken-pipe.md) | A restart dies of a broken pipe | fixed |
 | [932](bugs/bug-932-a-crowd-cuts-its-own-carriers.md) | A crowd of carriers cuts its own calls | fixed |
 | [933](bugs/bug-933-a-listed-peer-is-passed-over.md) | A listed peer is passed over in silence | fixed |
 | [934](bugs/bug-934-a-meeting-reads-every-dead-key.md) | A meeting reads and holds every dead key | fixed |
-| [1030](bugs/bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression. Fixed for a late copy |
-| [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | fixed |
-| [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
-| [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
 | [990](bugs/bug-990-a-start-needs-a-write.md) | A device whose disk takes no write does not start | fixed |
 | [991](bugs/bug-991-a-bad-sector-beside-the-log.md) | A bad sector of the second copy or the manifest stops a device for good | partly fixed |
 | [992](bugs/bug-992-an-alarm-for-a-stored-record.md) | The alarm is raised for a record that the log has | open |
 | [993](bugs/bug-993-the-upgrade-widens-a-mark.md) | The upgrade turns one thief's mark into the alarm | open |
+| [1010](bugs/bug-1010-a-repeated-add-hides-a-removal.md) | A repeated `roster add` hid another admin's removal | fixed |
+| [1011](bugs/bug-1011-a-whole-list-hides-a-removal.md) | `roster sign` with an old list undid a removal unflagged | fixed |
+| [1012](bugs/bug-1012-removed-under-its-new-key.md) | A removed device came back unflagged under its earlier key | fixed |
+| [1013](bugs/bug-1013-yes-erases-a-handed-admin-key.md) | `rescue --yes` erased the key of an admin who had been handed over | fixed |
+| [1014](bugs/bug-1014-yes-erases-a-retired-admin-key.md) | `key --erase --yes` erased a trusted admin's secret | fixed |
+| [1015](bugs/bug-1015-a-request-without-its-trail.md) | A request without its trail hides the earlier key | partly fixed |
+| [1016](bugs/bug-1016-a-false-flag-after-a-swap-by-hand.md) | A swap by hand raises a false flag at the next move | fixed |
+| [1017](bugs/bug-1017-the-api-rescues-a-revoked-key.md) | The API enrolls the request of a revoked key | fixed |
+| [1018](bugs/bug-1018-a-second-sponsor-hides-an-earlier-key.md) | A second sponsor hides an earlier key | fixed |
+| [1019](bugs/bug-1019-a-handover-in-another-scope.md) | A handover waits for a key that has nothing to follow | fixed |
+| [1020](bugs/bug-1020-a-repeated-add-falls-with-the-first.md) | A repeated addition is undone with no flag | fixed |
+| [1030](bugs/bug-1030-removals-that-the-last-release-signed.md) | A removal that release 0.1.0 signed is undone unseen | **open**: a regression. Fixed for a late copy |
+| [1031](bugs/bug-1031-a-disk-that-loses-all-but-the-label.md) | A revocation that a disk loses in both folders leaves no doubt | fixed |
+| [1040](bugs/bug-1040-a-crowd-cuts-a-slow-carrier.md) | A crowd cuts a slow carrier before it is heard | fixed |
+| [1041](bugs/bug-1041-each-revoked-deputy-is-a-new-room.md) | Each deputy that a thief revokes is a new room for orphans | fixed |
 | [1070](salts.md#keys-shared-between-two-floods-bug-1070) | At some salts, keys shared by two floods cost more reads than allowed | fixed |
 | [1100](bugs/bug-1100-one-chain-speaks-for-another.md) | A handover waits for a key whose other sponsor was handed over | fixed |
 | [1101](bugs/bug-1101-a-held-chain-fills-the-disk.md) | A failed read beside a peer's chain passes for a full disk | fixed |
 | [1102](bugs/bug-1102-a-search-stops-in-silence.md) | The search for earlier keys stops in silence | fixed |
 | [1103](bugs/bug-1103-the-api-widens-a-rescued-admin.md) | The API gives a rescued admin her sponsor's scope | fixed |
+| [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
+| [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
+| [1211](bugs/bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |
+| [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md) | A revocation is listed while only the log has it | fixed |
+| [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
+| [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | fixed |
+| [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
+| [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | partly fixed |
+| [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
+| [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
+| [1260](bugs/bug-1260-a-cut-for-memory-stops-all-meetings.md) | In a crowd, a cut for memory stops all meetings, or drops an announcement | fixed |
+| [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
+| [1271](bugs/bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
+| [1272](bugs/bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
 | [1290](bugs/bug-1290-an-audit-on-a-tight-disk.md) | On a tight disk an audit takes twice the memory that it did | open |
 | [1291](bugs/bug-1291-an-admins-subtree-stays-unsettled.md) | An honest admin's subtree stays unsettled | fixed |
+| [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
+| [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
+| [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | partly fixed |
 | [1340](bugs/bug-1340-a-failed-fill-of-the-second-copy.md) | A fill of the second copy fails, and the device shows the revocations all the same | fixed |
-| [1540](bugs/bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
-| [1541](bugs/bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open |
-| [1542](bugs/bug-1542-an-honest-region-uses-up-its-quota.md) | An honest region's bad day uses up its quota of rounds | open |
-| [1543](bugs/bug-1543-a-backlog-on-a-metered-link.md) | A backlog on a metered link passes the cap, and slows the asking for revocations | open |
-| [1544](bugs/bug-1544-slow-starts-while-the-home-stands-in.md) | Every start takes seconds while the home stands in for the second copy | open |
-| [1545](bugs/bug-1545-a-partial-device-and-0.1.0-beside-a-flood.md) | A partial device's meeting with release 0.1.0 breaks if many revocations differ | fixed |
 | [1341](bugs/bug-1341-a-name-that-nobody-can-fill.md) | A doubted key needs a person if no peer holds its revocation | open |
-| [1320](bugs/bug-1320-revoked-in-a-scope-that-is-not-kept.md) | A subkey that is revoked in a scope that is not kept is trusted when it is enrolled again | limit H |
+| [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
+| [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
+| [1490](bugs/bug-1490-an-apps-label-hides-things.md) | An app's label could imitate its closing quote | fixed |
 | [1500](bugs/bug-1500-spans-that-grew.md) | A partial device answers for scopes on which it has never caught up | fixed |
 | [1501](bugs/bug-1501-whole-after-a-failed-provision.md) | A provision that fails makes a partial device whole, and it no longer starts | fixed |
 | [1502](bugs/bug-1502-too-many-spans.md) | What a partial device keeps does not fit in an agreement, or in the note at rest | fixed |
@@ -706,55 +721,42 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [1506](bugs/bug-1506-orphans-of-its-own-snapshot.md) | A partial device's own snapshot does not give back its orphans | fixed |
 | [1507](partial-check.md#the-history-checker) | Any full subtree stops a partial device's denials for all teams | fixed |
 | [1508](bugs/bug-1508-a-thiefs-share-of-a-phone.md) | A thief's share of a partial device is that of the largest network | open |
-| [1390](bugs/bug-1390-a-crowded-teams-answer-lapses.md) | A crowded team's answer lapses after unrelated facts | fixed, in the judge |
 | [1520](bugs/bug-1520-a-coordinators-daemon-signs-no-bulletin.md) | A coordinator's daemon hardly ever signed a bulletin | fixed |
 | [1521](bugs/bug-1521-a-full-subtree-silences-a-rebooted-coordinator.md) | One full subtree kept every rebooted coordinator from signing a bulletin | fixed |
-| [1522](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop on a disk that had just healed left an outdated note at rest | fixed; after a kill it is limit A |
+| [1522](bugs/bug-1522-an-orderly-stop-left-an-outdated-note.md) | An orderly stop on a disk that had just healed left an outdated note at rest | partly fixed |
 | [1523](bugs/bug-1523-the-fleet-view-makes-up-damage.md) | After a repair, each look at the fleet declared a sound store damaged | fixed |
+| [1540](bugs/bug-1540-a-depot-waits-for-every-neighbour.md) | A depot that cannot call is asked only after every neighbour | fixed |
+| [1541](bugs/bug-1541-beacons-pass-the-quota.md) | On Bluetooth, a distant thief's revocations pass the quota | open |
+| [1542](bugs/bug-1542-an-honest-region-uses-up-its-quota.md) | An honest region's bad day uses up its quota of rounds | open |
+| [1543](bugs/bug-1543-a-backlog-on-a-metered-link.md) | A backlog on a metered link passes the cap, and slows the asking for revocations | open |
+| [1544](bugs/bug-1544-slow-starts-while-the-home-stands-in.md) | Every start takes seconds while the home stands in for the second copy | open |
+| [1545](bugs/bug-1545-a-partial-device-and-0.1.0-beside-a-flood.md) | A partial device's meeting with release 0.1.0 breaks if many revocations differ | fixed |
+| [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
+| [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1580](bugs/bug-1580-a-moved-second-copy-and-a-lost-store.md) | Revocations are forgotten if `never_restored` is changed and the store is lost | fixed |
 | [1581](bugs/bug-1581-a-thief-has-an-honest-team-listed.md) | A thief elsewhere has an honest team listed in a rebooted coordinator's bulletin | open |
 | [1582](bugs/bug-1582-a-witness-beyond-its-scopes.md) | A partial device is a witness for scopes on which it has never caught up | fixed |
-| [1610](bugs/bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
-| [1240](bugs/bug-1240-revocations-that-wait-for-a-worker.md) | A cut for memory, or a failed commit, dropped revocations that had arrived | fixed |
-| [1241](bugs/bug-1241-a-quick-opening-and-a-slow-link.md) | After a quick opening, short meetings on a slow link moved nothing | fixed |
-| [1242](bugs/bug-1242-a-flood-in-an-honest-span.md) | Honest subtrees shared a span with a flood, and waited for it | fixed |
-| [1270](bugs/bug-1270-a-dropped-span-is-never-asked-about.md) | A span that the leader's queue drops is never asked about, so a revocation stays behind | fixed |
-| [1271](bugs/bug-1271-two-stalls-under-small-caps.md) | A leader asks for ever about a span that its follower cannot divide | fixed |
-| [1272](bugs/bug-1271-two-stalls-under-small-caps.md) | A request that overflows the queue is always cut in the same place | fixed |
-| [1490](bugs/bug-1490-an-apps-label-hides-things.md) | An app's label could imitate its closing quote | fixed |
-| [1260](bugs/bug-1260-a-cut-for-memory-stops-all-meetings.md) | In a crowd, a cut for memory stops all meetings, or drops an announcement | fixed |
-| [1150](bugs/bug-1150-pipeline-gaps.md) | The first pipeline dropped revocations after a failed read, stored cut-off ones, called a revoked peer admitted, and spun | fixed |
-| [1210](bugs/bug-1210-a-start-checks-a-sample.md) | A start checks only a sample of the second copy | fixed |
-| [1211](bugs/bug-1211-reads-on-the-thread-that-accepts-peers.md) | A question reads the disk on the thread that accepts peers | fixed |
-| [1220](bugs/bug-1220-seen-while-only-the-log-has-it.md) | A revocation is listed while only the log has it | fixed |
-| [1221](bugs/bug-1221-a-checkpoint-behind-the-tail.md) | A commit behind the log's tail gives the second copy a wrong checkpoint | fixed |
-| [1222](bugs/bug-1222-provisioned-beside-a-full-disk.md) | A snapshot's revocations are in the log alone if the second disk is full | fixed |
-| [1223](bugs/bug-1223-the-tail-is-copied-after-a-compaction.md) | After a compaction, the second copy gets a revocation that the log lacks | fixed |
-| [1310](bugs/bug-1310-orphans-in-memory.md) | Memory grows with the revoked keys that have no live enrollment | open |
-| [1470](bugs/bug-1470-a-start-grows-with-the-store.md) | A start reads more as the store grows | open |
 | [1600](bugs/bug-1600-a-notice-signed-as-a-subkey.md) | A partial device never gets a notice that was signed as a subkey | fixed |
+| [1610](bugs/bug-1610-a-late-enrollment-and-grown-spans.md) | A partial witness speaks for a late enrollment beyond its scopes | fixed |
 | [1620](bugs/bug-1620-an-alarm-after-one-failed-sync.md) | One failed sync and a power cut raise the alarm | fixed |
-| [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
-| [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | open |
-| [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
-| [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | partly fixed |
-| [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
-| [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
-| [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | fixed |
-| [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md) | The judge objects to an export with a revocation that a full disk declined | open |
-| [1560](bugs/bug-1560-an-alarm-for-a-stored-revocation.md) | An alarm for a revocation that was stored | fixed |
-| [1561](bugs/bug-1561-not-kept-for-a-kept-team.md) | `not_kept` for a team that is kept | fixed |
 | [1640](bugs/bug-1640-held-in-the-log-alone.md) | A revocation that the log alone has is acknowledged | fixed |
+| [1720](bugs/bug-1720-a-second-copy-left-behind.md) | The second copy is left behind, and the store is old or lost | partly fixed |
+| [1721](bugs/bug-1721-a-notice-outside-the-kept-scopes.md) | A notice that is signed outside the kept scopes stays behind | fixed |
+| [1722](bugs/bug-1722-cures-that-a-partial-device-cannot-use.md) | Two refusals name cures that a partial device cannot use | fixed |
 | [1740](bugs/bug-1740-a-second-round-renews-the-bound-on-orphans.md) | A second round renews a meeting's bound on orphans | open |
 | [1750](bugs/bug-1750-refused-calls-add-up-in-memory.md) | Refused calls add up in memory | partly fixed |
 | [1751](bugs/bug-1751-a-live-flood-slows-revocations.md) | A live flood of revocations slows the honest ones | open |
+| [1760](bugs/bug-1760-a-repeated-revocation-stops-an-import.md) | A repeated revocation is refused, and stops an import | fixed |
+| [1761](bugs/bug-1761-revoked-during-a-meeting.md) | A refusal about a subtree that the witness saw fall during the meeting | open |
+| [1770](bugs/bug-1770-two-meetings-at-once.md) | A device that is filled in one meeting leaves honest facts out of another | partly fixed |
 | [1800](bugs/bug-1800-an-alarm-after-two-disk-errors.md) | Two disk errors and a power cut raise the alarm | open |
 | [1801](bugs/bug-1801-an-unread-head-hides-a-cut-log.md) | A copy of the head that cannot be read hides a cut log | fixed |
-| [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | open |
+| [1802](bugs/bug-1802-a-members-subkey-enrollment-stays-behind.md) | A partial device takes an enrollment that it never passes on | fixed |
 | [1803](bugs/bug-1803-a-list-of-full-subtrees-widens-to-nothing.md) | A list of full subtrees widens until it is not sent | fixed |
 | [1804](bugs/bug-1804-the-first-refusal-names-the-wrong-cure.md) | A subkey with two sponsors is refused for the wrong reason | fixed |
+| [1850](bugs/bug-1850-a-revoked-member-stops-denials.md) | A revoked member on a roster stops a partial device's denials | fixed |
+| [1851](bugs/bug-1851-an-export-with-a-declined-revocation.md) | The judge objects to an export with a revocation that a full disk declined | fixed |
 | [1900](bugs/bug-1900-reviews-beside-a-flood.md) | Reviews of the awaited facts hold up a meeting beside a flood | open |
-| [1311](bulk-path.md#what-each-change-gained) | An import of a bundle with parts of 1 MiB peaks at 76 MiB | open |
 | [2001](bugs/bug-2001-a-snapshot-shared-the-live-log.md) | Copying over a snapshot changed the live store | fixed |
 | [2002](bugs/bug-2002-a-read-only-snapshot-stopped-the-device.md) | Making a snapshot read-only stopped the device | fixed |
 | [2003](bugs/bug-2003-a-store-replaced-under-the-daemon.md) | A daemon whose store was replaced acknowledged into deleted files | fixed |
@@ -767,7 +769,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2021](bugs/bug-2021-a-wiped-app-gives-up-an-admins-key.md) | A wiped app that was handed over gave up a trusted key with no warning | fixed |
 | [2022](bugs/bug-2022-a-dropped-metered-call.md) | One dropped call on a metered link holds revocations back | partly fixed |
 | [2023](bugs/bug-2023-the-radio-names-an-unknown-enrollment.md) | The radio named an enrollment that the hearer lacked | fixed |
-| [2024](bugs/bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | partly fixed |
+| [2024](bugs/bug-2024-an-app-moves-for-nothing.md) | An app's rescue took a revoked sponsor's invitation, or another network's | fixed |
 | [2025](bugs/bug-2025-no-note-after-idle-meetings.md) | A restart at rest stops all answers after many idle meetings | fixed |
 | [2026](bugs/bug-2026-no-bulletin-before-a-shutdown.md) | An app that shuts down right after a meeting signs no bulletin | fixed |
 | [2027](bugs/bug-2027-replayed-is-said-of-another-request.md) | `replayed` is said of a request that never counted | partly fixed |
@@ -794,13 +796,13 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2071](bugs/bug-2071-blank-seals.md) | A full disk leaves blank seals, and nothing writes them again | fixed |
 | [2073](bugs/bug-2073-a-full-disk-refuses-a-second-revocation.md) | A full disk refuses a second revocation of a key, with a false reason | fixed |
 | [2100](bugs/bug-2100-a-limit-on-file-size-killed-commands.md) | A limit on file size killed a command without a word | fixed |
-| [2101](bugs/bug-2101-answers-without-a-sector-that-is-back.md) | A device answered without a sector that could be read again | partly fixed |
+| [2101](bugs/bug-2101-answers-without-a-sector-that-is-back.md) | A device answered without a sector that could be read again | fixed |
 | [2102](bugs/bug-2102-provision-moved-a-linked-store.md) | `provision` moved a linked store off its volume | fixed |
 | [2103](bugs/bug-2103-provision-killed-before-its-settings.md) | A kill in `provision --keep` left a device that did not start | fixed |
 | [2104](bugs/bug-2104-a-small-compaction-was-refused.md) | `compact` of a tiny log failed with 15 MiB free | fixed |
 | [2150](bugs/bug-2150-copies-ate-the-reserve.md) | Copies of the store ate the disk's reserve, and the answers stopped | fixed |
 | [2151](bugs/bug-2151-a-power-cut-counted-as-damage.md) | A power cut in a shared write counted as damage | fixed |
-| [2152](bugs/bug-2152-a-dip-into-the-reserve-lasts.md) | A short dip into the reserve stops the answers for good | open |
+| [2152](bugs/bug-2152-a-dip-into-the-reserve-lasts.md) | A short dip into the reserve stops the answers for good | fixed |
 | [2200](bugs/bug-2200-the-awaited-list-is-not-written-again.md) | A failed write of the awaited list is never tried again | fixed |
 | [2250](bugs/bug-2250-the-guides-backup-drops-the-pointer.md) | The guide's backup drops the pointer | fixed |
 | [2251](bugs/bug-2251-an-old-pointer-replaces-a-newer-one.md) | An old pointer is renamed over a newer one | fixed |
@@ -808,9 +810,9 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2253](bugs/bug-2253-no-way-off-a-failing-volume.md) | A device cannot leave a failing volume | fixed |
 | [2254](bugs/bug-2254-a-full-disk-stops-a-start-that-moves-nothing.md) | A full disk stops a start that moves nothing | fixed |
 | [2255](bugs/bug-2255-the-way-back-to-0-2-0-fails.md) | The way back to 0.2.0 fails with `never_restored` | fixed |
-| [2260](bugs/bug-2260-a-restore-undoes-the-pointer.md) | A restore that overwrites puts the pointer back, and a thief is trusted | open |
-| [2261](bugs/bug-2261-a-failed-move-lifts-the-bar.md) | A failed move lets release 0.1.0 in | open |
-| [2262](bugs/bug-2262-an-export-eats-the-reserve.md) | An export eats the disk's reserve, and the answers stop | open |
+| [2260](bugs/bug-2260-a-restore-undoes-the-pointer.md) | A restore that overwrites puts the pointer back, and a thief is trusted | fixed |
+| [2261](bugs/bug-2261-a-failed-move-lifts-the-bar.md) | A failed move lets release 0.1.0 in | fixed |
+| [2262](bugs/bug-2262-an-export-eats-the-reserve.md) | An export eats the disk's reserve, and the answers stop | fixed |
 | [2300](bugs/bug-2300-one-call-at-a-time.md) | The Bumble example dials nobody during a long meeting | fixed |
 | [2301](bugs/bug-2301-callers-cut-each-other.md) | Callers beyond max_meetings cut each other before revocations cross | fixed |
 | [2302](bugs/bug-2302-a-dropping-link-stalls.md) | A transfer stalls on a link that drops every call | fixed |
@@ -818,43 +820,44 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2304](bugs/bug-2304-an-enrollment-waits-behind-its-sponsors.md) | A new enrollment waits behind its own sponsor's earlier ones | open |
 | [2350](bugs/bug-2350-pieces-take-the-short-forms-place.md) | Pieces took the short form's place, and a hearer of 0.2.0 lost half the repeats | fixed |
 | [2351](bugs/bug-2351-neighbours-silence-the-whole-form.md) | Neighbours' short forms silenced the whole one | fixed |
-| [2352](bugs/bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | open |
-| [2353](bugs/bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | open |
+| [2352](bugs/bug-2352-the-sender-knows-only-one-enrollment.md) | A sender that holds only one enrollment never sends the whole form | fixed |
+| [2353](bugs/bug-2353-a-full-lobby-cuts-slow-callers.md) | A full lobby cuts slow callers before their revocations cross | partly fixed |
 | [2354](bugs/bug-2354-late-peers-pass-max-meetings.md) | Peers that answer late take the dialed meetings past max_meetings | open |
-| [2355](bugs/bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | open |
-| [2400](bugs/bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | open |
-| [2401](bugs/bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | open |
+| [2355](bugs/bug-2355-the-smallest-packets.md) | A radio with packets of 36 bytes sends nothing for a key with two enrollments | fixed |
+| [2400](bugs/bug-2400-more-revoked-subkeys-than-are-named.md) | A partial device names only so many revoked subkeys | partly fixed |
+| [2401](bugs/bug-2401-a-region-with-very-many-revoked-subkeys.md) | Very many revoked subkeys still fill a partial device's room for orphans | fixed |
 | [2402](bugs/bug-2402-subkeys-fill-the-room-for-orphans.md) | Honestly revoked subkeys filled a partial device's room for orphans | partly fixed |
 | [2403](bugs/bug-2403-too-long-for-the-radio.md) | A revocation that was too long for the radio was never sent | fixed |
-| [2450](bugs/bug-2450-a-few-subkeys-shut-out-an-orphan.md) | A few revoked subkeys shut a device's orphan out of a partial device | open |
+| [2450](bugs/bug-2450-a-few-subkeys-shut-out-an-orphan.md) | A few revoked subkeys shut a device's orphan out of a partial device | fixed |
 | [2451](bugs/bug-2451-an-early-round-without-room.md) | A briefed device trusted revoked devices whose orphans had found no room | fixed |
-| [2452](bugs/bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | open |
-| [2453](bugs/bug-2453-a-thiefs-orphans-delay-briefings.md) | A distant thief's orphans delay every briefing | open |
+| [2452](bugs/bug-2452-a-sponsor-of-0-2-0-does-not-brief.md) | A sponsor of release 0.2.0 briefs no new device in short meetings | partly fixed |
+| [2453](bugs/bug-2453-a-thiefs-orphans-delay-briefings.md) | A distant thief's orphans delay every briefing | fixed |
 | [2454](bugs/bug-2454-subkeys-are-named-again-and-again.md) | Idle meetings between several regions name all revoked subkeys each time | open |
-| [2460](bugs/bug-2460-asset-tags-hide-a-second-ticket.md) | A list of asset tags hides a second ticket | open |
-| [2461](bugs/bug-2461-a-heading-of-joined-words.md) | `enroll-all` passes over a column called "TeamName" | open |
-| [2462](bugs/bug-2462-an-erased-code-is-read.md) | A QR code that was erased from a picture is read | open |
+| [2460](bugs/bug-2460-asset-tags-hide-a-second-ticket.md) | A list of asset tags hides a second ticket | fixed |
+| [2461](bugs/bug-2461-a-heading-of-joined-words.md) | `enroll-all` passes over a column called "TeamName" | fixed |
+| [2462](bugs/bug-2462-an-erased-code-is-read.md) | A QR code that was erased from a picture is read | fixed |
 | [2500](bugs/bug-2500-a-linked-key-stays-behind.md) | `join` and `key --passphrase` left the secret behind a linked `secret.key` | fixed |
 | [2501](bugs/bug-2501-a-bare-consent-is-not-reviewed.md) | The library's `enroll`, and the API's without a request, took a known or revoked key | fixed |
 | [2502](bugs/bug-2502-an-apps-paper-spares-earlier-keys.md) | An app's paper left the device's earlier keys trusted | fixed |
 | [2503](bugs/bug-2503-a-widened-store-is-declared-current.md) | `declare-current` made a widened store a witness for scopes that it had never seen | fixed |
-| [2504](bugs/bug-2504-a-damaged-store-is-declared-current.md) | `declare-current` makes a witness of a store that has noticed a loss | open |
+| [2504](bugs/bug-2504-a-damaged-store-is-declared-current.md) | `declare-current` makes a witness of a store that has noticed a loss | fixed |
 | [2550](bugs/bug-2550-a-rescue-undoes-its-own-admins-removal.md) | A rescue put back a revoked tablet that its own fallen admin had dropped | fixed |
 | [2551](bugs/bug-2551-erase-takes-the-present-secret.md) | `key --erase` erased the present secret | fixed |
 | [2552](bugs/bug-2552-a-staged-secret-outlasts-a-move.md) | A killed command's copy of a secret outlasted every move, once the key was linked | fixed |
 | [2553](bugs/bug-2553-erased-through-a-dangling-link.md) | `key --erase` called a secret erased whose volume was away | fixed |
 | [2554](bugs/bug-2554-a-json-preview-names-no-other-key.md) | `--json revoke --preview` named none of a device's other keys | fixed |
-| [2555](bugs/bug-2555-compact-hides-a-later-key.md) | After `compact`, an empty list of later keys is called complete | open |
-| [2556](bugs/bug-2556-a-lost-manifest-hides-a-widening.md) | A widened store that has lost its manifest can be declared current | open |
-| [2601](bugs/bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | A complete meeting leaves a quiet revocation behind | open |
+| [2555](bugs/bug-2555-compact-hides-a-later-key.md) | After `compact`, an empty list of later keys is called complete | fixed |
+| [2556](bugs/bug-2556-a-lost-manifest-hides-a-widening.md) | A widened store that has lost its manifest can be declared current | fixed |
+| [2601](bugs/bug-2601-a-quiet-revocation-in-a-complete-meeting.md) | A complete meeting leaves a quiet revocation behind | fixed |
 | [2602](bugs/bug-2602-witnesses-of-one-branch-need-an-operator.md) | After a boot, witnesses of one branch leave a device needing its operator | open |
 | [2603](bugs/bug-2603-no-witness-is-left.md) | A device that has kept a copy needs its operator if no whole witness is left | open |
-| [2604](bugs/bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | open |
+| [2604](bugs/bug-2604-a-new-admin-on-a-partial-device.md) | A new admin stops a partial device's answers until its next meeting | partly fixed |
 | [2605](bugs/bug-2605-a-full-tablet-makes-every-restart-a-boot.md) | One full tablet anywhere makes every restart count as a boot | open |
 | [2606](bugs/bug-2606-seventeen-full-subtrees.md) | Seventeen full subtrees make every meeting `cut` | fixed |
 | [2607](bugs/bug-2607-a-lone-depots-only-witness.md) | A revoked thief is a lone depot's only witness, for itself | open |
-| [2650](bugs/bug-2650-no-key-had-two-sponsors.md) | The checkers gave no key two sponsors | partly fixed |
-| [2651](bugs/bug-2651-a-void-request-is-enrolled.md) | A void request is enrolled | open |
+| [2608](bugs/bug-2608-a-fact-that-the-recorder-never-read.md) | The history checker fails a fact that its recorder never read | fixed |
+| [2650](bugs/bug-2650-no-key-had-two-sponsors.md) | The checkers gave no key two sponsors | fixed |
+| [2651](bugs/bug-2651-a-void-request-is-enrolled.md) | A void request is enrolled | fixed |
 | [2652](bugs/bug-2652-a-removed-member-is-allowed-again.md) | A removed member is allowed again, although nobody added him | open |
 | [2653](bugs/bug-2653-a-judge-knows-more-than-a-wiped-device.md) | The history checker demanded a reason that a wiped device cannot know | fixed |
 | [2700](bugs/bug-2700-the-console-starts-a-team-that-exists.md) | The console signs a first roster unasked, and shuts a team out | fixed |
@@ -872,11 +875,11 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2712](bugs/bug-2712-a-misspelt-column.md) | `enroll-all` signs its rows without a misspelt column | fixed |
 | [2713](bugs/bug-2713-a-repeated-enroll-undoes-a-removal.md) | `enroll --team --yes`, run again, puts a removed member back | fixed |
 | [2714](bugs/bug-2714-inverted-codes-are-not-read.md) | An inverted or transparent QR code is not read | fixed |
-| [2715](bugs/bug-2715-one-of-several-codes.md) | Of several QR codes in a picture, one is taken in silence | partly fixed |
+| [2715](bugs/bug-2715-one-of-several-codes.md) | Of several QR codes in a picture, one is taken in silence | fixed |
 | [2720](bugs/bug-2720-a-large-photo-is-too-much.md) | A photo of 64 million pixels is too much for the reader | fixed |
 | [2721](bugs/bug-2721-transparent-dark-squares.md) | A code whose dark squares are transparent is not read | fixed |
 | [2722](bugs/bug-2722-a-heading-of-several-words.md) | `enroll-all` passes over a column called "Team name" | fixed |
-| [2723](bugs/bug-2723-a-second-ticket-behind-many-keys.md) | A second ticket is still passed over behind 16 keys | partly fixed |
+| [2723](bugs/bug-2723-a-second-ticket-behind-many-keys.md) | A second ticket is still passed over behind 16 keys | fixed |
 | [2724](bugs/bug-2724-a-rescue-with-many-subkeys.md) | The console cannot rescue a device with 2,000 subkeys | fixed |
 | [2725](bugs/bug-2725-a-grey-code-on-grey.md) | The console does not read a transparent code in a middle shade | fixed |
 | [2751](bugs/bug-2751-a-late-copy-undoes-a-lower-removal.md) | `handover recover` undid a removal that its device held | fixed |
@@ -888,15 +891,47 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [2757](bugs/bug-2757-a-move-ends-a-daemon-with-an-agent.md) | `join` ended a daemon that took its encrypted key from ssh-agent | fixed |
 | [2758](bugs/bug-2758-an-agent-cannot-open-a-welcome.md) | With a key in ssh-agent, `accept` dropped the members' secret in silence | partly fixed |
 | [2759](bugs/bug-2759-a-partial-device-asks-for-a-given-consent.md) | A partial device asked for a consent that was given and accepted | fixed |
-| [2770](bugs/bug-2770-a-copied-removal-counts-as-new.md) | `handover recover` took the copy of a removal for a new one | open |
+| [2770](bugs/bug-2770-a-copied-removal-counts-as-new.md) | `handover recover` took the copy of a removal for a new one | fixed |
 | [2771](bugs/bug-2771-a-handover-waits-for-the-leavers-subkey.md) | `handover status` waited for ever for the leaver's own subkey | fixed |
 | [2772](bugs/bug-2772-a-guardian-cannot-ask-the-first-guardians.md) | A guardian under a second sponsor cannot always ask the first guardians | open |
 | [2773](bugs/bug-2773-a-stale-partial-device-still-blames.md) | A partial device that was also stale still asked for a given consent | fixed |
-| [2774](bugs/bug-2774-a-late-copy-ignores-a-colleagues-addition.md) | `handover recover` shut out a member whom a colleague had put back | open |
+| [2774](bugs/bug-2774-a-late-copy-ignores-a-colleagues-addition.md) | `handover recover` shut out a member whom a colleague had put back | fixed |
 | [2775](bugs/bug-2775-a-subkey-is-sent-for-the-secret.md) | `accept` told every subkey to fetch the members' secret | fixed |
-| [2776](bugs/bug-2776-a-late-copy-drops-the-successors-member.md) | `handover recover` shuts out a member whom the successor has added | open |
-| [2777](bugs/bug-2777-two-late-copies-undo-a-removal.md) | Two admins who recover at once undo a removal that both hold | open |
+| [2776](bugs/bug-2776-a-late-copy-drops-the-successors-member.md) | `handover recover` shuts out a member whom the successor has added | fixed |
+| [2777](bugs/bug-2777-two-late-copies-undo-a-removal.md) | Two admins who recover at once undo a removal that both hold | fixed |
 | [2780](bugs/bug-2780-an-earlier-addition-answers-a-removal.md) | `handover recover` lets a colleague's earlier addition undo a removal | fixed |
 | [2781](bugs/bug-2781-an-answered-removal-hides-a-lower-one.md) | `handover recover` overlooks a later removal below an answered one | fixed |
 | [2782](bugs/bug-2782-two-removals-in-one-second.md) | `handover recover` takes two removals in one second for one | fixed |
 | [2783](bugs/bug-2783-erase-cuts-a-chain-of-links.md) | `key --erase` removes a link through which `secret.key` leads | fixed |
+| [3000](bugs/bug-3000-a-partial-device-answers-from-a-full-subtree.md) | A partial device allowed a removed member where whole devices had no room | partly fixed |
+| [3050](bugs/bug-3050-a-start-without-the-card.md) | A start without the volume of `never_restored` splits the second copy | fixed |
+| [3051](bugs/bug-3051-new-parents-are-not-synced.md) | A power cut takes a new device's whole folder | fixed |
+| [3052](bugs/bug-3052-a-full-disk-halts-a-snapshots-store.md) | A disk that fills during a snapshot halts the store | fixed |
+| [3053](bugs/bug-3053-a-failed-join-asks-to-erase-its-key.md) | After a full disk, the second `join` asks to erase a key that nobody has seen | fixed |
+| [3054](bugs/bug-3054-an-unreadable-note-counts-as-none.md) | An unreadable note of a device's past counts as none | fixed |
+| [3055](bugs/bug-3055-a-killed-provision-brings-a-key-back.md) | An app that is killed in `provision` brings a stolen key back | fixed |
+| [3056](bugs/bug-3056-a-locked-key-store-costs-the-note.md) | A start with a locked key store ends an app's answers | fixed |
+| [3057](bugs/bug-3057-a-partial-provision-drops-an-orphan.md) | A partial device's `provision` drops a device's revocation | fixed |
+| [3100](bugs/bug-3100-a-live-signers-room-is-full.md) | A live signer's revoked subkeys shut out its revocation of a device below a fallen admin | open |
+| [3101](bugs/bug-3101-subkeys-bury-stolen-tablets.md) | After a wipe, old subkeys crowded a fallen region's stolen tablets out of the offer | partly fixed |
+| [3150](bugs/bug-3150-a-widened-store-counts-as-new.md) | A widened device took its sponsor's old snapshot for a second word | fixed |
+| [3151](bugs/bug-3151-a-full-tablet-keeps-a-wiped-device-unconfirmed.md) | One stolen tablet kept a wiped device unconfirmed | partly fixed |
+| [3152](bugs/bug-3152-revoked-devices-delay-a-first-answer.md) | A distant thief's revoked devices delay a new device's first answer | open |
+| [3200](bugs/bug-3200-a-second-join-erases-a-guardians-key.md) | A second `join` erased a guardian's key with no question | fixed |
+| [3201](bugs/bug-3201-except-is-ignored.md) | `handover accept --except` passed over a key further down | fixed |
+| [3202](bugs/bug-3202-the-console-settles-without-the-lower-lists.md) | Settling a conflict, the console ticked a removed member as being on every list | fixed |
+| [3203](bugs/bug-3203-lists-hide-what-a-device-lacks.md) | Lists and views did not say that their device lacks facts | fixed |
+| [3250](bugs/bug-3250-a-restart-into-bad-settings.md) | `join` ended the daemon if its settings had got a mistake | fixed |
+| [3270](bugs/bug-3270-old-revocations-push-news-off-the-radio.md) | In an old network, the radio never sent most of a team's new revocations | fixed |
+| [3271](bugs/bug-3271-the-radio-is-silent-without-the-enrollment.md) | A radio did not send a revocation whose enrollment it lacked | fixed |
+| [3272](bugs/bug-3272-called-while-dialing.md) | A Bluetooth app that was called while it dialed never dialed again | fixed |
+| [3273](bugs/bug-3273-a-removal-waits-behind-a-backlog.md) | A roster's removal or a subkey's revocation waits behind an honest backlog | open |
+| [3275](bugs/bug-3275-a-backlog-comes-from-every-peer.md) | A backlog is fetched from every listed peer at once | open |
+| [3300](bugs/bug-3300-a-restored-folder-starts-without-its-card.md) | A folder that is restored from nothing starts without its card | fixed |
+| [3301](bugs/bug-3301-a-whole-copy-is-called-missing.md) | A device does not start, and calls its whole second copy missing | fixed |
+| [3302](bugs/bug-3302-a-move-by-release-0-2-0.md) | No start after release 0.2.0 has moved the second copy | open |
+| [3303](bugs/bug-3303-two-homes-keep-a-larger-reserve.md) | A short dip into the reserve can still last | open |
+| [3304](bugs/bug-3304-a-used-half-store-is-discarded.md) | A half store that release 0.2.0 has used is discarded | open |
+| [3305](bugs/bug-3305-a-restart-into-unusable-settings.md) | `join` still ends the daemon if its settings can be read but not used | open |
+| [3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open |
+| [3322](bugs/bug-3322-going-back-forgets-what-is-awaited.md) | After going back to 0.2.0, a device forgot all that it awaited | fixed |
