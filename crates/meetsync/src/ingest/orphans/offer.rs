@@ -17,7 +17,7 @@ use super::Orphan;
 use super::list::Known;
 use super::pages::{self, MAX_ORPHAN_PAGES, NAMES_IN_PAGE, Page};
 use super::table::OrphanTable;
-use crate::fact::Key;
+use crate::fact::{Date, Key};
 use crate::store::{Result, Subtree, View, in_fair_order, in_fair_order_by_key};
 
 /// So many of a long offer are named at once, so that no flood makes a lone orphan wait for the pages.
@@ -146,7 +146,7 @@ pub(super) fn choose(view: &View, orphans: &OrphanTable) -> Result<OrphanOffer> 
 /// A thief's can be the latest in both ways, so half are shared down the tree.
 fn latest_unenrolled<'a>(all: impl Iterator<Item = &'a Placed<'a>>, most: usize) -> Vec<Offered> {
     let dated = all.filter_map(|placed| match placed.orphan.known {
-        Known::Signer(_, date, _) => Some((date, placed)),
+        Known::Signer(_, date, _) => Some((Date::from_be_bytes(date), placed)),
         _ => None,
     });
     let by_arrival = dated.sorted_by_key(|(_, placed)| placed.orphan.revoked_at).collect_vec();
