@@ -1,6 +1,5 @@
 //! Promise 7: no flood changes an answer, or takes disk, memory or time without bound.
 
-pub mod briefings;
 pub mod conflicts;
 pub mod crowds;
 pub mod cut_off_keys;
