@@ -245,11 +245,6 @@ impl Device {
         Ok(self.inner()?.replaced_keys()?)
     }
 
-    /// Fails unless a store of format 12 or 13 has noted that its own chain needs a second word. The keys make no difference.
-    pub fn name_keys_before_upgrade(&self, keys: Vec<Key>) -> Result<()> {
-        Ok(self.inner()?.name_keys_before_upgrade(&keys)?)
-    }
-
     /// All the keys that the device with `key` had before, the latest first.
     pub fn earlier_keys(&self, key: Key) -> Result<Vec<EarlierKey>> {
         Ok(self.inner()?.earlier_keys(key)?)

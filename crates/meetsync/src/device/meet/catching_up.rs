@@ -140,6 +140,19 @@ impl Device {
         Ok(false)
     }
 
+    /// Has a store that was converted from format 12 or 13 wait for a second word on its own chain.
+    pub(in crate::device) fn doubt_earlier_confirmation(&self) -> Result<(), Error> {
+        let (seals, given) = (self.0.ledger.seals(), &self.0.identity.chain);
+        if !seals.has_earlier_confirmation()? {
+            return Ok(());
+        }
+        let chain = match given.last() {
+            Some(own) => given.iter().map(Fact::author).chain(own.subject()).collect(),
+            None => self.own_chain(&self.trust()?)?,
+        };
+        Ok(seals.doubt_earlier_confirmation(self.store(), chain)?)
+    }
+
     /// Ends the waiting for this mount, once complete meetings have vouched for every key.
     pub(super) fn note_second_word(&self) {
         let has_every_word = |context: AnswerContext| {
@@ -190,7 +203,7 @@ impl Device {
     /// The first chain that was held, while it is live. A former sponsor could choose the best one, by enrolling
     /// this key again in a higher role. A snapshot may have brought a former sponsor's first. So it is the one that was
     /// given until the snapshot has had a second word, and for good if the first is a subkey's.
-    pub(in crate::device) fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
+    pub(super) fn own_chain(&self, trust: &Trust) -> Result<Subtree, Error> {
         let (view, given) = (trust.view(), self.given_chain());
         let is_subkeys =
             view.first_enrollment(&self.key())?.is_some_and(|link| link.enrollment().role == Role::Subkey);

@@ -94,21 +94,6 @@ impl Device {
         self.keep_all(&[self.sign(grant.id, body)?]).map(|()| true)
     }
 
-    /// Fails unless a store that was converted from format 12 or 13 has noted that its own chain needs a second word.
-    /// Opening the store does the same, and the keys make no difference.
-    pub fn name_keys_before_upgrade(&self, _keys: &[Key]) -> Result<(), Error> {
-        self.check_process()?;
-        let (seals, given) = (self.0.ledger.seals(), &self.0.identity.chain);
-        if !seals.has_earlier_confirmation()? {
-            return Ok(());
-        }
-        let chain = match given.last() {
-            Some(own) => given.iter().map(|link| link.author()).chain(own.subject()).collect(),
-            None => self.own_chain(&self.trust()?)?,
-        };
-        Ok(seals.doubt_earlier_confirmation(self.store(), chain)?)
-    }
-
     fn plans_for(&self, earlier: Vec<EarlierKey>) -> Result<Vec<(Key, Option<RevocationPlan>)>, Error> {
         let (trust, mut found) = (self.trust()?, Vec::new());
         for old in earlier {
