@@ -12,7 +12,7 @@ The file `awaited` had a new kind of entry. Release 0.2.0 takes a list with one 
 
 ## Fix
 
-Those entries lie in a last field, which 0.2.0 skips. A declined roster is also listed as it was there, within the same 64 places.
+Those entries lie in a last field, which 0.2.0 skips. A declined roster that has a place there is also listed as 0.2.0 did it, within the same 64 places. To list every version ran into the reserve, and failed `one_large_commit_does_not_run_on_into_the_reserve`.
 
 ## Test
 
