@@ -2,7 +2,7 @@
 from typing import Any
 
 from ..judge.history import TIGHT_DISK_BYTES, Call, History, Run
-from ..judge.reasons import lacks_roster
+from ..judge.lost_rosters import lacks_roster
 from ..judge.rules import Trust
 
 

@@ -5,6 +5,7 @@ from itertools import accumulate
 
 from .freshness import JUDGED_BY_REASON, acts_fresh, may_be_ended_by_refusal, may_be_enrolled_since, may_lack_second_word, recent_visits
 from .history import DAMAGE, Run
+from .lost_rosters import lacks_roster
 from .rules import within
 
 REASON, STATUS = "a refusal gives its true reason", "the status agrees with the questions"
@@ -114,7 +115,7 @@ def may_lack_room(history, call, before, after):
     elif call.op == "trusted" and not is_unknown:
         return False
     if staleness["reason"] == "fact_awaited":
-        if any(run.on_damage and run.start <= call.end for run in history.runs_of[call.run.device]) and lacks_roster(history, call, before):
+        if lacks_roster(history, call, before):
             return True
         above = {top}.union(*history.catalog.lineages(top))
         return any(run.tight_since <= call.end for run in history.runs if run.device == call.run.device) or bool(above & set(history.items.fillable_keys))
@@ -122,13 +123,6 @@ def may_lack_room(history, call, before, after):
         return call.run.tight_since <= call.end
     bodies = [history.catalog.body(id) for id in history.catalog.enrollments.get(top, ())]
     return could_fill(history, top) and any(body["role"] == "admin" and (is_unknown or team is None or within(team, body["scope"])) for body in bodies)
-
-
-def lacks_roster(history, call, held):
-    """Whether the signer that `call` awaits has signed a roster for its team that is not `held`."""
-    signer, team = call.staleness["signer"], call.args.get("team")
-    lacked = (history.catalog.body(id) for id, view in history.views.items() if view["author"] == signer and not held.holds(id))
-    return not held.finished(signer) and any("members" in body and body["team"] == team for body in lacked)
 
 
 def may_miss_revocation(history, call, key, signer, held):

@@ -8,6 +8,7 @@ from functools import reduce
 from itertools import islice
 from operator import or_
 
+from .lost_rosters import may_follow_lost_roster
 from .rules import Trust
 
 VERDICT, ROSTER, FINAL, AUDIT = "verdicts follow from facts", "highest roster wins", "revocation is final", "audits agree"
@@ -27,6 +28,8 @@ def check(history, findings):
             if call.op == "status":
                 findings.require(call.body["facts"] - 1 in lengths, VERDICT, call, f"counts {call.body['facts']} facts, with {lengths}")
             right = all(any(map(part, possible_trusts(history, call, listing))) for part in claims(call))
+            if not right and call.op == "rosters":
+                right = any(may_follow_lost_roster(history, call, trust) for trust in possible_trusts(history, call, listing))
             if not right and unseen < listing.length:
                 findings.count(f"{what} left undecided by a fact that nobody saw")
                 continue
