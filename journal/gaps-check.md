@@ -5,7 +5,7 @@
 - [Bug 3322](bugs/bug-3322-going-back-forgets-what-is-awaited.md) and [bug 3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.md), both bred by these fixes.
 - Real daemons show what is left of bug 3000 (a gate that keeps one team of a full region) and of bug 371 (a roster that no table lists yet, or that is lost together with the manifest or the index).
 - While its lost removal is awaited, an admin's `roster add --even-if-stale` builds on the older roster, and so brings the member back on peers that hold the removal. They flag that. Before, a flagged conflict let him in.
-- `declare-current` refuses after a noticed loss, also once the folder is moved or compacted. It does not if 0.2.0 noticed the loss or has rewritten the manifest since, or if an old copy of `store/` lacks only a roster. These have no test.
+- `declare-current` refuses after a noticed loss, also once the folder is moved or compacted. It does not if 0.2.0 noticed the loss or has rewritten the manifest since, or if an old copy of `store/` lacks only a roster. That is [bug 3422](bugs/bug-3422-declared-current-with-a-loss.md).
 
 ## What held
 

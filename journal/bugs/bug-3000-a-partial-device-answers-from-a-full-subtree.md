@@ -26,4 +26,4 @@ In a network of over 1.6 GB, whole devices allow a share that is above the floor
 
 ## What is left
 
-A witness names a full subtree only once that has declined a fact since its start. And a device that keeps one team cannot see that its region is full. Either device then answers from the rosters that its witness holds. Ending that needs a new message. The marked test is `and_so_does_one_that_keeps_only_a_team_of_a_full_region`.
+A witness names a full subtree only once that has declined a fact since its start. And a device that keeps one team cannot see that its region is full. Either device then answers from the rosters that its witness holds. Ending that needs a new message. The marked tests are `and_so_does_one_that_keeps_only_a_team_of_a_full_region` and `and_also_once_that_sponsor_has_restarted`.

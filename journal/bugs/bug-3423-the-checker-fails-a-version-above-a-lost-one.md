@@ -16,4 +16,4 @@ The judge also allows the version just above a missing roster that the device ha
 
 ## Test
 
-`test_its_next_version_skips_only_one_that_it_has_lost` in `checker/tests/test_lost_rosters.py`. The first recorded run passes too.
+`test_its_next_version_skips_only_one_that_it_has_lost` in `checker/tests/test_lost_rosters.py`. Both recorded runs pass too.

@@ -76,7 +76,19 @@ The simulator's and the history checker's judges allow `fact_awaited` after dama
 
 **Cost:** one flush after each signed roster, in maintenance. A repair that loses records scans the index's rosters once for each 8 MB of log with a loss. A first witness that has the rosters costs no refusal.
 
-**Left, and forced:**
+**Left, and argued to be forced:**
 
 - *No table lists the lost roster, and no remnant of it is left.* A stopped device loses a sector of its unflushed log. In one history a peer's removal lay there, and in another a subkey's enrollment that nobody else has. The files are the same, and no witness brings either. To be right in the first it must refuse about every team, which in the second stops an honest device for good. The marked test is `and_one_that_no_table_lists_after_a_restart`.
 - *The only copy is destroyed, and nobody signs another.* One period after catching up the device gives it up, and answers from the older roster, as every other device has all along. Without that end, a harmless roster whose admin has left would stop its team here for good. The hint of three bytes cannot tell that from a removal.
+
+### An independent check of those two arguments
+
+**The first is no proof.** That case is open, and has fixes left to try.
+
+- The files are the same only because we write nothing when a peer's roster comes. The flush that follows a signed roster would tell the two histories apart, and so would a flush at the end of a meeting or at a clean stop. Only a kill just after the commit would be left, or a loss of the index too.
+- Refusing would not stop the honest device for good. It could end after one period, as the wait for a named roster does. That trades a period of all answers for one team's wrong yes, which is a cost and no impossibility.
+- The case is wider than it reads. A daemon that got SIGTERM right after signing a removal stopped without its flush, lost that record, and allowed the member (three runs of three). With a second's pause it refused.
+
+**The second holds.** The device cannot tell a lost removal from a harmless roster, nor a destroyed copy from one that is far away. If no admin of that team signs again, an endless wait stops an honest device for good. With the end it answers as its witness does.
+
+A third case is not forced either: [a removal below a lost conflict](bug-3420-a-removal-below-a-lost-conflict.md).

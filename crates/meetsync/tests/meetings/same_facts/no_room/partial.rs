@@ -69,6 +69,20 @@ fn a_briefed_device_refuses_about_its_team_if_its_sponsor_has_declined_a_fact_th
 }
 
 #[test]
+#[should_panic(expected = "it answers")] // Known issue: bug 3000.
+fn and_also_once_that_sponsor_has_restarted() {
+    let net = Network::new();
+    let team = &net.teams[21];
+    let mut sponsor = Node::of(&net, &team[0], &junk(&net, &net.root, 2_000_000));
+    sponsor.hear(&junk(&net, &team[0], TEAM_BYTES));
+    sponsor.restart();
+    let new = Device::join(net.platform(), team[2].identity(), keeping(&[])).unwrap();
+    net.meet(&sponsor, &new, 2.0);
+    assert!(!new.status().unwrap().caught_up);
+    assert!(new.roster(&team[0].scope).is_err(), "it answers");
+}
+
+#[test]
 fn what_only_it_takes_from_a_thief_fills_no_subtree_above() {
     let net = Network::new();
     let admins @ [admin, _] = [&net.teams[0][0], &net.teams[3][0]];
