@@ -128,14 +128,16 @@ class Clients:
             folder = Path(scratch, "first")
             consent, guardians = self.newcomer(folder, device)
             device.api().post("enrollments", consent=consent, role=role, even_if_stale=random.random() < 0.5)
-            self.remember(consent["key"], device, guardians)
-            self.ask(device, key=consent["key"])
-            if random.random() < 0.3:  # a key with two sponsors outlives one of them
-                second = random.choice(self.machine.devices)
-                another = self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0]
-                assert another["key"] == consent["key"]
-                if another != consent:  # A sponsor refuses the consent that it has just enrolled.
-                    second.api().post("enrollments", consent=another, role=role, even_if_known=True, even_if_revoked=True)
+            try:
+                self.ask(device, key=consent["key"])
+                if random.random() < 0.3:  # a key with two sponsors outlives one of them
+                    second = random.choice(self.machine.devices)
+                    another = self.newcomer(kit.copy_key(folder, Path(scratch, "second")), second)[0]
+                    assert another["key"] == consent["key"]
+                    if another != consent:  # A sponsor refuses the consent that it has just enrolled.
+                        second.api().post("enrollments", consent=another, role=role, even_if_known=True)
+            finally:  # Only now may others revoke it, since nobody enrolls a revoked key.
+                self.remember(consent["key"], device, guardians)
 
     def remember(self, key, sponsor, guardians):
         self.keys.append(key)
