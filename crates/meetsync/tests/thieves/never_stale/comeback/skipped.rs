@@ -6,7 +6,7 @@ use meetsync_testkit::Network;
 use meetsync_testkit::link::both_ways;
 use meetsync_testkit::network::{give, is_revoked, settings};
 
-use super::support::{assert_no_yes, meet};
+use super::support::{Restore, assert_no_yes, from_a_backup, meet};
 
 #[test]
 fn two_wiped_devices_that_never_got_a_subtree_back_are_no_witnesses_for_it() {
@@ -37,17 +37,47 @@ fn two_wiped_devices_that_never_got_a_subtree_back_are_no_witnesses_for_it() {
 }
 
 #[test]
+fn nor_are_two_whose_witnesses_had_no_room_for_a_tablets_revocations() {
+    let net = Network::new();
+    let owner = &net.teams[2][5];
+    let revoked: Vec<_> = (0..600).map(|_| net.enroll(owner, Role::Subkey)).collect();
+    let held: Vec<_> = revoked.iter().flat_map(|one| [one.enrollment(), net.revoke(owner, one)]).collect();
+    let allowances = Allowances { device_bytes: 1, ..Allowances::default() };
+    let witnesses =
+        [15, 19].map(|team| net.device_with(&net.teams[team][4], &[], Settings { allowances, ..settings() }));
+    let [a, b] = [9, 10].map(|team| {
+        let (before, wiped) = (net.device(&net.teams[team][4], &held), net.new_device(&net.teams[team][4]));
+        give(&wiped, &net.enroll(owner, Role::Subkey).chain);
+        for witness in &witnesses {
+            net.meet(witness, &before, 30.0).assert_both(Outcome::Partial);
+            net.meet(witness, &wiped, 30.0).assert_both(Outcome::Partial);
+        }
+        wiped
+    });
+    let stolen = revoked.iter().find(|one| !is_revoked(&a, one) && !is_revoked(&b, one)).unwrap();
+    give(&a, &stolen.chain);
+    meet(&net, &a, &b);
+    assert_no_yes(&a, stolen);
+}
+
+#[test]
 fn a_tablet_that_is_full_at_every_witness_keeps_no_wiped_device_unconfirmed() {
-    assert_confirmed_beside_a_flood(Allowances { device_bytes: 1, ..Allowances::default() });
+    assert_confirmed_beside_a_flood(Allowances { device_bytes: 1, ..Allowances::default() }, true);
+}
+
+#[test]
+#[should_panic(expected = "it stays unconfirmed")] // Known issue: bug 3151.
+fn nor_one_that_has_lost_its_second_copy_too() {
+    assert_confirmed_beside_a_flood(Allowances { device_bytes: 1, ..Allowances::default() }, false);
 }
 
 #[test]
 #[should_panic(expected = "it stays unconfirmed")] // Known issue: bug 3151.
 fn nor_does_a_team() {
-    assert_confirmed_beside_a_flood(Allowances { team_bytes: 1, ..Allowances::default() });
+    assert_confirmed_beside_a_flood(Allowances { team_bytes: 1, ..Allowances::default() }, true);
 }
 
-fn assert_confirmed_beside_a_flood(allowances: Allowances) {
+fn assert_confirmed_beside_a_flood(allowances: Allowances, has_second_copy: bool) {
     both_ways(|order| {
         let net = Network::new();
         let thief = &net.teams[2][5];
@@ -55,7 +85,9 @@ fn assert_confirmed_beside_a_flood(allowances: Allowances) {
         let mut held =
             Vec::from_iter(revoked.iter().flat_map(|one| [one.enrollment(), net.revoke(thief, one)]));
         held.extend(thief.subkeys(3000));
-        let wiped = net.new_device(&net.teams[9][4]);
+        let (member, theft) = (&net.teams[9][4], (&net.teams[3][0], &net.teams[3][5]));
+        let (with_copy, _folder) = from_a_backup(&net, member, theft, Restore::Wipe);
+        let wiped = if has_second_copy { with_copy } else { net.new_device(member) };
         give(&wiped, &net.enroll(thief, Role::Subkey).chain);
         let witnesses = [15, 19]
             .map(|team| net.device_with(&net.teams[team][4], &held, Settings { allowances, ..settings() }));
