@@ -20,3 +20,6 @@ Its phones boot each night and forget their agreements, so the attempt's rule ha
 A refusal in the second lasts for good, with no fault and no boot, against promise 10. `a_depot_that_is_cut_off_with_one_tablet_goes_on_admitting_it` is that history, and fails with the attempt. A second stolen key, or the depot's own clerk, [would defeat it anyway](../rejected-bulletin-chain.md).
 
 The marked test is `test_lone_depot`.
+
+**An independent check** agrees with the two histories, by reading. A tablet that never heard of its revocation runs the unchanged program, so the depot gets the same bytes in both, and the refusal would stop two honest devices for good.
+They cover only a depot that meets nobody outside the thief's subtree; any other honest witness either ends the yes or is limit B. They rest on promise 10, which gives way in the same history after a boot, so the default is a choice between two promises. The two equal figures above show nothing about the attempt's cost.

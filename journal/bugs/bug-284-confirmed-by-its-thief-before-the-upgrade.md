@@ -1,6 +1,6 @@
 # Bug 284: a device that its thief confirmed under the earlier release stayed confirmed
 
-**Found by:** an independent tester of the operator's tools. **Fixed:** see [the last part](#the-fix-of-the-rest).
+**Found by:** an independent tester of the operator's tools. **Partly fixed:** see [the last part](#the-fix-of-the-rest).
 
 ## How it showed
 
@@ -57,3 +57,6 @@ Every confirmed store of format 12 or 13 waits for a second word on its own chai
 A first store that 0.1.0 or 0.2.0 has converted already has no mark, and is like [an image](bug-17-coming-back.md).
 
 `test_by_its_thiefs_snapshot` is no longer marked. The controls that pinned an upgrade with no wait now have that meeting.
+
+**Still open, as an independent check found.** The folder of that very test still says yes for its thief if 0.1.0 or 0.2.0 has converted it first. They left `first-chain` only where the log began with a chain of three keys, and the thief chooses that order.
+They left no other sign of a conversion, so a fix would have to doubt every released store that is not its key's first. That is the attempt above, on released fleets, and was not tried again. The marked test is `test_by_its_thiefs_snapshot_and_converted_by_a_release`.

@@ -2,7 +2,7 @@
 
 **Found by:** the search for bugs at `d65c0dc`, among the limits that the documents admitted.
 
-**This is open, and forced.**
+**This is open.** It is forced, but for [keys below the carrier](#the-check-of-those-histories).
 
 ## How it showed
 
@@ -40,3 +40,10 @@ It agrees with the argument, by reading. Signing the sketch would not help, sinc
 
 Only a revocation itself tells the two apart, and each one that is unpacked is now [stored](bug-1240-revocations-that-wait-for-a-worker.md). A quota for each caller would let the thief pick its victims, and leave the yes beyond the quota. A longer announcement only moves the number.
 `a_thief_can_make_the_carriers_sketch_without_any_revocation` makes the sketch of the marked test, byte for byte. The second row has no test: a name is just the first bytes of a public key.
+
+## The check of those histories
+
+An independent check agrees with the first row, and with the second **for keys outside the carrier's subtree**, which is the marked test's case.
+
+The second row does not cover a carrier that has proved a key above the revoked ones, such as an admin who brings her own revocations. On real daemons, an admin's meeting with a gate was cut after 2 s at 4 KB/s, and the gate said yes for 130 of her 200 revoked tablets.
+Her thief could as well revoke those tablets, so a refusal about the keys that she names there would give it nothing new. That part is not shown to be forced. No fix has been tried, and it has no test of its own.

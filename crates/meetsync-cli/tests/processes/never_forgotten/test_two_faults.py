@@ -6,6 +6,7 @@ import subprocess
 import time
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, YES, ProcessTest
 
 
@@ -173,6 +174,10 @@ class OldBackup(ProcessTest):
 
     def test_without_seals_and_written_over_files_whose_seals_stay(self):
         self.assert_its_stolen_admin_stays_out(False, "cp -a backup/. tablet/")
+
+    @known_issue(17, "the thief is trusted")
+    def test_without_seals_and_with_new_times(self):
+        self.assert_its_stolen_admin_stays_out(False, "rm -r tablet && cp -r backup tablet")
 
     def test_control_with_them(self):
         self.assert_its_stolen_admin_stays_out(has_seals=True)

@@ -17,6 +17,7 @@ import tarfile
 import unittest
 from pathlib import Path
 
+from known_issues import known_issue
 from support import YES, ProcessTest
 
 
@@ -150,6 +151,13 @@ class ConfirmedUnderAnEarlierRelease(EarlierRelease):
             self.assertGreater(tablet.ok("provision", self.home / "snapshot", *options)["facts"], 1)
             status = tablet.ok("status")
             self.assertEqual((status["confirmed"], status["stale"]["reason"]), (False, "not_caught_up"))
+
+    @unittest.skipUnless(os.environ.get("MEETSYNC_OLD"), "MEETSYNC_OLD is not set")
+    @known_issue(284, "the thief is trusted")
+    def test_by_its_thiefs_snapshot_and_converted_by_a_release(self):
+        command = [os.environ["MEETSYNC_OLD"], *self.device("by-admin").command("explain", self.admin.key)[1:]]
+        subprocess.run(command, capture_output=True, check=False)
+        self.test_by_its_thiefs_snapshot()
 
     def test_by_its_thiefs_snapshot(self):
         self.root.ok("revoke", self.admin.key, "--yes")
