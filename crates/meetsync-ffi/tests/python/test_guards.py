@@ -63,8 +63,8 @@ class OtherKeys(Guards):
         consent = tablet.consent(Invitation.read(self.root.invite()), Person(lambda: True), even_if_stale=True)
         self.root.enroll(consent, Role.ADMIN, even_if_stale=True, even_if_known=True)
         self.gather(tablet)
-        for device in tablet, None:
-            earlier = alma.earlier_keys(self.move(alma, old, device).key())
+        for device, last in (tablet, None), (None, old.request(Invitation.read(alma.invite()))):
+            earlier = alma.earlier_keys(self.move(alma, old, device, last_request=last).key())
             self.assertEqual(earlier, [EarlierKey(key=old.key(), was_admin=True)])
 
     def test_also_by_a_wiped_device_that_has_heard_only_that_sponsor(self):
@@ -84,7 +84,7 @@ class OtherKeys(Guards):
         (alma, _), (bea, _) = self.member(self.root, Role.ADMIN), self.member(self.root, Role.ADMIN)
         tablet, old = self.member(alma)
         second = self.move(bea, old, tablet)
-        third = self.move(self.root, second, None)
+        third = self.move(self.root, second, None, last_request=second.request(Invitation.read(bea.invite())))
         self.gather(bea, alma)
         alma.revoke(alma.plan_revocation(old.key()))
         self.assertEqual(alma.later_keys(old.key()), LaterKeys(keys=[second.key(), third.key()], is_complete=True))
