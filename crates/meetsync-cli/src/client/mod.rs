@@ -110,7 +110,7 @@ impl Client {
     }
 
     /// The regions and teams, as this device has heard of them. Facts of the last `within`, or week, are recent.
-    pub fn fleet(&mut self, within: Option<Duration>) -> Result<meetsync_admin::Fleet> {
+    pub fn fleet(&mut self, within: Option<Duration>) -> Result<api::Held<meetsync_admin::Fleet>> {
         self.get("/v1/fleet", api::FleetQuery { within })
     }
 
@@ -160,7 +160,7 @@ impl Client {
         self.get("/v1/team", api::TeamQuery { team: team.clone() })
     }
 
-    pub fn conflicts(&mut self, query: &api::ConflictsQuery) -> Result<api::Conflicts> {
+    pub fn conflicts(&mut self, query: &api::ConflictsQuery) -> Result<api::Held<api::Conflicts>> {
         self.get("/v1/conflicts", query)
     }
 

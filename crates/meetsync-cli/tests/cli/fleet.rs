@@ -48,7 +48,7 @@ fn it_shows_the_bulletins_the_silent_teams_and_what_grows_by_the_word_of_trusted
     facts.extend([work(&quiet, now - 20 * DAY, 0), work(&quiet, now + 365 * DAY, 0), bulletin.clone()]);
     client.add_facts(&facts).unwrap();
 
-    let fleet = client.fleet(None).unwrap();
+    let fleet = client.fleet(None).unwrap().shown;
     let mut expected = [
         ("north/busy", Some(2), false),
         ("north/mute", None, true),
@@ -65,13 +65,13 @@ fn it_shows_the_bulletins_the_silent_teams_and_what_grows_by_the_word_of_trusted
         growing(&fleet),
         [(robbed.key(), thief.key(), 1), (south.key(), south.key(), 1), (busy.key(), phone.key(), 1)]
     );
-    let month = client.fleet(Some(Duration::from_secs((25 * DAY).into()))).unwrap();
+    let month = client.fleet(Some(Duration::from_secs((25 * DAY).into()))).unwrap().shown;
     assert_eq!(teams(&month)[2], ("north/quiet", Some(20), false));
 
     client.add_facts(&[robbed.revoke(&thief), work(&mute, now, 0)]).unwrap();
     (expected[1], expected[3]) = (("north/mute", Some(0), false), ("north/robbed", Some(30), true));
     for _ in 0..2 {
-        let fleet = client.fleet(None).unwrap();
+        let fleet = client.fleet(None).unwrap().shown;
         assert_eq!(teams(&fleet), expected);
         assert_eq!(
             growing(&fleet),

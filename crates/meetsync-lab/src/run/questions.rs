@@ -172,12 +172,14 @@ fn read_roster(client: &mut Client, team: &Scope) -> Result<RosterSeen, ClientEr
     loop {
         conflicts.extend(page.conflicts.iter().map(|conflict| conflict.version));
         let from @ Some(_) = page.more_conflicts else { break };
-        page = client.conflicts(&ConflictsQuery {
-            team: Some(team.clone()),
-            from,
-            unsettled: false,
-            limit: Some(api::MAX_CONFLICTS),
-        })?;
+        page = client
+            .conflicts(&ConflictsQuery {
+                team: Some(team.clone()),
+                from,
+                unsettled: false,
+                limit: Some(api::MAX_CONFLICTS),
+            })?
+            .shown;
     }
     conflicts.sort_unstable();
     Ok((roster.map(|roster| (roster.version, roster.members)), conflicts))

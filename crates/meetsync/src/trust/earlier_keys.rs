@@ -153,6 +153,8 @@ impl Trust<'_> {
                 for Step { proof, used_as } in self.first_word(words, later)? {
                     let was_admin = used_as == KeyUse::Admin || self.is_known_as_admin(&proof.old)?;
                     match found.iter_mut().find(|seen| seen.key == proof.old) {
+                        // The key's thief could otherwise have an earlier one spared.
+                        Some(_) if signer.last() == Some(&later) => {}
                         Some(seen) => seen.was_admin |= was_admin,
                         None => found.push(EarlierKey { key: proof.old, was_admin }),
                     }

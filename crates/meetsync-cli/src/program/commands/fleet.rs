@@ -8,14 +8,15 @@ use meetsync::fact::{Date, Scope};
 use meetsync_admin::{Fleet, Growth, Region, TeamActivity};
 
 use super::describe::{count, day};
-use super::{Context, KeyNames};
+use super::{Context, KeyNames, listing};
 use crate::failure::{Exit, Result};
 use crate::table::Table;
 
 const SILENT_LISTED: usize = 20;
 
 pub fn show(context: &Context, within: Option<Duration>, lists_all_teams: bool) -> Result<Exit> {
-    let (fleet, names) = (context.client()?.fleet(within)?, context.names());
+    let held = context.client()?.fleet(within)?;
+    let (fleet, names) = (&held.shown, context.names());
     let mut parts = vec![
         "This is what has reached this device, by the dates that the signers claim. It does not show who has\n\
          a revocation: `meetsync status` lists those that this device has met since."
@@ -26,8 +27,9 @@ pub fn show(context: &Context, within: Option<Duration>, lists_all_teams: bool) 
         let (facts, today) = (count(fleet.dated_ahead, "fact"), day(fleet.now));
         parts.push(format!("Left out as dated ahead: {facts}. This device takes today to be {today}."));
     }
-    parts.extend([regions(&fleet, &names), teams(&fleet, lists_all_teams), growing(&fleet, &names)]);
-    context.output.result(&fleet, &parts.join("\n\n"))?;
+    parts.extend([regions(fleet, &names), teams(fleet, lists_all_teams), growing(fleet, &names)]);
+    context.output.result(&held, &parts.join("\n\n"))?;
+    listing::tell_of_gap(context, held.gap);
     Ok(Exit::Yes)
 }
 

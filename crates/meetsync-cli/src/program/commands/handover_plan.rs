@@ -85,8 +85,10 @@ fn stays_behind(
         if is_handed_over && !planned.contains(&key) {
             return Ok(false);
         }
-        if let Some((_, child)) = keys.iter().tuple_windows().find(|(sponsor, _)| **sponsor == author) {
-            if !except.contains(child) {
+        let below = chain.links.iter().skip_while(|link| link.key != author).skip(1).collect_vec();
+        if let Some(child) = below.first() {
+            // Nothing follows through a revoked key, such as an earlier leaver's.
+            if !except.contains(&child.key) && below.iter().all(|link| link.revocation.is_none()) {
                 return Ok(false);
             }
             is_below = true;

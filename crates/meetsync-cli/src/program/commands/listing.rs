@@ -71,7 +71,12 @@ fn show(
     } else if !complete {
         context.output.advise("THE LIST IS NOT COMPLETE: there is too much to read. Narrow it with --scope.");
     }
-    if let Some(gap) = list.gap {
+    tell_of_gap(context, list.gap);
+    Ok(Exit::of(complete))
+}
+
+pub fn tell_of_gap(context: &Context, gap: Option<Gap>) {
+    if let Some(gap) = gap {
         let why = match gap {
             Gap::NotKept => "does not keep all of that scope",
             Gap::CutOff => "has been compacted or repaired, and may lack what is cut off",
@@ -79,7 +84,6 @@ fn show(
         };
         context.output.advise(&format!("Another device may list more, since this one {why}."));
     }
-    Ok(Exit::of(complete))
 }
 
 fn devices(list: &DeviceList, teams: &TeamList, digits: usize) -> Table {

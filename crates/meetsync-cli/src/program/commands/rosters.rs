@@ -11,7 +11,7 @@ use meetsync_cli::api::{
 use serde::Serialize;
 
 use super::settling::Dispute;
-use super::{Context, describe};
+use super::{Context, describe, listing};
 use crate::args::{RosterChangeArgs, RosterSigning};
 use crate::failure::{Exit, Failure, Result};
 
@@ -189,14 +189,15 @@ pub fn signed(context: &Context, request: &RosterRequest) -> Result<FactView> {
 
 pub fn conflicts(context: &Context, query: &ConflictsQuery) -> Result<Exit> {
     let page = context.client()?.conflicts(query)?;
-    let text = describe_conflicts(context, &page, query.team.as_ref(), query.unsettled)?;
+    let text = describe_conflicts(context, &page.shown, query.team.as_ref(), query.unsettled)?;
     context.output.result(&page, if text.is_empty() { "No conflicts." } else { &text })?;
+    listing::tell_of_gap(context, page.gap);
     Ok(Exit::Yes)
 }
 
 fn first_unsettled(context: &Context, team: &Scope) -> Result<Option<Conflict>> {
     let query = ConflictsQuery { team: Some(team.clone()), unsettled: true, from: None, limit: Some(1) };
-    Ok(context.client()?.conflicts(&query)?.conflicts.pop())
+    Ok(context.client()?.conflicts(&query)?.shown.conflicts.pop())
 }
 
 /// A conflict below the version in force is settled, unless `status` would still show it.

@@ -41,7 +41,7 @@ impl Dispute {
             from: None,
             limit: Some(MAX_VERSIONS),
         };
-        let page = client.conflicts(&query)?;
+        let page = client.conflicts(&query)?.shown;
         if page.conflicts.is_empty() {
             return Ok(None);
         }

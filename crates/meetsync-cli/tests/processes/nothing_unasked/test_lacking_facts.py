@@ -3,6 +3,7 @@
 import shutil
 import unittest
 
+from known_issues import known_issue
 from support import ERROR, YES, ProcessTest, comes_to_hold
 
 
@@ -88,6 +89,29 @@ class OtherKeys(TwoRegions):
         self.root.ok("compact", "--yes")
         later, none = self.root.api("GET", path)[1], {"keys": [], "is_complete": True}
         self.assertNotEqual(later, none, "it says that there is none")
+
+    @known_issue(3383, "it says that there is none")
+    def test_nor_if_a_wipe_did(self):
+        self.move_south(None)
+        self.root.ok("revoke", "sam", "--yes")
+        shutil.rmtree(self.alma.dir / "store")
+        self.gather(self.alma.serve())
+        later = self.alma.api("GET", f"/v1/later-keys?key={self.old}")[1]
+        self.assertNotEqual(later, {"keys": [], "is_complete": True}, "it says that there is none")
+
+
+class Commands(TwoRegions):
+    def test_those_that_list_say_what_the_device_may_lack(self):
+        gaps = {
+            self.admin("whole", "north"): None,
+            self.admin("partial", "north", keep="north"): "not_kept",
+            self.root.sponsor("new"): "not_caught_up",
+        }
+        for device, gap in gaps.items():
+            for command in ("roster", "conflicts"), ("fleet",), ("list", "teams"):
+                self.assertEqual(device.ok(*command).get("gap"), gap, command)
+                is_said = "may list more" in device.run(*command).stderr
+                self.assertEqual(is_said, bool(gap), command)
 
 
 class Removals(TwoRegions):

@@ -2,7 +2,8 @@
 
 import unittest
 
-from test_handover_limits import TEAM, Region
+from known_issues import known_issue
+from test_handover_limits import TEAM, Region, running
 
 
 class LeftOut(Region):
@@ -17,6 +18,32 @@ class LeftOut(Region):
         self.assertEqual(self.omar.ok(*accept, "--except", waiting)["keys"], [ivo.key])
         for too_late in odd, ivo.key:
             self.assertIn("cannot leave out", self.omar.run(*accept, "--except", too_late).stderr)
+
+    def test_a_key_that_the_leaver_once_took_over_can_be_left_out(self):
+        ivo = self.admin(self.dana, "ivo", TEAM)
+        tablet = running(ivo, "tablet")
+        self.gather(ivo, tablet)
+        tablet.ok("handover", "consent", self.dana.ok("invite")["invitation"], "--yes")
+        self.gather(tablet)
+        self.dana.ok("handover", "accept", ivo.key, "--yes")
+        self.dana.ok("revoke", ivo.key, "--yes")
+        tablet.run("meet", self.dana.address)  # It hears of the revocation before its new chain.
+        self.gather(tablet)
+        self.consent(tablet)
+        accept = "handover", "accept", self.dana.key, "--yes"
+        self.assertEqual(self.omar.ok(*accept, "--except", tablet.key)["keys"], [])
+        self.assertEqual(self.omar.ok(*accept)["keys"], [tablet.key])
+
+    @known_issue(3385, "'handed over already' not found")
+    def test_except_says_that_it_is_too_late_also_if_the_terms_have_changed(self):
+        tablet = running(self.dana, "tablet")
+        self.gather(tablet)
+        self.consent(tablet)
+        accept = "handover", "accept", self.dana.key, "--yes"
+        self.omar.ok(*accept)
+        self.dana.ok("allowance", "raise", tablet.key, 20)
+        self.gather()
+        self.assertIn("handed over already", self.omar.run(*accept, "--except", tablet.key).stderr)
 
     def test_a_second_join_asks_since_the_key_may_be_a_guardians(self):
         ana, _ = self.dana.request("ana")

@@ -4,6 +4,7 @@ import base64
 import unittest
 import zlib
 
+from known_issues import known_issue
 from one_secret import put_aside, replaced, secrets
 from support import ERROR, YES, comes_to_hold
 from test_handover_limits import TEAM, Region, brought_back, running, sign_as_shown
@@ -213,6 +214,14 @@ class RequestWithoutItsTrail(Region):
 
     def test_an_admin_is_told_although_the_trail_was_cut_off(self):
         self.assertEqual(replaced(self.root), {self.old})
+
+    @known_issue(3384, "it is no longer listed")
+    def test_and_still_once_the_new_key_is_revoked(self):
+        self.assertTrue(comes_to_hold(lambda: (self.tablet.meet(self.root), replaced(self.root))[1]))
+        self.omar.ok("revoke", self.tablet.key, "--yes")
+        self.gather()
+        self.assertEqual(self.root.standing(self.old), "trusted")
+        self.assertEqual(replaced(self.root), {self.old}, "it is no longer listed")
 
 
 if __name__ == "__main__":

@@ -214,6 +214,20 @@ fn nor_as_a_further_one_and_no_more_than_five() {
 }
 
 #[test]
+fn a_stolen_key_cannot_pass_its_earlier_one_off_as_an_admins() {
+    let [root, ..] = roots();
+    let [old, new] = ["old", "new"].map(|name| root.enroll(name, Role::Device, "n"));
+    let proof = RescueProof::sign(&old.secret, root.charter.id(), new.key()).unwrap();
+    let word = |signer: &Member, used_as: KeyUse| {
+        let bytes = [&new.key().0[..], &old.key().0, &proof.signature.0, &[used_as as u8]].concat();
+        signer.sign(Body::Unknown { kind: 8, bytes })
+    };
+    let words = [word(&root, KeyUse::Unused), word(&new, KeyUse::Admin)];
+    let phone = Phone::caught_up(&root).holding(&[old.enrollment(), new.enrollment()]).holding(&words);
+    assert_eq!(phone.unrevoked_earlier_keys(new.key()).unwrap().to_end, [old.key()]);
+}
+
+#[test]
 fn a_thiefs_decoys_do_not_hide_the_earlier_key() {
     let [root, ..] = roots();
     let [sponsor, thief] = ["sponsor", "thief"].map(|name| root.enroll(name, Role::Admin, "n"));
