@@ -10,4 +10,4 @@
 
 **Tests.** `in_an_old_network_a_teams_news_outlasts_a_restart` and `a_backlog_of_old_revocations_pushes_out_no_news_…`.
 
-**Cost.** A start sends up to 576 revocations once, and not 256. A backlog or a flood can hold 1,344 timers and not 512, and still gets only its subtree's turns. The radio still reads only the last 1,024 at a start or in one turn, and nothing records what was sent before a start, so news that is buried deeper than these bounds is left to meetings.
+**Cost.** A start sends up to 576 revocations once, and not 256 (more since [bug 3443](bug-3443-a-backlog-and-a-restart-bury-news.md)). A backlog or a flood can hold 1,344 timers and not 512, and still gets only its subtree's turns. The radio still reads only the last 1,024 at a start or in one turn, and nothing records what was sent before a start, so news that is buried deeper than these bounds is left to meetings.

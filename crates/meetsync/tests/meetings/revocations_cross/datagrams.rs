@@ -435,3 +435,56 @@ fn a_radio_sends_a_revocation_whose_enrollment_only_the_hearer_holds() {
         assert_eq!(revoked_within(200, &mut radio, &hearer, &stolen), stolen.len());
     }
 }
+
+#[test]
+fn a_teams_news_outlasts_a_backlog_and_then_a_restart() {
+    let net = Network::new();
+    let (history, stolen, news) = an_old_network(&net);
+    let (sender, hearer) = net.pair(&stolen.iter().map(Member::enrollment).collect_vec());
+    for facts in [news, history, an_old_network(&net).0] {
+        give(&sender, &facts);
+    }
+    let mut radio = sender.broadcast(IPHONE_BYTES).unwrap();
+    assert_eq!(revoked_within(1500, &mut radio, &hearer, &stolen), stolen.len());
+}
+
+#[test]
+fn the_pieces_of_hundreds_of_revocations_are_joined() {
+    let net = Network::new();
+    let stolen = (0..300).map(|_| net.enroll(&net.root, Role::Device)).collect_vec();
+    let (sender, hearer) = net.pair(&stolen.iter().map(Member::enrollment).collect_vec());
+    let [mut radio, mut hearing] = [&sender, &hearer].map(|device| device.broadcast(100).unwrap());
+    give(&sender, &stolen.iter().map(|tablet| net.revoke(&net.root, tablet)).collect_vec());
+    (0..900).filter_map(|_| radio.next_turn().unwrap()).for_each(|it| _ = hearing.hear(&it).unwrap());
+    assert_eq!(stolen.iter().filter(|tablet| is_revoked(&hearer, tablet)).count(), stolen.len());
+}
+
+#[test]
+fn after_a_restart_orphans_cost_the_latest_revocations_no_repeats() {
+    let net = Network::new();
+    let (sender, hearer) = net.pair(&[]);
+    let (admin, teams) = (&net.teams[20][0], &net.teams[10..18]);
+    give(&sender, &(0..12).map(|_| net.revoke(admin, &net.enroll(admin, Role::Device))).collect_vec());
+    give(&sender, &teams.iter().map(|team| net.revoke(&team[0], &team[4])).collect_vec());
+    let mut radio = sender.broadcast(IPHONE_BYTES).unwrap();
+    sending_turns(&mut radio, 200);
+    (0..ALL_TURNS)
+        .filter_map(|_| radio.next_turn().unwrap())
+        .for_each(|it| _ = hearer.hear_datagram(&it).unwrap());
+    assert!(teams.iter().all(|team| is_revoked(&hearer, &team[4])));
+}
+
+#[test]
+#[should_panic(expected = "it never went whole")] // Known issue: bug 3442.
+fn after_a_restart_an_earlier_revocation_reaches_a_hearer_that_knows_another_sponsor() {
+    let net = Network::new();
+    let (stolen, deputy) = (net.enroll(&net.teams[0][0], Role::Device), &net.teams[3][0]);
+    let copy = net.enroll_again(deputy, &stolen, Role::Device);
+    let sender = net.device(&net.root, &[copy.enrollment(), net.revoke(deputy, &copy)]);
+    for later in (0..10).map(|_| net.enroll(deputy, Role::Device)) {
+        give(&sender, &[later.enrollment(), net.revoke(deputy, &later)]);
+    }
+    let hearer = net.device(&net.teams[1][1], &[stolen.enrollment()]);
+    let mut radio = sender.broadcast(256).unwrap();
+    assert_eq!(revoked_within(ALL_TURNS, &mut radio, &hearer, &[stolen]), 1, "it never went whole");
+}

@@ -141,6 +141,7 @@ impl Broadcast {
         let unstored = self.device.unapplied_members(&view);
         let recent = view.recently_revoked()?.into_iter().chain(news).chain(unstored).unique().collect_vec();
         self.follow(&view, &recent, false)?;
+        self.drop_all_but(&recent);
         self.turn += 1;
         // A handover or a second sponsor can bring a key back. Its timer goes on, and so still runs only once.
         for (key, timer) in self.timers.iter_mut().filter(|(_, timer)| timer.awaits_enrollment) {
@@ -193,7 +194,6 @@ impl Broadcast {
         let recent = view.recently_revoked()?;
         self.read_news(&trust, &recent)?;
         // Most of these were sent long ago.
-        self.news.trim(|_| Sending::Repeating);
         self.orphans.trim(|_| Sending::Repeating);
         let mut placed = Vec::new();
         for key in &recent {
@@ -202,9 +202,10 @@ impl Broadcast {
         // They fall due one by one, so this order must be as fair as `next_due` is.
         placed.sort_by_key(|(key, chain)| chain.iter().any(|above| above != key && recent.contains(above)));
         let in_turn = in_fair_order(placed, 1, |(_, chain)| (chain, 1));
-        let others = self.news.keys().interleave(self.orphans.keys());
-        let all = in_turn.into_iter().map(|(key, _)| key).interleave(others).unique().collect_vec();
-        self.follow(view, &all, true)
+        let listed = in_turn.into_iter().map(|(key, _)| key).collect_vec();
+        // Only the first of a list are repeated, so each list counts its own places.
+        let lists = [listed, self.news.keys().collect(), self.orphans.keys().collect()];
+        lists.iter().try_for_each(|keys| self.follow(view, keys, true))
     }
 
     /// The keys that are `listed` need no place in the news.
@@ -218,8 +219,7 @@ impl Broadcast {
         Ok(self.orphans.read(view.latest_revocations()?, place)?)
     }
 
-    /// Starts a timer for each key that is new in `recent`, has a new substitute or is an orphan no more, and drops those
-    /// that have left.
+    /// Starts a timer for each key that is new in `recent`, has a new substitute or is an orphan no more.
     fn follow(&mut self, view: &View, recent: &[Key], is_old: bool) -> Result<(), Error> {
         for (place, key) in (0..).zip(recent) {
             let substitute = self.device.0.substitutes.get(key);
@@ -251,6 +251,10 @@ impl Broadcast {
                 },
             );
         }
+        Ok(())
+    }
+
+    fn drop_all_but(&mut self, recent: &[Key]) {
         if self.timers.len() > recent.len() {
             let recent: HashSet<_> = recent.iter().collect();
             self.timers.retain(|key, _| recent.contains(key));
@@ -258,7 +262,6 @@ impl Broadcast {
             let in_use: HashSet<_> = places.flat_map(|it| (1..=it.len()).map(|depth| &it[..depth])).collect();
             self.served.retain(|subtree, _| in_use.contains(&subtree[..]));
         }
-        Ok(())
     }
 
     /// The next key to send. Among those that are due, it descends into the subtree that has waited longest.

@@ -9,8 +9,8 @@ use crate::fact::limits::MAX_REVOCATION_BYTES;
 const FORM: u8 = 4;
 /// The form, the start of the whole's hash, the place and the count.
 const HEADER_BYTES: usize = 7;
-/// As many as one sender has news.
-const MAX_UNFINISHED: usize = 256;
+/// More than one sender has timers, since it sends a piece of each in turn.
+const MAX_UNFINISHED: usize = 2048;
 
 pub struct Piece<'a> {
     of: Whole,
@@ -93,7 +93,7 @@ mod tests {
     #[test]
     fn a_flood_of_pieces_takes_bounded_memory() {
         let mut unfinished = Unfinished::default();
-        for number in 0..1000_u32 {
+        for number in 0..4 * MAX_UNFINISHED as u32 {
             let piece = |len| [&[FORM][..], &number.to_be_bytes(), &[0, 255], &vec![0; len]].concat();
             assert!(Piece::read(&piece(6)).is_none());
             unfinished.add(Piece::read(&piece(5)).unwrap());
