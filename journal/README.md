@@ -197,6 +197,10 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [every-cure](every-cure.md) | Every refusal's cure is tried |
 | [gaps-check](gaps-check.md) | An independent check of the fixes for lost rosters and full subtrees |
 | [second-copy-fixes-checked](second-copy-fixes-checked.md) | The fixes of the second copy, checked |
+| [check-of-earlier-keys-and-gaps](check-of-earlier-keys-and-gaps.md) | A check of the fixes to earlier keys, gaps and refused input |
+| [check-of-the-radios-news](check-of-the-radios-news.md) | An independent check of the radio's news |
+| [gaps-second-check](gaps-second-check.md) | A second independent check of the fixes for lost rosters and full subtrees |
+| [witnesses-check](witnesses-check.md) | An independent check of the fixes about witnesses |
 | [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
 | [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
 | [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
@@ -443,7 +447,7 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [281](bugs/bug-281-a-restore-destroys-a-key.md) | The guide's restore destroyed a key made since the backup | fixed |
 | [282](bugs/bug-282-a-slow-disk-holds-up-a-handover.md) | One slow sync held up a handover twenty times as long | fixed |
 | [283](bugs/bug-283-a-paper-leaves-an-earlier-key.md) | A paper or a datagram left a device's earlier key trusted, unseen | fixed |
-| [284](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | fixed |
+| [284](bugs/bug-284-confirmed-by-its-thief-before-the-upgrade.md) | A device that its thief confirmed under the earlier release stayed confirmed | partly fixed |
 | [285](bugs/bug-285-meet-again-with-a-failing-disk.md) | A meeting that the device's own disk had cut was only to be tried again | fixed |
 | [290](bugs/bug-290-a-revoked-sponsors-word-is-not-read.md) | Once the sponsor was revoked, a device's earlier key was not even named | fixed |
 | [291](bugs/bug-291-an-admins-earlier-key-is-revoked.md) | `revoke` ended an earlier key that its sponsor knew as an admin's | fixed |
@@ -935,3 +939,18 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3305](bugs/bug-3305-a-restart-into-unusable-settings.md) | `join` still ends the daemon if its settings can be read but not used | open |
 | [3320](bugs/bug-3320-a-partial-device-refuses-in-a-large-network.md) | In a large network, a partial device refuses about a region that has room | open |
 | [3322](bugs/bug-3322-going-back-forgets-what-is-awaited.md) | After going back to 0.2.0, a device forgot all that it awaited | fixed |
+| [3340](bugs/bug-3340-confirmed-by-witnesses-without-room.md) | Wiped devices were confirmed by witnesses that had no room for their revocations | fixed |
+| [3380](bugs/bug-3380-a-stolen-key-spares-its-earlier-one.md) | A stolen key could have its earlier one spared | fixed |
+| [3381](bugs/bug-3381-except-after-an-earlier-handover.md) | `--except` was refused for a key that the leaver had once taken over | fixed |
+| [3382](bugs/bug-3382-commands-drop-the-gap.md) | `roster conflicts` and `fleet` did not say that their device lacks facts | fixed |
+| [3383](bugs/bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | open |
+| [3384](bugs/bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | open |
+| [3385](bugs/bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | open |
+| [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | open |
+| [3421](bugs/bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
+| [3422](bugs/bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | open |
+| [3423](bugs/bug-3423-the-checker-fails-a-version-above-a-lost-one.md) | The history checker failed a roster that was numbered above a lost one | fixed |
+| [3440](bugs/bug-3440-pieces-of-many-revocations-never-join.md) | The pieces of more than 256 revocations never joined | fixed |
+| [3441](bugs/bug-3441-a-restart-halves-the-repeats.md) | After a restart, orphans took the latest revocations' repeats | fixed |
+| [3442](bugs/bug-3442-never-whole-after-a-restart.md) | After a restart, all but the latest revocations never go whole | open |
+| [3443](bugs/bug-3443-a-backlog-and-a-restart-bury-news.md) | A backlog and then a restart kept a team's news off the radio | fixed |
