@@ -59,11 +59,15 @@ impl Trust<'_> {
             let additions = device().flat_map(|one| &one.additions).collect_vec();
             let removals = removed().flat_map(|one| &one.removals).collect_vec();
             let listed_at = in_force.filter(|_| now.binary_search(&key).is_ok()).map(|roster| roster.version);
+            // A later list may lack it by an edit that fell before it came here, or by settling a conflict with none.
+            let has_a_place = history.earlier_keys.iter().any(|key| now.binary_search(key).is_ok());
+            let added_at =
+                additions.iter().filter(|step| step.signer != *own && !has_a_place).map(|step| step.version);
+            let first_listed = added_at.fold(latest.version, u64::min);
+            let is_passed_over = listed_at.is_none()
+                && in_force.is_some_and(|roster| roster.version > first_listed)
+                && !self.is_revoked(&key)?;
             let Some(last_removal) = removals.iter().map(|step| step.version).max() else {
-                // A higher version may have settled a conflict against her addition, which takes no edit.
-                let is_passed_over = listed_at.is_none()
-                    && in_force.is_some_and(|roster| roster.version > latest.version)
-                    && !self.is_revoked(&key)?;
                 return Ok(if is_passed_over { Membership::Disputed } else { Membership::Belongs });
             };
             let is_own = |step: &&Step| step.signer == *own;
@@ -72,11 +76,12 @@ impl Trust<'_> {
                 latest.lists(&key) && removals.iter().all(is_own) && since.iter().any(is_own);
             let is_back_anyway =
                 listed_at > Some(last_removal) && (latest.lists(&key) || !removals.iter().any(is_own));
-            Ok(if she_put_it_back || is_back_anyway {
+            Ok(if (she_put_it_back && !is_passed_over) || is_back_anyway {
                 Membership::Belongs
             } else if (additions.len() > 1
                 || !since.is_empty()
                 || listed_at > Some(last_removal)
+                || (latest.lists(&key) && removals.iter().any(is_own))
                 || !removed().any(|one| one.is_surely_removed))
                 && !self.is_revoked(&key)?
             {

@@ -3,6 +3,7 @@
 import time
 import unittest
 
+from known_issues import known_issue
 from support import NO, YES, ProcessTest
 from test_handover_limits import TEAM, meet_all, running, sign_as_shown
 
@@ -146,6 +147,65 @@ class RecoveringAdditions(ProcessTest):
         self.hand_over()
         self.after_recovery(self.x, "--drop", team)
         self.assertEqual(self.root.run("check", self.x, "--team", team).returncode, NO, "the removal is undone")
+
+    def assert_beas_unheard_removal_lasts(self):
+        self.bea.ok("roster", "remove", TEAM, self.x)
+        self.bea.meet(self.omar)
+        self.omar.ok("roster", "add", TEAM, self.b)
+        self.hand_over()
+        meet_all(*self.staying)
+        disputed = {one["key"] for one in self.alma.ok("handover", "recover", "--dry-run").get("disputed", [])}
+        self.assertIn(self.x, disputed)
+        sign_as_shown(self.alma, "handover", "recover", *(f"--drop={TEAM}={key}" for key in disputed))
+        self.assertEqual(self.alma.run("check", self.x, "--team", TEAM).returncode, NO)
+
+    def test_she_put_him_back_before_a_removal_that_she_never_gets(self):
+        self.remove_and_put_back(self.alma, self.alma)
+        self.assert_beas_unheard_removal_lasts()
+
+    def test_she_edits_past_a_removal_that_she_never_gets(self):
+        self.alma.ok("roster", "remove", TEAM, self.y)
+        self.assert_beas_unheard_removal_lasts()
+
+    @known_issue(3400, "not found in")
+    def test_she_edits_past_the_unheard_removal_of_her_own_member(self):
+        self.x = self.root.sponsor("z").key
+        meet_all(self.cora, *self.staying)
+        self.alma.ok("roster", "add", TEAM, self.x)
+        meet_all(self.cora, *self.staying)
+        self.alma.ok("roster", "remove", TEAM, self.y)
+        self.assert_beas_unheard_removal_lasts()
+
+    def settle_against(self, editor, other, verb, key):
+        editor.ok("roster", verb, TEAM, key)
+        other.ok("roster", "remove", TEAM, self.y)
+        self.alma.meet(self.omar)
+        self.alma.ok("roster", "sign", TEAM, self.x, "--yes")
+        self.hand_over()
+
+    def test_she_settled_a_conflict_against_her_own_removal(self):
+        self.settle_against(self.alma, self.omar, "remove", self.x)
+        self.assertEqual(self.after_recovery(self.x, "--keep"), YES)
+
+    @known_issue(3402, "her decision is overruled")
+    def test_she_settled_a_conflict_against_the_successors_addition(self):
+        self.settle_against(self.omar, self.alma, "add", self.b)
+        meet_all(*self.staying)
+        disputed = self.alma.ok("handover", "recover", "--dry-run").get("disputed", [])
+        sign_as_shown(self.alma, "handover", "recover", *(f"--drop={TEAM}={one['key']}" for one in disputed))
+        self.assertEqual(self.alma.run("check", self.b, "--team", TEAM).returncode, NO, "her decision is overruled")
+
+    def test_two_recover_at_once_after_the_successor_added_him(self):
+        self.bea.ok("roster", "remove", TEAM, self.y)
+        self.alma.meet(self.bea)
+        self.hand_over()
+        self.alma.meet(self.bea)
+        self.omar.ok("roster", "add", TEAM, self.b)
+        meet_all(*self.staying)
+        sign_as_shown(self.alma, "handover", "recover", "--drop", f"{TEAM}={self.y}")
+        sign_as_shown(self.bea, "handover", "recover")
+        meet_all(*self.staying)
+        self.assertEqual(self.root.run("check", self.b, "--team", TEAM).returncode, YES, "the successor's member is shut out")
 
 
 if __name__ == "__main__":

@@ -91,10 +91,11 @@ impl Device {
             changes.retain(|(key, change)| *change != Change::Replaces(*key) || !stays(*key));
 
             let mut copies = copies.remove(&Some(team.clone())).unwrap_or_default();
-            // A later conflict can put any copy in force, so none lists a key that is out.
+            // A later conflict can put any copy in force, so none lists a key that is out, or lacks one that stays.
             for copy in &mut copies {
                 if let Body::Roster(roster) = &mut copy.body {
-                    roster.members.retain(|key| members.binary_search(key).is_ok());
+                    let listed = members.iter().copied().filter(|key| roster.lists(key) || stays(*key));
+                    roster.members = listed.collect();
                 }
             }
 
