@@ -201,6 +201,7 @@ The facts, the store and the trust rules have changed little. The meeting was de
 | [check-of-the-radios-news](check-of-the-radios-news.md) | An independent check of the radio's news |
 | [gaps-second-check](gaps-second-check.md) | A second independent check of the fixes for lost rosters and full subtrees |
 | [witnesses-check](witnesses-check.md) | An independent check of the fixes about witnesses |
+| [disputed-members-checked](disputed-members-checked.md) | An independent check of disputed members, and of five changes to the tests |
 | [check-of-radio-and-crowds](check-of-radio-and-crowds.md) | An independent check of the radio's pieces and of crowds |
 | [check-of-the-tools-fixes](check-of-the-tools-fixes.md) | An independent check of the tools' fixes |
 | [console-fixes-checked](console-fixes-checked.md) | The fixes to the console and its input, checked |
@@ -946,6 +947,10 @@ These are left of fixed bugs, or lie beside open ones. No marked test shows them
 | [3383](bugs/bug-3383-a-wiped-device-calls-its-lists-complete.md) | A device that has caught up after a wipe calls its lists complete | open |
 | [3384](bugs/bug-3384-an-earlier-key-leaves-status.md) | An earlier key that only its device has named leaves `status` when the new key is revoked | open |
 | [3385](bugs/bug-3385-except-comes-too-late.md) | `--except` does not say that a key with new terms was taken over before | open |
+| [3400](bugs/bug-3400-a-late-copy-undoes-an-unheard-removal.md) | `handover recover` undid a removal whose edit it never got | partly fixed |
+| [3401](bugs/bug-3401-a-late-copy-drops-a-member-of-both-sides.md) | `handover recover` shut out a member whom both sides listed | fixed |
+| [3402](bugs/bug-3402-a-late-copy-overrules-a-settled-conflict.md) | `handover recover` restores an edit that its admin had settled against | open |
+| [3403](bugs/bug-3403-two-late-copies-shut-out-a-member.md) | Two admins who recovered at once shut out a member whom both kept | fixed |
 | [3420](bugs/bug-3420-a-removal-below-a-lost-conflict.md) | A lost removal is not awaited below a lost conflict | open |
 | [3421](bugs/bug-3421-signing-anew-did-not-end-the-wait.md) | Signing a lost roster anew did not end the refusal | fixed |
 | [3422](bugs/bug-3422-declared-current-with-a-loss.md) | `declare-current` still confirms some stores that have lost a roster | open |

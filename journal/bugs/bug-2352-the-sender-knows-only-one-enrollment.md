@@ -9,3 +9,5 @@ The sender held only a tablet's second enrollment, and the hearer only its first
 **Tests.** `a_sender_that_knows_only_the_second_sponsor_…`, and `so_it_does_over_a_radio_that_…`. Four tests that counted datagrams now count the pieces apart, and keep their bounds for the rest.
 
 **Cost.** With packets of 256 bytes, a team admin's revocation takes 1,530 bytes in all instead of 1,272, in the same 12 turns. With 124 bytes it takes 18 turns. Neighbours that repeat the short form can still silence those two sendings, and send their own.
+
+What is left after a restart is [bug 3442](bug-3442-never-whole-after-a-restart.md).
