@@ -11,7 +11,11 @@ use super::parameters::Parameters;
 use super::progress::MeetingProgress;
 use super::{Failure, Host, Result, Side};
 use crate::fact::Scope;
+use crate::ingest::salted_lot;
 use crate::store::{EnrollmentFilter, Item, Keep, address};
+
+/// They go again in every meeting, so more would take all of a short one.
+const UNKEPT_NOTICES: usize = 16;
 
 #[derive(Default)]
 pub struct Keeps {
@@ -30,7 +34,7 @@ impl Keeps {
     }
 
     /// The notices that this device has signed outside the spans that it keeps. No sum shows whether a whole peer has
-    /// them, so they are sent unasked.
+    /// them, so some are sent unasked: the latest, and others that each meeting draws anew.
     pub fn unkept_notices(host: &Host, parameters: &Parameters) -> Result<Vec<Item>> {
         let Some(keep) = host.ledger.store().keep().filter(|_| !parameters.is_peer_partial) else {
             return Ok(Vec::new());
@@ -47,6 +51,11 @@ impl Keeps {
                 }
             }
         }
+        notices.sort_by_key(|item| !item.at);
+        if let Some(earlier) = notices.get_mut(UNKEPT_NOTICES / 2..) {
+            earlier.sort_by_cached_key(|item| salted_lot(&parameters.salt, item));
+        }
+        notices.truncate(UNKEPT_NOTICES);
         Ok(notices)
     }
 

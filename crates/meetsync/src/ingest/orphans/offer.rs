@@ -180,16 +180,14 @@ fn choose_in_group<'a>(all: &[Placed<'a>], most: usize) -> impl Iterator<Item = 
         _ => 2,
     });
     let sponsors = sponsors_among_strangers(&oldest);
-    if !sponsors.is_empty() {
-        oldest = oldest.into_iter().interleave(sponsors).unique_by(|placed| placed.key).collect();
-    }
     let mut others = oldest.split_off(oldest.len().min(most / 2));
     others.sort_by_key(|placed| Reverse(placed.orphan.revoked_at));
-    oldest.into_iter().chain(fair(others)).take(most)
+    let others = fair(others).into_iter().interleave(sponsors);
+    oldest.into_iter().chain(others).unique_by(|placed| placed.key).take(most)
 }
 
 /// After a wipe every record is flagged as a member's. But only an admin or a device has other keys to revoke.
-/// A thief can make such keys too, so they only take turns with the oldest, in the one group that has twice the places.
+/// A thief can make such keys too, so they only take turns with the latest, in the one group that has twice the places.
 fn sponsors_among_strangers<'a>(all: &[Placed<'a>]) -> Vec<Placed<'a>> {
     let strangers = || all.iter().filter(|placed| placed.above.is_empty());
     let signers = BTreeSet::from_iter(strangers().filter_map(|placed| match &placed.orphan.known {

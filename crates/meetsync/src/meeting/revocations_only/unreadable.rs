@@ -155,7 +155,10 @@ impl Meeting {
                 _ => self.stage = Stage::Over,
             }
         }
-        host.ledger.keep_unchecked(&revocations, listening.carrier.as_ref().map(|chain| &chain[..]));
+        // All that is fetched has the share of the empty chain, so that the carrier's own stays free for its news.
+        let are_fetched = listening.fetching.as_ref().is_some_and(Fetching::is_over);
+        let payer = listening.carrier.as_ref().map(|chain| if are_fetched { &[] } else { &chain[..] });
+        host.ledger.keep_unchecked(&revocations, payer);
         let latest = |most| {
             let stored = if listening.is_outage { still_readable(host, most) } else { Vec::new() };
             host.ledger

@@ -260,3 +260,22 @@ fn a_notice_from_outside_its_scopes_crosses_also_when_nothing_else_differs() {
         assert!(signed.is_subset(&held(&depot)));
     });
 }
+
+#[test]
+fn many_such_notices_cross_a_few_in_each_meeting() {
+    let net = Network::new();
+    let (admin, depot) = (&net.teams[1][0], net.device(&net.root, &[]));
+    let phone = caught_up(&net, admin, &["r0"], &depot);
+    for _ in 0..40 {
+        let stolen = net.enroll(admin, Role::Device);
+        give(&phone, &[stolen.enrollment()]);
+        let plan = phone.plan_revocation(stolen.key()).unwrap();
+        give(&depot, &[stolen.enrollment(), phone.revoke(&plan, Vec::new()).unwrap()]);
+    }
+    let mut left = (0..200).map(|_| {
+        reconcile([&phone, &depot]);
+        (&held(&phone) - &held(&depot)).len()
+    });
+    assert_eq!(left.next(), Some(40 - 16));
+    assert!(left.any(|left| left == 0));
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meetsync::fact::Role;
+use meetsync::fact::{Fact, Role};
 use meetsync::{Device, Platform};
 use meetsync_testkit::link::meet;
 use meetsync_testkit::network::{count_held, give, maintain, open_caught_up, settings};
@@ -10,8 +10,8 @@ use meetsync_testkit::{FaultyDisk, Network};
 
 /// How many of ten tablets' revocations reach a peer from among those of 6,000 subkeys.
 fn tablets_passed_on(is_wiped: bool, have_subkeys: bool) -> usize {
-    let (net, [store, second]) = (Network::new(), <[FaultyDisk; 2]>::default());
-    let (coordinator, own) = (&net.coordinators[0], &net.teams[20][4]);
+    let net = Network::new();
+    let coordinator = &net.coordinators[0];
     let (mut history, mut stolen) = (net.enrollments(), Vec::new());
     for _ in 0..10 {
         let admin = net.enroll(coordinator, Role::Admin);
@@ -23,10 +23,16 @@ fn tablets_passed_on(is_wiped: bool, have_subkeys: bool) -> usize {
         stolen.push(net.revoke(&admin, &tablet));
         history.extend(stolen.last().cloned());
     }
+    passed_on(&net, &history, &stolen, is_wiped)
+}
+
+fn passed_on(net: &Network, history: &[Fact], stolen: &[Fact], is_wiped: bool) -> usize {
+    let [store, second] = <[FaultyDisk; 2]>::default();
+    let (coordinator, own) = (&net.coordinators[0], &net.teams[20][4]);
     let platform =
         Platform { disk: Arc::new(store.clone()), second_disk: Some(Arc::new(second)), ..net.platform() };
     let mut carrier = open_caught_up(platform.clone(), &net.root, own.identity(), settings());
-    give(&carrier, &history);
+    give(&carrier, history);
     give(&carrier, &[net.revoke(&net.root, coordinator)]);
     maintain(&carrier);
     if is_wiped {
@@ -39,7 +45,7 @@ fn tablets_passed_on(is_wiped: bool, have_subkeys: bool) -> usize {
     }
     let peer = net.device(&net.teams[22][4], &[]);
     (0..2).for_each(|_| _ = meet(&peer, &carrier));
-    count_held(&peer, &stolen)
+    count_held(&peer, stolen)
 }
 
 #[test]
@@ -56,4 +62,23 @@ fn so_they_do_after_a_compaction() {
 #[should_panic(expected = "they are buried")] // Known issue: bug 3101.
 fn so_does_a_tablet_that_has_revoked_no_subkey() {
     assert_eq!(tablets_passed_on(true, false), 10, "they are buried after a wipe");
+}
+
+#[test]
+fn a_thiefs_later_puppets_push_none_of_the_oldest_out() {
+    let net = Network::new();
+    let [admin, thief] = [(); 2].map(|()| net.enroll(&net.coordinators[0], Role::Admin));
+    let mut history = [net.enrollments(), vec![admin.enrollment(), thief.enrollment()]].concat();
+    let mut stolen = Vec::new();
+    for tablet in (0..400).map(|_| net.enroll(&admin, Role::Device)) {
+        history.extend([tablet.enrollment(), net.revoke(&admin, &tablet)]);
+        stolen.extend(history.last().cloned());
+    }
+    for puppet in (0..400).map(|_| net.enroll(&thief, Role::Device)) {
+        history.push(puppet.enrollment());
+        let subkeys = (0..15).map(|_| net.enroll(&puppet, Role::Subkey));
+        history.extend(subkeys.flat_map(|key| [key.enrollment(), net.revoke(&puppet, &key)]));
+        history.push(net.revoke(&thief, &puppet));
+    }
+    assert_eq!(passed_on(&net, &history, &stolen, true), stolen.len());
 }
